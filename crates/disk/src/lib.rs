@@ -1,0 +1,73 @@
+//! One flat folder of files, behind a trait, so that the same storage code runs on a real
+//! disk and in the simulator.
+//!
+//! Nothing is durable until it is synced: contents by [`File::sync`], and names (created,
+//! renamed or removed) by [`Disk::sync`]. A failed sync must never be retried, because the
+//! system may have dropped the data and would then report success.
+
+use std::fmt::Debug;
+use std::io;
+use std::sync::Arc;
+
+mod real;
+
+pub use real::RealDisk;
+
+pub trait Disk: Debug + Send + Sync {
+    /// Makes an empty file, replacing any of that name. Open handles keep the old contents.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file to read and write. Fails with [`io::ErrorKind::NotFound`] if there is none.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Removes a name. Open handles go on working.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Atomically replaces `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Every file's name, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes earlier creations, renames and removals durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// A whole small file, or `None` if there is none.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    /// Durably replaces a small file. A crash leaves the old contents or the new, and perhaps
+    /// a stray `NAME.new`.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let file = self.create(&draft)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync()
+    }
+}
+
+pub trait File: Debug + Send + Sync {
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, growing the file if needed. A full disk fails with
+    /// [`io::ErrorKind::StorageFull`], and may have written a part.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    /// Cuts the file, or extends it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+
+    /// Makes earlier writes, and the size, durable.
+    fn sync(&self) -> io::Result<()>;
+}

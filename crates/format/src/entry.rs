@@ -1,0 +1,231 @@
+//! An entry's canonical bytes: a header that the leader writes, then a body of outcomes.
+
+use crate::codec::{DecodeError, Decoder, put_bytes, put_varint};
+use crate::{ClusterId, Incarnation, LinkName, Position, Space, Term, Timestamp};
+
+pub const ENTRY_VERSION: u8 = 1;
+
+/// The largest body, and so the largest transaction.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// Why an entry exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Starts a cluster: position 1, or the first entry after a restore.
+    /// `roster` has each log replica's first incarnation.
+    Genesis { cluster: ClusterId, roster: Vec<Incarnation> },
+    /// Names incarnations, by log replica. `None` leaves a replica as it was.
+    Roster(Vec<Option<Incarnation>>),
+    /// Opens a link, known from then on by this entry's position, and ends the same
+    /// process's earlier links.
+    Link(LinkName),
+    /// A client's transaction: proposal number `sequence` of the link opened at `link`.
+    Transaction { link: Position, sequence: u64 },
+    /// Only takes a position: a term's first entry, or evidence that a time has passed.
+    Mark,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub position: Position,
+    pub term: Term,
+    /// Never less than the time of the entry before.
+    pub time: Timestamp,
+    pub kind: Kind,
+}
+
+/// Who made an entry, and why. An empty string means that none was given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Label<'a> {
+    /// The authenticated role. Empty for the cluster's own entries.
+    pub actor: &'a str,
+    pub request_id: &'a str,
+    pub reason: &'a str,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Op {
+    Insert = 0,
+    Update = 1,
+    Delete = 2,
+}
+
+impl TryFrom<u8> for Op {
+    type Error = DecodeError;
+
+    #[inline]
+    fn try_from(byte: u8) -> Result<Self, DecodeError> {
+        match byte {
+            0 => Ok(Self::Insert),
+            1 => Ok(Self::Update),
+            2 => Ok(Self::Delete),
+            _ => Err(DecodeError::Invalid("operation")),
+        }
+    }
+}
+
+/// One key's outcome. `value` is the whole row; a delete carries the row that it removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Write<'a> {
+    pub op: Op,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+}
+
+impl<'a> Write<'a> {
+    #[inline]
+    fn decode(input: &mut Decoder<'a>) -> Result<Self, DecodeError> {
+        let write =
+            Self { op: input.byte()?.try_into()?, key: input.bytes()?, value: input.bytes()? };
+        if write.key.len() < Space::PREFIX_BYTES {
+            return Err(DecodeError::Invalid("key"));
+        }
+        Ok(write)
+    }
+}
+
+/// What a projection proposes: a label and writes, in rising key order, each key once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Body<'a> {
+    pub label: Label<'a>,
+    /// Invariant: [`Body::decode`] has read every write here without error.
+    writes: &'a [u8],
+}
+
+impl<'a> Body<'a> {
+    /// The encoding of a body with no label and no writes.
+    pub const EMPTY: &'static [u8] = &[0, 0, 0];
+
+    /// Appends a body to `out`. `writes` must come in rising key order.
+    pub fn encode<'w>(
+        label: Label<'_>,
+        writes: impl IntoIterator<Item = Write<'w>>,
+        out: &mut Vec<u8>,
+    ) {
+        for text in [label.actor, label.request_id, label.reason] {
+            put_bytes(out, text.as_bytes());
+        }
+        for write in writes {
+            out.push(write.op as u8);
+            put_bytes(out, write.key);
+            put_bytes(out, write.value);
+        }
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut input = Decoder(bytes);
+        let label =
+            Label { actor: input.text()?, request_id: input.text()?, reason: input.text()? };
+        let writes = input.0;
+        let mut previous: &[u8] = &[];
+        while !input.is_empty() {
+            let key = Write::decode(&mut input)?.key;
+            if key <= previous {
+                return Err(DecodeError::Invalid("key order"));
+            }
+            previous = key;
+        }
+        Ok(Self { label, writes })
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = Write<'a>> + use<'a> {
+        let mut input = Decoder(self.writes);
+        std::iter::from_fn(move || Write::decode(&mut input).ok())
+    }
+}
+
+/// A decoded entry, borrowing its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    pub header: Header,
+    pub body: Body<'a>,
+}
+
+impl<'a> Entry<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let (header, body) = Header::decode(bytes)?;
+        Ok(Self { header, body: Body::decode(body)? })
+    }
+}
+
+impl Header {
+    /// Appends the header to `out`. An encoded body after it completes the entry.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(ENTRY_VERSION);
+        put_varint(out, self.position.get());
+        put_varint(out, self.term.0);
+        out.extend_from_slice(&self.time.0.to_le_bytes());
+        match &self.kind {
+            Kind::Genesis { cluster, roster } => {
+                out.push(0);
+                out.extend_from_slice(&cluster.0);
+                put_varint(out, roster.len() as u64);
+                roster.iter().for_each(|named| out.extend_from_slice(&named.0.to_le_bytes()));
+            }
+            Kind::Roster(roster) => {
+                out.push(1);
+                put_varint(out, roster.len() as u64);
+                for named in roster {
+                    out.push(u8::from(named.is_some()));
+                    named.iter().for_each(|named| out.extend_from_slice(&named.0.to_le_bytes()));
+                }
+            }
+            Kind::Link(name) => {
+                out.push(2);
+                out.extend_from_slice(&name.process.to_le_bytes());
+                put_varint(out, name.count);
+            }
+            Kind::Transaction { link, sequence } => {
+                out.push(3);
+                put_varint(out, link.get());
+                put_varint(out, *sequence);
+            }
+            Kind::Mark => out.push(4),
+        }
+    }
+
+    /// Splits an entry into its header and its encoded body, which is not checked.
+    pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let mut input = Decoder(bytes);
+        let version = input.byte()?;
+        if version != ENTRY_VERSION {
+            return Err(DecodeError::UnknownVersion(version));
+        }
+        let position = Position::new(input.varint()?);
+        let term = Term(input.varint()?);
+        let time = Timestamp(i64::from_le_bytes(input.array()?));
+        let kind = Kind::decode(&mut input)?;
+        Ok((Self { position, term, time, kind }, input.0))
+    }
+}
+
+impl Kind {
+    fn decode(input: &mut Decoder<'_>) -> Result<Self, DecodeError> {
+        let word = |input: &mut Decoder<'_>| input.array().map(u64::from_le_bytes);
+        Ok(match input.byte()? {
+            0 => Self::Genesis {
+                cluster: ClusterId(input.array()?),
+                roster: (0..input.varint()?)
+                    .map(|_| word(input).map(Incarnation))
+                    .collect::<Result<_, _>>()?,
+            },
+            1 => Self::Roster(
+                (0..input.varint()?)
+                    .map(|_| match input.byte()? {
+                        0 => Ok(None),
+                        1 => Ok(Some(Incarnation(word(input)?))),
+                        _ => Err(DecodeError::Invalid("roster")),
+                    })
+                    .collect::<Result<_, _>>()?,
+            ),
+            2 => Self::Link(LinkName { process: word(input)?, count: input.varint()? }),
+            3 => Self::Transaction {
+                link: Position::new(input.varint()?),
+                sequence: input.varint()?,
+            },
+            4 => Self::Mark,
+            _ => return Err(DecodeError::Invalid("entry kind")),
+        })
+    }
+}

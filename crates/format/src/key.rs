@@ -1,0 +1,104 @@
+//! Keys: a four-byte space, then bytes that sort as their values do.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// The key's first four bytes: one table or one index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Space(pub u32);
+
+impl Space {
+    pub const PREFIX_BYTES: usize = 4;
+
+    /// Holds [`HORIZON`] and [`SCHEMA`], the only keys with a meaning below SQL.
+    pub const CLUSTER: Self = Self(0);
+
+    pub const fn prefix(self) -> [u8; Self::PREFIX_BYTES] {
+        self.0.to_be_bytes()
+    }
+
+    /// The space of a key, or `None` if it is too short to have one.
+    #[inline]
+    pub fn of(key: &[u8]) -> Option<Self> {
+        key.first_chunk().map(|prefix| Self(u32::from_be_bytes(*prefix)))
+    }
+
+    pub fn range(self) -> KeyRange {
+        KeyRange::prefixed(&self.prefix())
+    }
+}
+
+/// The retention horizon. Its value is [`horizon_value`], and only rises.
+pub const HORIZON: &[u8] = b"\0\0\0\0horizon";
+
+/// Written by every entry that changes a table's definition, a role or a grant, and read by
+/// every transaction. Its version therefore names one catalog.
+pub const SCHEMA: &[u8] = b"\0\0\0\0schema";
+
+pub fn horizon_value(horizon: Position) -> [u8; 8] {
+    horizon.get().to_be_bytes()
+}
+
+pub fn horizon_from(value: &[u8]) -> Option<Position> {
+    value.try_into().ok().map(|bytes| Position::new(u64::from_be_bytes(bytes)))
+}
+
+/// Stands for a key in conflict checks. A collision costs a retry, never a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyHash(pub [u8; 8]);
+
+impl KeyHash {
+    #[inline]
+    pub fn of(key: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(key).to_le_bytes())
+    }
+
+    #[inline]
+    pub fn get(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+}
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+}
+
+impl KeyRange {
+    /// Every key. The last space is never used, so that every range has an end.
+    pub fn all() -> Self {
+        Self { start: Vec::new(), end: Space(u32::MAX).prefix().to_vec() }
+    }
+
+    /// The keys that start with `prefix`.
+    pub fn prefixed(prefix: &[u8]) -> Self {
+        let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
+            return Self { start: prefix.to_vec(), ..Self::all() };
+        };
+        let mut end = prefix[..=last].to_vec();
+        end[last] += 1;
+        Self { start: prefix.to_vec(), end }
+    }
+
+    /// Exactly one key.
+    pub fn single(key: &[u8]) -> Self {
+        Self { start: key.to_vec(), end: [key, &[0]].concat() }
+    }
+
+    /// The key, if this is a range made by [`KeyRange::single`].
+    pub fn as_single(&self) -> Option<&[u8]> {
+        (self.end.strip_suffix(&[0]) == Some(&self.start)).then_some(&self.start)
+    }
+
+    #[inline]
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_slice() <= key && key < self.end.as_slice()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+}

@@ -1,0 +1,28 @@
+//! The vocabulary that every other crate shares, and its byte encodings.
+//!
+//! Nothing here does I/O or knows SQL. `docs/formats.md` specifies the bytes.
+
+mod batch;
+mod chain;
+pub mod codec;
+mod entry;
+pub mod key;
+mod names;
+mod position;
+pub mod probe;
+mod proposal;
+pub mod protocol;
+mod rebase;
+pub mod row;
+mod time;
+
+pub use batch::{Batch, BatchBuilder};
+pub use chain::{Hash, Tip};
+pub use codec::DecodeError;
+pub use entry::{Body, ENTRY_VERSION, Entry, Header, Kind, Label, MAX_BODY_BYTES, Op, Write};
+pub use key::{KeyHash, KeyRange, Space};
+pub use names::{ClusterId, Incarnation, LinkName, LogId, ProjectionId, Term};
+pub use position::Position;
+pub use proposal::{Proposal, Reads, Refusal};
+pub use rebase::{Rebase, Step};
+pub use time::{Now, Time, Timestamp};

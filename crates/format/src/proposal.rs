@@ -1,0 +1,44 @@
+//! A transaction on its way to the leader, with the evidence to certify it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyHash, KeyRange, Position, Rebase};
+
+/// What a transaction looked at, absent keys included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reads {
+    pub keys: Vec<KeyHash>,
+    pub ranges: Vec<KeyRange>,
+}
+
+/// Accepted if no entry after `snapshot`, committed or not, wrote anything in `reads` or
+/// [`crate::key::SCHEMA`], and each row in `rebases` is either unwritten since or rebases.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Rises within a link. The leader ignores, without a reply, a number that is not above
+    /// every one it has seen on the link. So a proposal is judged at most once, and one that
+    /// a later proposal has overtaken can never commit.
+    pub sequence: u64,
+    pub snapshot: Position,
+    /// The turn that its transaction holds, if any.
+    pub turn: Option<u64>,
+    pub reads: Reads,
+    /// In rising order of write.
+    pub rebases: Vec<Rebase>,
+    /// An encoded [`crate::Body`].
+    pub body: Bytes,
+}
+
+/// Why a proposal was not appended. It never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The entry at `with`, which may not have committed yet, wrote something that it read.
+    Conflict { with: Position },
+    /// The leader remembers only the keys written after `oldest`, and `snapshot` is below that.
+    TooOld { oldest: Position },
+    /// The leader's queue is full, or another transaction holds a turn. Try again shortly.
+    Busy,
+    /// The body does not decode, or is too large.
+    Malformed,
+}

@@ -1,0 +1,105 @@
+//! Messages between projections and log replicas.
+//!
+//! Any message may be lost, delayed, duplicated or reordered. The transport authenticates
+//! the sender.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, LinkName, LogId, Position, Proposal, Reads, Refusal, Term, Timestamp, Tip};
+
+/// From a projection to a log replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToLog {
+    /// To any replica: send the committed entries after `after`, from now on. The same `feed`
+    /// again reports progress, which reopens the window of bytes in flight and keeps the feed
+    /// alive; another `feed` starts again from `after`. Sent at least every 100 ms.
+    Follow { feed: u64, after: Position },
+    /// Ends a feed. One that hears no `Follow` for a second ends by itself.
+    Unfollow { feed: u64 },
+    /// To the leader: append a [`crate::Kind::Link`] entry, unless this term has one with the
+    /// same process and this count or a higher one. The projection learns of it by applying it.
+    OpenLink(LinkName),
+    /// To the leader. `link` is the position of a link entry of the current term.
+    Propose { link: Position, proposals: Vec<Proposal> },
+    /// To the leader, for a transaction that keeps losing: until `EndTurn`, and for at most
+    /// `micros`, refuse as busy any other proposal that writes into `reads`. Turns are granted
+    /// in order of asking, by [`FromLog::Turn`]. They affect progress only, never safety.
+    AskTurn { link: Position, turn: u64, reads: Reads, micros: u32 },
+    /// To the leader: the turn's holder has proposed, or given up.
+    EndTurn { link: Position, turn: u64 },
+    /// To the leader: a commit point confirmed by a quorum after this message arrived.
+    AskCommit { ask: u64 },
+    /// To the leader: append an entry, if its clock is past `after` and its last entry is not.
+    AskMark { after: Timestamp },
+    /// To any replica, about committed entries. Backups and offline tools ask too.
+    Query { ask: u64, query: Query },
+}
+
+/// From a log replica to a projection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromLog {
+    /// Committed entries, the moment that they commit. With nothing to send, an empty stretch
+    /// goes every 50 ms, at the lower of the feed's position and the replica's commit point.
+    Feed {
+        feed: u64,
+        stretch: Stretch,
+        commit: Position,
+        leader: Leadership,
+    },
+    /// Answers a message that only the leader can act on.
+    NotLeader(Leadership),
+    /// The leader does not know this link, or it has ended. Open another.
+    LinkEnded {
+        link: Position,
+    },
+    /// Pairs of a proposal's sequence and its refusal.
+    Refused {
+        link: Position,
+        refusals: Vec<(u64, Refusal)>,
+    },
+    /// The turn has begun, and `last` was then the last entry. Run at `last` or later.
+    Turn {
+        turn: u64,
+        last: Position,
+    },
+    /// `clock` is the time that the leader would give an entry now.
+    Commit {
+        ask: u64,
+        commit: Tip,
+        clock: Timestamp,
+        leader: Leadership,
+    },
+    Answer {
+        ask: u64,
+        answer: Answer,
+    },
+}
+
+/// Who leads, as far as the sender knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leadership {
+    pub term: Term,
+    pub leader: Option<LogId>,
+}
+
+/// Committed entries, with the log's hashes on both sides of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub before: Tip,
+    pub entries: Batch,
+    pub after: Tip,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// The entries in `after + 1..=last`: about a megabyte of them, and at least one unless
+    /// `after == last`, which asks only for the hash there.
+    Entries { after: Position, last: Position },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Entries(Stretch),
+    /// This replica has not committed that far, or its copy is damaged. Ask another.
+    Unavailable,
+}
