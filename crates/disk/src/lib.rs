@@ -10,8 +10,10 @@ use std::io;
 use std::sync::Arc;
 
 mod real;
+mod sim;
 
 pub use real::RealDisk;
+pub use sim::{SimDisk, WriteFault};
 
 pub trait Disk: Debug + Send + Sync {
     /// Makes an empty file, replacing any of that name. Open handles keep the old contents.
