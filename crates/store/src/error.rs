@@ -1,0 +1,51 @@
+//! Why a read or a step failed.
+
+use std::io;
+use std::sync::Arc;
+
+use daybook_format::{DecodeError, Position};
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("position {requested} is no longer retained; query {horizon} or later")]
+    BeforeHorizon { requested: Position, horizon: Position },
+
+    #[error("position {requested} is later than the position read, {tip}")]
+    BeyondTip { requested: Position, tip: Position },
+
+    #[error("a difference runs from an earlier position to a later one, not from {from} to {to}")]
+    Backward { from: Position, to: Position },
+
+    /// The batch was not applied, and the store is unchanged.
+    #[error("the store needs entry {expected} next, not {found}")]
+    OutOfOrder { expected: Position, found: Position },
+
+    /// The batch was not applied, and the store is unchanged.
+    #[error("entry {position} cannot be applied: {cause}")]
+    BadEntry { position: Position, cause: DecodeError },
+
+    /// Nothing from the damaged part was served. Also reported by [`crate::Store::damage`].
+    #[error("store file {file} is damaged ({problem}); rebuild from a peer or from the log")]
+    Damaged { file: String, problem: String },
+
+    #[error("store format version {found} is newer than this build; upgrade Daybook")]
+    NewerFormat { found: u8 },
+
+    /// What a peer sent or asked for is wrong. Nothing of it was kept.
+    #[error("the transfer of {file} failed ({problem}); try again, or from another peer")]
+    BadTransfer { file: String, problem: String },
+
+    /// Nothing was lost and reads go on. Keep stepping: writing resumes once there is space.
+    #[error("the disk is full, writing {file}; free some space")]
+    DiskFull { file: String },
+
+    /// Nothing was lost, and the call may be repeated.
+    #[error("cannot read or write store file {file}: {cause}")]
+    Io { file: String, cause: Arc<io::Error> },
+
+    /// A sync failed, so what the disk holds is unknown. The store never writes again.
+    #[error("cannot make {file} durable: {cause}; check the disk and restart this node")]
+    Fatal { file: String, cause: Arc<io::Error> },
+}

@@ -1,0 +1,84 @@
+//! Sizes and intervals. None of them changes an answer, and all may differ between restarts.
+
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+/// The defaults keep a store within 1.5 GiB of memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// The memory tail's bound. A flush starts at half of it.
+    pub tail_bytes: usize,
+    /// Memory for whole filters, given to the newest runs. Other filters are paged.
+    pub filter_bytes: usize,
+    /// Memory for index pages and paged filters. Data blocks are left to the system's cache.
+    pub cache_bytes: usize,
+    pub max_open_files: usize,
+    /// The time from the start of one flush, and so one manifest, to the start of the next.
+    pub flush_interval: Duration,
+    /// What one lookup reads from a run.
+    pub block_bytes: usize,
+    /// Blocks listed by one index page.
+    pub blocks_per_page: usize,
+    /// Where a run is cut into files. A merge needs one file of spare disk for each input.
+    pub file_bytes: usize,
+    /// How many runs of one tier merge into one of the next.
+    pub fan_in: usize,
+    /// Runs with fewer versions are cheap to rewrite, and merge four at a time.
+    pub small_run_versions: u64,
+    /// Runs with at least this many versions will be kept long, and are packed more tightly.
+    pub old_run_versions: u64,
+    /// With this many runs the store counts as full, until merging catches up.
+    pub max_runs: usize,
+    /// Versions handled by one step of a flush, a merge or a digest.
+    pub step_versions: usize,
+    /// Bytes in one chunk of a transfer, or checked by one step of a scrub or an import.
+    pub chunk_bytes: usize,
+    /// The least time between the horizon moving and a cleanup that would free little.
+    pub cleanup_delay: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            tail_bytes: 320 * MIB,
+            filter_bytes: 640 * MIB,
+            cache_bytes: 256 * MIB,
+            max_open_files: 512,
+            flush_interval: Duration::from_secs(1),
+            block_bytes: 4096,
+            blocks_per_page: 128,
+            file_bytes: 64 * MIB,
+            fan_in: 16,
+            small_run_versions: 32 << 10,
+            old_run_versions: 8 << 20,
+            max_runs: 128,
+            step_versions: 4096,
+            chunk_bytes: MIB,
+            cleanup_delay: Duration::from_secs(5),
+        }
+    }
+}
+
+impl Options {
+    /// Sizes at which a few hundred entries reach every path: for tests and the simulator.
+    pub fn tiny() -> Self {
+        Self {
+            tail_bytes: 16 << 10,
+            filter_bytes: 512,
+            cache_bytes: 4 << 10,
+            max_open_files: 4,
+            flush_interval: Duration::from_millis(100),
+            block_bytes: 96,
+            blocks_per_page: 3,
+            file_bytes: 768,
+            fan_in: 3,
+            small_run_versions: 8,
+            old_run_versions: 128,
+            max_runs: 24,
+            step_versions: 32,
+            chunk_bytes: 400,
+            cleanup_delay: Duration::from_millis(300),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What the layers above read through.
+
+use bytes::Bytes;
+use daybook_format::{KeyRange, Op, Position, Timestamp};
+
+use crate::Result;
+
+/// What one entry did to one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub position: Position,
+    pub op: Op,
+    pub value: Bytes,
+}
+
+/// A version with its key, lent by a [`Cursor`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VersionRef<'a> {
+    pub key: &'a [u8],
+    pub position: Position,
+    pub op: Op,
+    pub value: &'a [u8],
+}
+
+impl VersionRef<'_> {
+    pub fn to_version(self) -> Version {
+        Version { position: self.position, op: self.op, value: Bytes::copy_from_slice(self.value) }
+    }
+}
+
+/// When an entry was made, by whom and why. An empty string means that none was given.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    pub time: Timestamp,
+    pub actor: String,
+    pub reason: String,
+}
+
+/// Versions in key order. A cursor holds everything that it needs, so it may outlive its reader.
+pub trait Cursor: Send {
+    /// The next version, or `None` at the end. Do not call it again after an error.
+    fn next(&mut self) -> Result<Option<VersionRef<'_>>>;
+}
+
+/// The state after one position, and the retained history up to it.
+pub trait Reader: Send + Sync {
+    fn position(&self) -> Position;
+
+    fn horizon(&self) -> Position;
+
+    /// A key's live row. Never a delete.
+    fn get(&self, key: &[u8]) -> Result<Option<Version>>;
+
+    /// The live rows, in key order.
+    fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>>;
+
+    /// The retained versions, in key then position order: the row that was live at the horizon,
+    /// and every version after the horizon up to the position read, deletes too.
+    fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>>;
+
+    /// One version for each key whose live row differs between `from` and `to`, in key order.
+    ///
+    /// Its position is that of the key's last change up to `to`. An insert or an update has the
+    /// row at `to`; a delete has the row at `from`. Refused unless
+    /// `horizon <= from <= to <= position`.
+    fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>>;
+
+    /// The stamp of any entry up to the position read, even one below the horizon.
+    /// The origin has the default stamp.
+    fn stamp(&self, position: Position) -> Result<Stamp>;
+
+    /// Cuts `range` into at most `parts` consecutive ranges of roughly equal work.
+    /// The cuts differ between projections, so no answer may depend on them.
+    fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>>;
+
+    /// Roughly how many versions a scan of `range` passes. It differs between projections.
+    fn estimate(&self, range: &KeyRange) -> Result<u64>;
+}
