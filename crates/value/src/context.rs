@@ -1,0 +1,33 @@
+//! What a function may read besides its arguments.
+
+use std::sync::Arc;
+
+use crate::{Result, TimeZone, Timestamp, Type};
+
+/// One statement's surroundings. The default is UTC, with the clock at 2000-01-01.
+#[derive(Clone, Default)]
+pub struct Context {
+    pub zone: TimeZone,
+    /// What `now()` returns. The caller fixes it, so that a statement can be run again.
+    pub now: Timestamp,
+    /// Without it, `regclass` and its like are read and written as numbers.
+    pub names: Option<Arc<dyn ObjectNames>>,
+}
+
+/// The catalog's part in reading and writing `regclass`, `regnamespace` and `regproc`.
+pub trait ObjectNames: Send + Sync {
+    fn oid_of(&self, ty: Type, name: &str) -> Result<u32>;
+    fn name_of(&self, ty: Type, oid: u32) -> Option<String>;
+}
+
+/// How much of the [`Context`] a result may depend on. Combine two with `max`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dependence {
+    /// Nothing: the call may be folded when it is bound, or used in an index.
+    #[default]
+    Immutable,
+    /// The time zone or the catalog's names.
+    Settings,
+    /// [`Context::now`] as well.
+    Clock,
+}

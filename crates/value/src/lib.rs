@@ -1,0 +1,34 @@
+//! SQL types and values, and everything that PostgreSQL defines on them.
+//!
+//! Names and types are resolved once, when a statement is bound ([`Cast`], [`Function`],
+//! [`Aggregate`]); evaluating is then a call through a pointer. Every result depends only on the
+//! arguments and the [`Context`], so it is the same on every machine. `docs/types.md` lists what
+//! is supported and specifies the stored bytes.
+
+#![allow(dead_code)]
+
+mod aggregate;
+pub mod binary;
+mod cast;
+pub mod cell;
+mod context;
+mod datetime;
+mod error;
+mod functions;
+mod json;
+pub mod key;
+mod numeric;
+pub mod text;
+mod types;
+mod value;
+
+pub use aggregate::{Accumulator, Aggregate};
+pub use cast::{Cast, Coercion, common_type};
+pub use context::{Context, Dependence, ObjectNames};
+pub use datetime::{Date, Interval, TimeOfDay, TimeZone, Timestamp};
+pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use functions::{Function, ScalarFn, SetFunction, like_prefix};
+pub use json::Json;
+pub use numeric::Numeric;
+pub use types::{Element, Precision, Type};
+pub use value::{MAX_VALUE_BYTES, Text, Value};

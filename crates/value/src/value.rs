@@ -1,0 +1,290 @@
+//! One SQL value, with a total order and a matching hash.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use crate::{Date, Interval, Json, Numeric, Result, SqlError, TimeOfDay, Timestamp, Type};
+
+/// Immutable UTF-8. Up to 23 bytes lie inline; longer text is shared.
+pub type Text = smol_str::SmolStr;
+
+/// The largest text, byte string, array or JSON document that a function builds.
+pub const MAX_VALUE_BYTES: usize = 64 << 20;
+
+/// A value of some [`Type`], which the plan knows. Cloning never allocates.
+///
+/// `Eq`, `Ord` and `Hash` are those of GROUP BY and ORDER BY: NULL equals NULL and sorts last,
+/// `1.0` equals `1.00`, and text sorts by its bytes. They do not convert, so cast both sides to
+/// one type first. All integer widths count as one type, and so do `text` and `varchar`.
+#[derive(Clone, Debug, Default)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// `smallint`, `integer`, `bigint`, `oid` and the `reg` types.
+    Int(i64),
+    Float4(f32),
+    Float8(f64),
+    Numeric(Numeric),
+    /// `text`, `varchar`, `name`, `"char"`, `unknown`, and `void` (empty).
+    Text(Text),
+    /// `char(n)`, whose trailing spaces do not count in comparisons.
+    Padded(Arc<str>),
+    Bytes(Arc<[u8]>),
+    Date(Date),
+    Time(TimeOfDay),
+    Timestamp(Timestamp),
+    TimestampTz(Timestamp),
+    Interval(Interval),
+    Uuid([u8; 16]),
+    /// `json`: checked text, kept as written.
+    Json(Arc<str>),
+    Jsonb(Arc<Json>),
+    Array(Arc<[Value]>),
+}
+
+impl Value {
+    #[inline]
+    pub fn text(text: impl AsRef<str>) -> Self {
+        Self::Text(Text::new(text))
+    }
+
+    pub fn bytes(bytes: &[u8]) -> Self {
+        Self::Bytes(bytes.into())
+    }
+
+    /// An unquoted number in a statement: `integer` or `bigint` if it fits, else `numeric`.
+    pub fn number_literal(digits: &str) -> Result<(Self, Type)> {
+        Ok(match digits.parse::<i64>() {
+            Ok(n) if i32::try_from(n).is_ok() => (Self::Int(n), Type::Int4),
+            Ok(n) => (Self::Int(n), Type::Int8),
+            Err(_) => (Self::Numeric(digits.parse()?), Type::NUMERIC),
+        })
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    /// Whether a WHERE clause keeps the row.
+    #[inline]
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::Bool(true))
+    }
+
+    #[inline]
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Self::Bool(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            Self::Padded(text) | Self::Json(text) => Some(text),
+            _ => None,
+        }
+    }
+
+    pub fn as_bytes(&self) -> Option<&[u8]> {
+        if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
+    }
+
+    pub fn as_array(&self) -> Option<&[Self]> {
+        if let Self::Array(items) = self { Some(items) } else { None }
+    }
+
+    /// Roughly the memory that the value holds outside itself, for memory limits.
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Text(text) if text.is_heap_allocated() => text.len(),
+            Self::Padded(text) | Self::Json(text) => text.len(),
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Numeric(number) => number.heap_bytes(),
+            Self::Jsonb(json) => json.heap_bytes(),
+            Self::Array(items) => items.iter().map(|v| size_of::<Self>() + v.heap_bytes()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// Equal and written the same: unlike `==`, this tells `1.0` from `1.00`.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        self == other && self.cmp_spelling(other).is_eq()
+    }
+
+    /// Orders values that are equal but written differently, so that a choice among them need
+    /// not depend on which came first.
+    pub fn cmp_spelling(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Float4(a), Self::Float4(b)) if !a.is_nan() => a.total_cmp(b),
+            (Self::Float8(a), Self::Float8(b)) if !a.is_nan() => a.total_cmp(b),
+            (Self::Numeric(a), Self::Numeric(b)) => a.scale().cmp(&b.scale()),
+            (Self::Padded(a), Self::Padded(b)) => a.len().cmp(&b.len()),
+            (Self::Interval(a), Self::Interval(b)) => (a.months, a.days).cmp(&(b.months, b.days)),
+            (Self::Jsonb(a), Self::Jsonb(b)) => a.to_string().cmp(&b.to_string()),
+            (Self::Array(a), Self::Array(b)) => {
+                a.iter().zip(b.iter()).fold(Ordering::Equal, |o, (a, b)| o.then(a.cmp_spelling(b)))
+            }
+            _ => Ordering::Equal,
+        }
+    }
+
+    /// The error for a value that is not of the type its plan promised.
+    #[cold]
+    pub(crate) fn mistyped(&self, wanted: impl std::fmt::Display) -> SqlError {
+        SqlError::internal(format!("expected a value of type {wanted}, found {self:?}"))
+    }
+
+    /// Orders values of different variants.
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Float4(_) => 2,
+            Self::Float8(_) => 3,
+            Self::Numeric(_) => 4,
+            Self::Text(_) => 5,
+            Self::Padded(_) => 6,
+            Self::Bytes(_) => 7,
+            Self::Date(_) => 8,
+            Self::Time(_) => 9,
+            Self::Timestamp(_) => 10,
+            Self::TimestampTz(_) => 11,
+            Self::Interval(_) => 12,
+            Self::Uuid(_) => 13,
+            Self::Json(_) => 14,
+            Self::Jsonb(_) => 15,
+            Self::Array(_) => 16,
+            Self::Null => 17,
+        }
+    }
+}
+
+/// Bits that sort as PostgreSQL sorts floats: the two zeros are equal, and NaN is greatest.
+pub(crate) fn float_rank(value: f64) -> u64 {
+    let bits = if value.is_nan() { i64::MAX as u64 } else { (value + 0.0).to_bits() };
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
+pub(crate) fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
+}
+
+/// Refuses to build a value of more than [`MAX_VALUE_BYTES`].
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    if bytes > MAX_VALUE_BYTES {
+        return Err(SqlError::limit(format!("a value may have at most {MAX_VALUE_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) => a.cmp(b),
+            (Self::Text(a), Self::Text(b)) => a.as_str().cmp(b.as_str()),
+            (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
+            (Self::Float4(a), Self::Float4(b)) => {
+                float_rank((*a).into()).cmp(&float_rank((*b).into()))
+            }
+            (Self::Float8(a), Self::Float8(b)) => float_rank(*a).cmp(&float_rank(*b)),
+            (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
+            (Self::Padded(a), Self::Padded(b)) => unpadded(a).cmp(unpadded(b)),
+            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+            (Self::Date(a), Self::Date(b)) => a.cmp(b),
+            (Self::Time(a), Self::Time(b)) => a.cmp(b),
+            (Self::Timestamp(a), Self::Timestamp(b))
+            | (Self::TimestampTz(a), Self::TimestampTz(b)) => a.cmp(b),
+            (Self::Interval(a), Self::Interval(b)) => a.cmp(b),
+            (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
+            (Self::Json(a), Self::Json(b)) => a.cmp(b),
+            (Self::Jsonb(a), Self::Jsonb(b)) => a.cmp_documents(b),
+            (Self::Array(a), Self::Array(b)) => a.cmp(b),
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) => a == b,
+            (Self::Text(a), Self::Text(b)) => a == b,
+            _ => self.cmp(other).is_eq(),
+        }
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Null => discriminant(self).hash(state),
+            Self::Bool(value) => value.hash(state),
+            Self::Int(value) => value.hash(state),
+            Self::Float4(value) => float_rank((*value).into()).hash(state),
+            Self::Float8(value) => float_rank(*value).hash(state),
+            Self::Numeric(value) => value.hash(state),
+            Self::Text(text) => text.hash(state),
+            Self::Padded(text) | Self::Json(text) => unpadded(text).hash(state),
+            Self::Bytes(bytes) => bytes.hash(state),
+            Self::Date(date) => date.hash(state),
+            Self::Time(time) => time.hash(state),
+            Self::Timestamp(time) | Self::TimestampTz(time) => time.hash(state),
+            Self::Interval(interval) => interval.hash(state),
+            Self::Uuid(bytes) => bytes.hash(state),
+            Self::Jsonb(json) => json.hash(state),
+            Self::Array(items) => items.hash(state),
+        }
+    }
+}
+
+macro_rules! value_from {
+    ($($source:ty => $variant:ident),* $(,)?) => {$(
+        impl From<$source> for Value {
+            #[inline]
+            fn from(value: $source) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )*};
+}
+
+value_from! {
+    bool => Bool, i16 => Int, i32 => Int, i64 => Int, u32 => Int, f32 => Float4, f64 => Float8,
+    Numeric => Numeric, &str => Text, String => Text, Text => Text, Vec<u8> => Bytes,
+    Date => Date, TimeOfDay => Time, Interval => Interval, Json => Jsonb, Vec<Value> => Array,
+}
+
+/// An entry's time, as a `timestamptz`.
+impl From<daybook_format::Timestamp> for Value {
+    fn from(time: daybook_format::Timestamp) -> Self {
+        Self::TimestampTz(time.into())
+    }
+}
+
+impl<T: Into<Self>> From<Option<T>> for Value {
+    #[inline]
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
+    }
+}
