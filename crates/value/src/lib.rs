@@ -18,6 +18,7 @@ mod functions;
 mod json;
 pub mod key;
 mod numeric;
+mod store_error;
 pub mod text;
 mod types;
 mod value;

@@ -1,0 +1,159 @@
+//! Roles, and what each may do. Always ask today's catalog, whatever position is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_format::Space;
+use daybook_value::{SqlError, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, ClusterKey, Verifier};
+
+/// Names a role for good: a new role with an old name gets none of its grants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoleId(pub u32);
+
+impl RoleId {
+    /// Stands for every role in a grant.
+    pub const PUBLIC: Self = Self(0);
+    /// Made by the first entry. It cannot be dropped, or lose its login or its powers.
+    pub const ADMINISTRATOR: Self = Self(1);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    pub id: RoleId,
+    /// Never changes, because entries name their actor by it.
+    pub name: String,
+    pub login: bool,
+    pub superuser: bool,
+    /// From [`ClusterKey::seal`]. A role without one cannot log in.
+    pub sealed_verifier: Option<String>,
+    /// The roles whose privileges it inherits. Invariant: there is no cycle.
+    pub member_of: BTreeSet<RoleId>,
+    /// Values that its sessions start with, by setting.
+    pub settings: BTreeMap<String, String>,
+}
+
+impl Role {
+    /// A role with no login and no powers.
+    pub fn new(id: RoleId, name: String) -> Self {
+        Self {
+            id,
+            name,
+            login: false,
+            superuser: false,
+            sealed_verifier: None,
+            member_of: BTreeSet::new(),
+            settings: BTreeMap::new(),
+        }
+    }
+
+    /// What to check a login against, or `None` if the role cannot log in.
+    pub fn verifier(&self, key: &ClusterKey) -> Option<Verifier> {
+        key.open(&self.name, self.sealed_verifier.as_deref().filter(|_| self.login)?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges(u8);
+
+bitflags::bitflags! {
+    impl Privileges: u8 {
+        /// Covers the past too: `AS OF`, `history()` and `diff()`.
+        const SELECT = 1;
+        const INSERT = 2;
+        const UPDATE = 4;
+        const DELETE = 8;
+        const TRUNCATE = 16;
+        const REFERENCES = 32;
+        /// On the schema: making tables and views.
+        const CREATE = 64;
+    }
+}
+
+/// Who may use one table or view. It outlives the table, because the table's past does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub owner: RoleId,
+    /// Invariant: none is empty.
+    pub grants: BTreeMap<RoleId, Privileges>,
+    /// The last name of a dropped table or view.
+    pub dropped_as: Option<String>,
+}
+
+impl Access {
+    pub fn owned_by(owner: RoleId) -> Self {
+        Self { owner, grants: BTreeMap::new(), dropped_as: None }
+    }
+}
+
+impl Catalog {
+    pub fn is_superuser(&self, role: RoleId) -> bool {
+        self.role(role).is_some_and(|role| role.superuser)
+    }
+
+    /// Whether `role` is `group`, or a member of it through any chain.
+    pub fn inherits(&self, role: RoleId, group: RoleId) -> bool {
+        self.any_inherited(role, |inherited| inherited == group)
+    }
+
+    /// The role whose privileges a view reads its sources with, and who may alter a relation.
+    pub fn owner(&self, relation: Space) -> RoleId {
+        self.access(relation).map_or(RoleId::ADMINISTRATOR, |access| access.owner)
+    }
+
+    pub fn owns(&self, role: RoleId, relation: Space) -> bool {
+        self.is_superuser(role) || self.inherits(role, self.owner(relation))
+    }
+
+    /// Whether `role` exists and holds all of `needed` on a table or view, dropped or not.
+    pub fn allows(&self, role: RoleId, relation: Space, needed: Privileges) -> bool {
+        if self.is_superuser(role) {
+            return true;
+        }
+        let Some(access) = self.access(relation) else { return false };
+        let granted = |role| access.grants.get(&role).copied().unwrap_or_default();
+        let mut held = granted(RoleId::PUBLIC);
+        self.any_inherited(role, |inherited| {
+            held |= granted(inherited);
+            inherited == access.owner || held.contains(needed)
+        })
+    }
+
+    /// [`Catalog::allows`] as an error. `name` is the relation as the statement spelt it.
+    pub fn check(
+        &self,
+        role: RoleId,
+        relation: Space,
+        name: &str,
+        needed: Privileges,
+    ) -> Result<(), SqlError> {
+        if self.allows(role, relation, needed) {
+            return Ok(());
+        }
+        let message = format!("permission denied for table {name}");
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// Visits `role`, if it exists, and each role that it inherits, until `found` says to stop.
+    fn any_inherited(&self, role: RoleId, mut found: impl FnMut(RoleId) -> bool) -> bool {
+        let Some(role) = self.role(role) else { return false };
+        // Most checks end here, without allocating.
+        if found(role.id) || role.member_of.iter().any(|&group| found(group)) {
+            return true;
+        }
+        let mut seen = role.member_of.clone();
+        let mut waiting: Vec<RoleId> = seen.iter().copied().collect();
+        while let Some(member) = waiting.pop() {
+            for &group in self.role(member).into_iter().flat_map(|member| &member.member_of) {
+                if seen.insert(group) {
+                    if found(group) {
+                        return true;
+                    }
+                    waiting.push(group);
+                }
+            }
+        }
+        false
+    }
+}

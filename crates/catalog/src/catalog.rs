@@ -1,0 +1,213 @@
+//! Everything that is defined at one position.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use daybook_format::{Position, Space};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, ForeignKey, Index, Role, RoleId, Table, View, spaces};
+
+/// Something that a query can name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relation {
+    Table(Arc<Table>),
+    View(Arc<View>),
+}
+
+impl Relation {
+    pub fn id(&self) -> Space {
+        match self {
+            Self::Table(table) => table.id,
+            Self::View(view) => view.id,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Table(table) => &table.name,
+            Self::View(view) => &view.name,
+        }
+    }
+
+    pub fn as_table(&self) -> Option<&Arc<Table>> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn as_view(&self) -> Option<&Arc<View>> {
+        if let Self::View(view) = self { Some(view) } else { None }
+    }
+}
+
+impl From<Table> for Relation {
+    fn from(table: Table) -> Self {
+        Self::Table(Arc::new(table))
+    }
+}
+
+impl From<View> for Relation {
+    fn from(view: View) -> Self {
+        Self::View(Arc::new(view))
+    }
+}
+
+/// How many numbers have been given out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Issued {
+    spaces: u32,
+    roles: u32,
+}
+
+/// Shared behind an `Arc`, and so immutable. DDL edits a clone, and writes
+/// [`Catalog::changes_since`] the original.
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub(crate) version: Position,
+    pub(crate) issued: Issued,
+    pub(crate) relations: BTreeMap<Space, Relation>,
+    pub(crate) access: BTreeMap<Space, Arc<Access>>,
+    pub(crate) roles: BTreeMap<RoleId, Arc<Role>>,
+    /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
+    undisguised: BTreeMap<Space, Relation>,
+    /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
+    relation_names: BTreeMap<String, Space>,
+    /// Invariant: exactly the names in `roles`.
+    role_names: BTreeMap<String, RoleId>,
+}
+
+impl Catalog {
+    /// The entry that last changed it. Equal versions mean equal catalogs, except for
+    /// [`Position::UNCOMMITTED`], which a transaction's own changes have.
+    pub fn version(&self) -> Position {
+        self.version
+    }
+
+    /// A table or view in the schema `public`.
+    pub fn relation(&self, name: &str) -> Option<&Relation> {
+        self.relations.get(self.relation_names.get(name)?)
+    }
+
+    pub fn relation_by_id(&self, id: Space) -> Option<&Relation> {
+        self.relations.get(&id)
+    }
+
+    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.relation(name)?.as_table()
+    }
+
+    pub fn table_by_id(&self, id: Space) -> Option<&Arc<Table>> {
+        self.relation_by_id(id)?.as_table()
+    }
+
+    /// In order of creation.
+    pub fn relations(&self) -> impl Iterator<Item = &Relation> {
+        self.relations.values()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.relations().filter_map(Relation::as_table)
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.relations().filter_map(Relation::as_view)
+    }
+
+    pub fn index(&self, name: &str) -> Option<(&Arc<Table>, &Index)> {
+        self.tables().find_map(|table| {
+            table.indexes.iter().find(|index| index.name == name).map(|index| (table, index))
+        })
+    }
+
+    /// The foreign keys that point at `parent`, each with the table that has it.
+    pub fn references_to(&self, parent: Space) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        self.tables()
+            .flat_map(|table| table.foreign_keys.iter().map(move |foreign| (table, foreign)))
+            .filter(move |(_, foreign)| foreign.parent == parent)
+    }
+
+    /// The catalog to bind a view's query against: its sources have the names and columns that
+    /// they had when it was written. Other relations keep their ids but cannot be named, so
+    /// this also works on its own result, for a view over a view.
+    pub fn seen_by(&self, view: &View) -> Self {
+        let mut seen = Self { relations: self.relations.clone(), ..Self::default() };
+        seen.version = self.version;
+        seen.undisguised = self.undisguised.clone();
+        for source in &view.sources {
+            let id = source.id;
+            let Some(today) = self.undisguised.get(&id).or(self.relations.get(&id)) else {
+                continue;
+            };
+            seen.undisguised.insert(id, today.clone());
+            seen.relations.insert(id, source.disguise(today));
+            seen.relation_names.insert(source.name.clone(), id);
+        }
+        seen
+    }
+
+    pub fn role(&self, id: RoleId) -> Option<&Role> {
+        self.roles.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Role> {
+        self.role(*self.role_names.get(name)?)
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &Role> {
+        self.roles.values().map(Arc::as_ref)
+    }
+
+    pub fn access(&self, relation: Space) -> Option<&Access> {
+        self.access.get(&relation).map(Arc::as_ref)
+    }
+
+    /// Every relation's owner and grants, dropped relations included.
+    pub fn accesses(&self) -> impl Iterator<Item = (Space, &Access)> {
+        self.access.iter().map(|(&id, access)| (id, access.as_ref()))
+    }
+
+    pub fn new_space(&mut self) -> Space {
+        self.issued.spaces += 1;
+        Space(spaces::FIRST_USER.0 + self.issued.spaces - 1)
+    }
+
+    pub fn new_role_id(&mut self) -> RoleId {
+        self.issued.roles += 1;
+        RoleId(self.issued.roles)
+    }
+
+    /// Adds a relation, or replaces the one with its id. No other may have its name.
+    pub fn put_relation(&mut self, relation: impl Into<Relation>) {
+        let relation = relation.into();
+        let (id, name) = (relation.id(), relation.name().to_owned());
+        if let Some(old) = self.relations.insert(id, relation) {
+            self.relation_names.remove(old.name());
+        }
+        self.relation_names.insert(name, id);
+    }
+
+    /// Removes a relation. Its grants stay, to govern its past.
+    pub fn remove_relation(&mut self, id: Space) {
+        if let Some(old) = self.relations.remove(&id) {
+            self.relation_names.remove(old.name());
+            self.access_mut(id).dropped_as = Some(old.name().to_owned());
+        }
+    }
+
+    /// A relation that had no owner yet is the administrator's.
+    pub fn access_mut(&mut self, relation: Space) -> &mut Access {
+        let fresh = || Arc::new(Access::owned_by(RoleId::ADMINISTRATOR));
+        Arc::make_mut(self.access.entry(relation).or_insert_with(fresh))
+    }
+
+    /// Adds a role, or replaces the one with its id and name.
+    pub fn put_role(&mut self, role: Role) {
+        self.role_names.insert(role.name.clone(), role.id);
+        self.roles.insert(role.id, Arc::new(role));
+    }
+
+    pub fn remove_role(&mut self, id: RoleId) {
+        if let Some(old) = self.roles.remove(&id) {
+            self.role_names.remove(&old.name);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The first entry's writes.
+
+use daybook_format::{Body, Label, Op, Write};
+
+use crate::{Catalog, ClusterKey, Role, RoleId, Verifier};
+
+/// The encoded [`Body`] that gives a new cluster its administrator.
+pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8> {
+    let mut catalog = Catalog::default();
+    let id = catalog.new_role_id();
+    assert_eq!(id, RoleId::ADMINISTRATOR, "the first role is the administrator");
+    catalog.put_role(Role {
+        login: true,
+        superuser: true,
+        sealed_verifier: Some(key.seal(administrator, &Verifier::new(password))),
+        ..Role::new(id, administrator.to_owned())
+    });
+    let changes = catalog.changes_since(&Catalog::default());
+    let writes = changes.iter().map(|change| Write {
+        op: Op::Insert,
+        key: &change.key,
+        value: change.value.as_deref().unwrap_or_default(),
+    });
+    let mut body = Vec::new();
+    Body::encode(Label::default(), writes, &mut body);
+    body
+}

@@ -1,0 +1,29 @@
+//! Tables, views, roles and grants, and how they and their rows are stored.
+//!
+//! The catalog is ordinary keys in [`spaces::CATALOG`], so the past is read with the schema of
+//! its day. Every transaction that changes it also writes [`daybook_format::key::SCHEMA`], whose
+//! version therefore names one [`Catalog`]. Expressions and views are kept as SQL text, and are
+//! bound by the crates above. `docs/schema.md` specifies the bytes.
+
+mod access;
+mod cache;
+mod catalog;
+mod genesis;
+mod record;
+mod rows;
+mod secret;
+pub mod spaces;
+mod table;
+mod view;
+
+pub use access::{Access, Privileges, Role, RoleId};
+pub use cache::CatalogCache;
+pub use catalog::{Catalog, Relation};
+pub use genesis::genesis;
+pub use record::{CATALOG_VERSION, Change};
+pub use rows::encode_key;
+pub use secret::{ClusterKey, Verifier};
+pub use table::{
+    Action, Check, Column, Constraint, EarlierType, ForeignKey, Identity, Index, Table,
+};
+pub use view::{Source, View, ViewColumn};

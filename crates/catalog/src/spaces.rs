@@ -1,0 +1,52 @@
+//! The key spaces that Daybook keeps for itself. No SQL statement can name one as its target.
+
+use std::sync::LazyLock;
+
+use daybook_format::Space;
+use daybook_value::Type;
+
+use crate::{Column, Table};
+
+/// Definitions of tables, views, roles and grants.
+pub const CATALOG: Space = Space(1);
+/// Legal holds: the rows of [`holds`].
+pub const HOLDS: Space = Space(2);
+/// The outcomes of requests that carried an id.
+pub const REQUESTS: Space = Space(3);
+/// The record of who read what.
+pub const READ_LOG: Space = Space(4);
+/// The last value reserved for each identity column.
+pub const IDENTITIES: Space = Space(5);
+/// The retention period.
+pub const RETENTION: Space = Space(6);
+/// Holds no keys. Names `daybook.log` in grants.
+pub const LOG: Space = Space(7);
+/// Holds no keys. Names the schema `public` in grants.
+pub const PUBLIC_SCHEMA: Space = Space(8);
+
+/// The first table, view or index. Each later one takes the next number; none is used twice.
+pub const FIRST_USER: Space = Space(256);
+
+/// The tables in the schema `daybook` that only the administrator reads until they are granted.
+pub const GRANTABLE: [(&str, Space); 3] = [("holds", HOLDS), ("log", LOG), ("reads", READ_LOG)];
+
+/// `daybook.holds(name, position)`.
+pub fn holds() -> &'static Table {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| {
+        Table::system(HOLDS, "holds", &[("name", Type::Text), ("position", Type::Int8)], &[0])
+    });
+    &TABLE
+}
+
+impl Table {
+    /// A table that Daybook itself writes. `key` gives places in `columns`.
+    pub fn system(id: Space, name: &str, columns: &[(&str, Type)], key: &[usize]) -> Self {
+        let mut table = Self::new(id, name.to_owned());
+        for &(name, ty) in columns {
+            table.add_column(Column::new(name.to_owned(), ty));
+        }
+        key.iter().for_each(|&place| table.columns[place].not_null = true);
+        table.key = key.to_vec();
+        table
+    }
+}

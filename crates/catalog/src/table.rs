@@ -1,0 +1,199 @@
+//! A table's definition.
+//!
+//! A column has a *place*, its index in [`Table::columns`] and in a decoded row, and a *cell*,
+//! its number in a stored row. Dropping a column moves later places and no cell, so a stored
+//! row never needs rewriting.
+
+use daybook_format::Space;
+use daybook_value::Type;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// Where its rows are. It stays through renames, and names the table in grants.
+    pub id: Space,
+    pub name: String,
+    /// Invariant: in rising order of cell.
+    pub columns: Vec<Column>,
+    /// The cells in a row written today, those of dropped columns included.
+    pub width: u16,
+    /// The places of the columns that make a row's key. Empty for a hidden key. Never changes,
+    /// except to follow places: a primary key added later is a unique index.
+    pub key: Vec<usize>,
+    /// The name of the constraint that `key` stands for.
+    pub key_name: String,
+    pub indexes: Vec<Index>,
+    /// In order of name, which is the order of testing.
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub cell: u16,
+    pub ty: Type,
+    pub not_null: bool,
+    /// An SQL expression.
+    pub default: Option<String>,
+    pub identity: Option<Identity>,
+    /// The cell of a row written before the column was added, in the column's first type.
+    pub missing: Option<Vec<u8>>,
+    /// The types that it had with another encoding, oldest first.
+    pub earlier: Vec<EarlierType>,
+}
+
+/// A row of at most `width` cells holds the column as `ty`, or as a type earlier still.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierType {
+    pub width: u16,
+    pub ty: Type,
+}
+
+/// How an identity or serial column counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Names its counter. A restart takes a new one, which ends every reservation.
+    pub counter: Space,
+    /// `GENERATED ALWAYS`: statements may not give a value.
+    pub always: bool,
+    pub start: i64,
+    /// Above zero.
+    pub increment: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    /// Where its entries are.
+    pub space: Space,
+    pub name: String,
+    /// Places, in the index's order.
+    pub columns: Vec<usize>,
+    /// The places declared `DESC`, for display. No answer depends on an index's direction.
+    pub descending: Vec<usize>,
+    pub unique: bool,
+    /// The constraint that it enforces, if it was declared as one.
+    pub constraint: Option<Constraint>,
+    /// Whether every row has its entry. Writes maintain an index either way; reads use only a
+    /// valid one.
+    pub valid: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Constraint {
+    PrimaryKey,
+    Unique,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub name: String,
+    /// An SQL expression over the table's columns, by today's names.
+    pub expression: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub name: String,
+    /// Places in this table, in the order of the columns of `parent_key`.
+    pub columns: Vec<usize>,
+    pub parent: Space,
+    /// `parent` itself for its key, or else one of its unique indexes.
+    pub parent_key: Space,
+    pub on_delete: Action,
+    pub on_update: Action,
+}
+
+/// What happens to rows whose parent goes or changes its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+}
+
+impl Column {
+    /// A nullable column with no default. [`Table::add_column`] gives it its cell.
+    pub fn new(name: String, ty: Type) -> Self {
+        Self {
+            name,
+            cell: 0,
+            ty,
+            not_null: false,
+            default: None,
+            identity: None,
+            missing: None,
+            earlier: Vec::new(),
+        }
+    }
+}
+
+impl Table {
+    /// A table with no columns and a hidden key.
+    pub fn new(id: Space, name: String) -> Self {
+        Self {
+            id,
+            name,
+            columns: Vec::new(),
+            width: 0,
+            key: Vec::new(),
+            key_name: String::new(),
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+        }
+    }
+
+    /// The place of the column with this name.
+    pub fn place(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    pub fn index(&self, space: Space) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.space == space)
+    }
+
+    /// The indexes that a read may use.
+    pub fn valid_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| index.valid)
+    }
+
+    /// The places that order the keys in `space`: the table's own, or one of its indexes.
+    pub fn places_of(&self, space: Space) -> Option<&[usize]> {
+        if space == self.id {
+            return Some(&self.key);
+        }
+        self.index(space).map(|index| index.columns.as_slice())
+    }
+
+    /// The declared primary key's name, space and places, whether or not it orders the rows.
+    pub fn primary_key(&self) -> Option<(&str, Space, &[usize])> {
+        if !self.key.is_empty() {
+            return Some((&self.key_name, self.id, &self.key));
+        }
+        let primary = Some(Constraint::PrimaryKey);
+        let index = self.indexes.iter().find(|index| index.constraint == primary)?;
+        Some((&index.name, index.space, &index.columns))
+    }
+
+    /// Appends a column in a new cell, and returns its place.
+    pub fn add_column(&mut self, column: Column) -> usize {
+        self.columns.push(Column { cell: self.width, ..column });
+        self.width += 1;
+        self.columns.len() - 1
+    }
+
+    /// Removes a column that is not in the key, and the indexes and foreign keys that have it.
+    pub fn remove_column(&mut self, place: usize) {
+        assert!(!self.key.contains(&place), "column {place} is in the key of {}", self.name);
+        self.columns.remove(place);
+        self.indexes.retain(|index| !index.columns.contains(&place));
+        self.foreign_keys.retain(|foreign| !foreign.columns.contains(&place));
+        let indexed = self.indexes.iter_mut().flat_map(|i| [&mut i.columns, &mut i.descending]);
+        let foreign = self.foreign_keys.iter_mut().map(|foreign| &mut foreign.columns);
+        for later in indexed.chain(foreign).chain([&mut self.key]).flatten() {
+            *later -= usize::from(*later > place);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A view's definition.
+
+use daybook_format::Space;
+use daybook_value::Type;
+use serde::{Deserialize, Serialize};
+
+use crate::{Relation, Table};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// Holds no keys. Names the view in grants.
+    pub id: Space,
+    pub name: String,
+    /// A query, to be bound against [`crate::Catalog::seen_by`].
+    pub sql: String,
+    /// One for each column of the query, in order. These names replace the query's.
+    pub columns: Vec<ViewColumn>,
+    /// What the names in `sql` meant when it was written.
+    pub sources: Vec<Source>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    pub ty: Type,
+}
+
+/// A table or view as a view first saw it. Later renames and new columns do not reach the view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub id: Space,
+    pub name: String,
+    /// A table's columns, as cell and name. Empty for a view.
+    pub columns: Vec<(u16, String)>,
+}
+
+impl Source {
+    pub fn of(relation: &Relation) -> Self {
+        let columns = relation.as_table().map_or(&[][..], |table| &table.columns);
+        Self {
+            id: relation.id(),
+            name: relation.name().to_owned(),
+            columns: columns.iter().map(|column| (column.cell, column.name.clone())).collect(),
+        }
+    }
+
+    /// Today's relation under the names of that day.
+    pub(crate) fn disguise(&self, today: &Relation) -> Relation {
+        let name = self.name.clone();
+        match today {
+            Relation::View(view) => View { name, ..View::clone(view) }.into(),
+            Relation::Table(table) => {
+                let mut table = Table { name, ..Table::clone(table) };
+                for place in (0..table.columns.len()).rev() {
+                    let column = &mut table.columns[place];
+                    match self.columns.iter().find(|(cell, _)| *cell == column.cell) {
+                        Some((_, name)) => column.name.clone_from(name),
+                        None => table.remove_column(place),
+                    }
+                }
+                table.into()
+            }
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! What a client is told when the store refuses or fails a read.
+
+use daybook_store::StoreError;
+
+use crate::{SqlError, SqlState};
+
+impl From<StoreError> for SqlError {
+    #[cold]
+    fn from(error: StoreError) -> Self {
+        let code = match error {
+            StoreError::BeforeHorizon { .. } => SqlState::BEFORE_HORIZON,
+            StoreError::BeyondTip { .. } => SqlState::BEYOND_COMMIT,
+            StoreError::Backward { .. } => SqlState::INVALID_PARAMETER_VALUE,
+            StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
+            StoreError::DiskFull { .. } => SqlState::DISK_FULL,
+            _ => SqlState::IO_ERROR,
+        };
+        Self::new(code, error.to_string())
+    }
+}
