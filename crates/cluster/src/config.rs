@@ -1,0 +1,178 @@
+//! `cluster.toml`. It holds no secret.
+
+use std::path::Path;
+
+use daybook_format::{ClusterId, LogId, ProjectionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterError, Member, Peer, PublicKey, Roster};
+
+pub(crate) const CONFIG_VERSION: u32 = 1;
+pub const MAX_LOGS: usize = 7;
+pub const MAX_PROJECTIONS: usize = 100;
+
+const PREAMBLE: &str = "\
+# A Daybook cluster. This file holds no secret.
+# Edit [settings] freely; a node reads them when it starts. Change the rest with `daybook member`.
+
+";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub version: u32,
+    #[serde(with = "cluster_id")]
+    pub cluster: ClusterId,
+    /// Verifies the log's checkpoints.
+    pub checkpoint_key: PublicKey,
+    /// Verifies rosters.
+    pub operator_key: PublicKey,
+    #[serde(default)]
+    pub settings: Settings,
+    pub roster: Roster,
+}
+
+/// What an operator may tune.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a projection that has lost the log goes on answering about the past.
+    /// Must be the same on every node.
+    pub stale_after_ms: u64,
+    /// A projection's cache of stored blocks.
+    pub cache_mib: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { stale_after_ms: 10_000, cache_mib: 512 }
+    }
+}
+
+impl Config {
+    pub(crate) fn parse(text: &str, path: &Path) -> Result<Self, ClusterError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let invalid = |error: toml::de::Error| ClusterError::invalid(path, error);
+        let Versioned { version } = toml::from_str(text).map_err(invalid)?;
+        if version != CONFIG_VERSION {
+            let reason = format!("it has version {version}, and this build reads {CONFIG_VERSION}");
+            return Err(ClusterError::invalid(path, reason));
+        }
+        let config: Self = toml::from_str(text).map_err(invalid)?;
+        config.check().map_err(|error| ClusterError::invalid(path, error))?;
+        Ok(config)
+    }
+
+    pub(crate) fn to_text(&self) -> String {
+        format!("{PREAMBLE}{}", toml::to_string(self).expect("a configuration encodes"))
+    }
+
+    pub(crate) fn check(&self) -> Result<(), ClusterError> {
+        let nodes = &self.roster.node;
+        require(
+            nodes.is_sorted_by(|a, b| a.name < b.name)
+                && self.roster.member(Peer::Operator).is_none()
+                && self.roster.logs().enumerate().all(|(index, id)| id.index() == index),
+            "nodes must be listed once each and in order: log1, log2... and then projections",
+        )?;
+        require(
+            (500..=3_600_000).contains(&self.settings.stale_after_ms),
+            "stale_after_ms must be between 500 and 3600000",
+        )?;
+        require(
+            (8..=1 << 22).contains(&self.settings.cache_mib),
+            "cache_mib must be between 8 and 4194304",
+        )?;
+        self.layout().check()
+    }
+
+    pub fn member(&self, name: Peer) -> Result<&Member, ClusterError> {
+        self.roster.member(name).ok_or(ClusterError::NotMember(name))
+    }
+
+    pub fn layout(&self) -> Layout {
+        let addresses = |logs| {
+            let members = self.roster.node.iter().filter(|member| member.name.is_log() == logs);
+            members.map(|member| member.address.clone()).collect()
+        };
+        Layout { logs: addresses(true), projections: addresses(false) }
+    }
+}
+
+/// Where a cluster's nodes listen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub logs: Vec<Address>,
+    pub projections: Vec<Address>,
+}
+
+impl Layout {
+    /// On one machine, projections count up from the base port and log replicas from this far on.
+    pub const LOG_PORT_OFFSET: u16 = 100;
+
+    pub fn loopback(logs: usize, projections: usize, base_port: u16) -> Result<Self, ClusterError> {
+        check_counts(logs, projections)?;
+        require((1..=u16::MAX - 199).contains(&base_port), "the base port must be 1 to 65336")?;
+        let from = |first: u16, count| (first..).take(count).map(Address::loopback).collect();
+        Ok(Self {
+            logs: from(base_port + Self::LOG_PORT_OFFSET, logs),
+            projections: from(base_port, projections),
+        })
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.logs.iter().chain(&self.projections)
+    }
+
+    /// The names that a new cluster gives these addresses.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = (Peer, &Address)> {
+        let logs = (0..).map(|index| Peer::Log(LogId(index))).zip(&self.logs);
+        let projections = (0..).map(|index| Peer::Projection(ProjectionId(index)));
+        logs.chain(projections.zip(&self.projections))
+    }
+
+    pub fn check(&self) -> Result<(), ClusterError> {
+        check_counts(self.logs.len(), self.projections.len())?;
+        self.addresses().try_for_each(|address| {
+            require(
+                self.addresses().filter(|other| *other == address).count() == 1,
+                format_args!("two nodes cannot share the address {address}"),
+            )?;
+            require(
+                !address.ip().is_some_and(|ip| ip.is_unspecified()),
+                format_args!("other nodes cannot connect to {address}; give the machine's address"),
+            )
+        })
+    }
+}
+
+fn check_counts(logs: usize, projections: usize) -> Result<(), ClusterError> {
+    require(
+        logs % 2 == 1 && logs <= MAX_LOGS,
+        format_args!("a cluster has 1, 3, 5 or 7 log replicas, not {logs}"),
+    )?;
+    require(
+        (1..=MAX_PROJECTIONS).contains(&projections),
+        format_args!("a cluster has 1 to {MAX_PROJECTIONS} projections, not {projections}"),
+    )
+}
+
+fn require(holds: bool, otherwise: impl ToString) -> Result<(), ClusterError> {
+    if holds { Ok(()) } else { Err(ClusterError::Layout(otherwise.to_string())) }
+}
+
+mod cluster_id {
+    use daybook_format::ClusterId;
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &ClusterId, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(id.0, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ClusterId, D::Error> {
+        hex::deserialize(deserializer).map(ClusterId)
+    }
+}

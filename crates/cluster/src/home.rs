@@ -1,0 +1,167 @@
+//! A cluster's folder.
+//!
+//! ```text
+//! cluster.toml       the members and settings
+//! admin.url          how the administrator connects
+//! keys/ca.crt        the certificate that nodes and SQL clients trust
+//! keys/operator/     the authority's key, and the originals of the shared keys
+//! keys/NAME/         one node's secrets
+//! NAME/              one node's data
+//! ```
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+
+use crate::{Address, ClusterError, Config, Peer, Secret};
+
+/// The role that a new cluster starts with.
+pub const ADMIN_ROLE: &str = "admin";
+
+const ESCAPED_IN_URL: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+
+/// A file in one member's key folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyFile {
+    Certificate,
+    Tls,
+    /// Seeds the member's own Ed25519 key.
+    Signing,
+    /// Encrypts password verifiers. Projections and the operator hold it.
+    Cluster,
+    /// Seeds the Ed25519 key of the log's checkpoints. Log replicas and the operator hold it.
+    Checkpoint,
+    /// Signs certificates. Only the operator holds it.
+    Authority,
+    /// The administrator's first password. Only the operator holds it.
+    AdminPassword,
+}
+
+impl KeyFile {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Certificate => "tls.crt",
+            Self::Tls => "tls.key",
+            Self::Signing => "signing.key",
+            Self::Cluster => "cluster.key",
+            Self::Checkpoint => "checkpoint.key",
+            Self::Authority => "ca.key",
+            Self::AdminPassword => "admin.password",
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Home {
+    /// Invariant: absolute, and names a file.
+    config: PathBuf,
+}
+
+impl Home {
+    pub fn in_folder(folder: &Path) -> Result<Self, ClusterError> {
+        Self::of_config(&folder.join("cluster.toml"))
+    }
+
+    /// `config` is the configuration file, or the folder that holds it.
+    pub fn of_config(config: &Path) -> Result<Self, ClusterError> {
+        let config = std::path::absolute(config).map_err(ClusterError::file("find", config))?;
+        Ok(Self { config: if config.is_dir() { config.join("cluster.toml") } else { config } })
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.config.parent().expect("an absolute file name has a parent")
+    }
+
+    pub fn config_path(&self) -> &Path {
+        &self.config
+    }
+
+    pub fn admin_url_path(&self) -> PathBuf {
+        self.folder().join("admin.url")
+    }
+
+    pub fn ca_path(&self) -> PathBuf {
+        self.folder().join("keys/ca.crt")
+    }
+
+    pub fn keys_folder(&self, owner: Peer) -> PathBuf {
+        self.folder().join("keys").join(owner.to_string())
+    }
+
+    pub fn key_path(&self, owner: Peer, file: KeyFile) -> PathBuf {
+        self.keys_folder(owner).join(file.name())
+    }
+
+    pub fn data_folder(&self, node: Peer) -> PathBuf {
+        self.folder().join(node.to_string())
+    }
+
+    pub fn config(&self) -> Result<Config, ClusterError> {
+        Config::parse(&Self::read(&self.config)?, &self.config)
+    }
+
+    pub fn save_config(&self, config: &Config) -> Result<(), ClusterError> {
+        config.check()?;
+        Self::write(&self.config, config.to_text().as_bytes())
+    }
+
+    /// Reads a key file, unless other users can too.
+    pub fn key_text(&self, owner: Peer, file: KeyFile) -> Result<String, ClusterError> {
+        let path = self.key_path(owner, file);
+        let mode = fs::metadata(&path).map_err(ClusterError::file("read", &path))?.mode();
+        if file != KeyFile::Certificate && mode & 0o007 != 0 {
+            return Err(ClusterError::Exposed { path });
+        }
+        Self::read(&path)
+    }
+
+    pub fn secret(&self, owner: Peer, file: KeyFile) -> Result<Secret, ClusterError> {
+        Secret::from_file(&self.key_text(owner, file)?).ok_or_else(|| {
+            ClusterError::invalid(&self.key_path(owner, file), "it is not a Daybook key")
+        })
+    }
+
+    pub fn save_key(&self, owner: Peer, file: KeyFile, text: &str) -> Result<(), ClusterError> {
+        Self::write(&self.key_path(owner, file), text.as_bytes())
+    }
+
+    /// A libpq URL for the administrator, with the first password.
+    pub fn admin_url(&self, hosts: &[Address]) -> Result<String, ClusterError> {
+        let password = self.key_text(Peer::Operator, KeyFile::AdminPassword)?;
+        let password = percent_encode(password.trim_end().as_bytes(), NON_ALPHANUMERIC);
+        let hosts = hosts.iter().map(Address::to_string).collect::<Vec<_>>().join(",");
+        let ca = self.ca_path();
+        let ca = percent_encode(ca.as_os_str().as_encoded_bytes(), ESCAPED_IN_URL);
+        Ok(format!(
+            "postgresql://{ADMIN_ROLE}:{password}@{hosts}/daybook?sslmode=verify-full&sslrootcert={ca}"
+        ))
+    }
+
+    pub fn save_admin_url(&self, config: &Config) -> Result<(), ClusterError> {
+        let url = self.admin_url(&config.layout().projections)?;
+        Self::write(&self.admin_url_path(), format!("{url}\n").as_bytes())
+    }
+
+    pub(crate) fn read(path: &Path) -> Result<String, ClusterError> {
+        fs::read_to_string(path).map_err(ClusterError::file("read", path))
+    }
+
+    /// Durably replaces a file with one that only its owner can read, creating its folder.
+    /// Several processes may do so at once.
+    pub fn write(path: &Path, bytes: &[u8]) -> Result<(), ClusterError> {
+        let write = || {
+            let folder = path.parent().expect("a file has a folder");
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+            draft.write_all(bytes)?;
+            draft.as_file().sync_all()?;
+            draft.persist(path)?;
+            fs::File::open(folder)?.sync_all()
+        };
+        write().map_err(ClusterError::file("write", path))
+    }
+}

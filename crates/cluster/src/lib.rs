@@ -1,0 +1,32 @@
+//! Who belongs to a cluster, how they prove it, and how they talk.
+//!
+//! - [`Config`] is `cluster.toml`. Its [`Roster`] lists every member's address and public keys.
+//! - [`Home`] is the folder around that file, and [`Authority`] makes the keys in it.
+//! - [`Membership`] is one member's live view of both.
+//! - [`Network`] carries messages between members. It knows nothing of their contents.
+
+mod address;
+mod authority;
+mod config;
+mod error;
+pub mod frame;
+pub mod handshake;
+mod home;
+mod membership;
+mod network;
+mod peer;
+mod roster;
+mod secret;
+mod tls;
+
+pub use address::Address;
+pub use authority::{Authority, CERTIFICATE_DAYS};
+pub use config::{Config, Layout, MAX_LOGS, MAX_PROJECTIONS, Settings};
+pub use error::ClusterError;
+pub use home::{ADMIN_ROLE, Home, KeyFile};
+pub use membership::Membership;
+pub use network::{Event, Lane, Network, Traffic};
+pub use peer::Peer;
+pub use roster::{Member, Roster};
+pub use secret::{PublicKey, Secret};
+pub use tls::Credentials;

@@ -1,0 +1,143 @@
+//! One member's live view of the cluster: who it is, and whom it may talk to.
+
+use std::sync::Arc;
+
+use daybook_format::ClusterId;
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use tokio::sync::watch;
+
+use crate::{ClusterError, Config, Credentials, Home, KeyFile, Peer, Roster, tls};
+
+pub struct Membership {
+    home: Home,
+    me: Peer,
+    /// As it was at the start. Its roster may since have been replaced.
+    config: Config,
+    roster: watch::Sender<Arc<Roster>>,
+    credentials: watch::Sender<Arc<Credentials>>,
+    /// Held while a file and its copy in memory change together.
+    changing: Mutex<()>,
+}
+
+impl Membership {
+    pub fn load(home: &Home, me: Peer) -> Result<Arc<Self>, ClusterError> {
+        let config = home.config()?;
+        if me != Peer::Operator {
+            config.member(me)?;
+        }
+        let credentials = Credentials::new(home, me, home.key_text(me, KeyFile::Certificate)?)?;
+        let membership = Self {
+            home: home.clone(),
+            me,
+            roster: watch::Sender::new(Arc::new(config.roster.clone())),
+            config,
+            credentials: watch::Sender::new(Arc::new(credentials)),
+            changing: Mutex::new(()),
+        };
+        membership.vouch(me, &membership.credentials().certificate)?;
+        Ok(Arc::new(membership))
+    }
+
+    pub fn me(&self) -> Peer {
+        self.me
+    }
+
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.config.cluster
+    }
+
+    /// The configuration that this process started with. [`Self::roster`] has today's members.
+    pub fn first_config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    pub fn watch_roster(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.subscribe()
+    }
+
+    pub fn credentials(&self) -> Arc<Credentials> {
+        self.credentials.borrow().clone()
+    }
+
+    pub fn watch_credentials(&self) -> watch::Receiver<Arc<Credentials>> {
+        self.credentials.subscribe()
+    }
+
+    /// Checks that a certificate, already known to be the authority's, is `peer`'s today.
+    pub fn vouch(&self, peer: Peer, certificate: &CertificateDer<'_>) -> Result<(), ClusterError> {
+        let key = tls::key_of(certificate, self.cluster(), peer);
+        let key = key.ok_or(ClusterError::WrongName(peer))?;
+        match self.roster.borrow().member(peer) {
+            _ if peer == Peer::Operator => Ok(()),
+            None => Err(ClusterError::NotMember(peer)),
+            Some(member) if member.tls_key == key => Ok(()),
+            Some(_) => Err(ClusterError::Revoked(peer)),
+        }
+    }
+
+    /// Takes up a roster from the network if it is newer, and saves it. It takes effect even
+    /// if saving fails, because a full disk must not keep a revoked key alive.
+    pub fn adopt(&self, roster: Roster) -> Result<(), ClusterError> {
+        let _changing = self.changing.lock();
+        if roster.generation <= self.roster().generation {
+            return Ok(());
+        }
+        if !roster.is_sealed_by(self.cluster(), self.config.operator_key) {
+            return Err(ClusterError::Unsigned);
+        }
+        self.publish(roster.clone());
+        let saved = self.home.config()?;
+        if saved.roster.generation < roster.generation {
+            self.home.save_config(&Config { roster, ..saved })?;
+        }
+        Ok(())
+    }
+
+    /// Checks a renewed certificate, saves it, and uses it for new connections.
+    pub fn install_certificate(&self, pem: String) -> Result<(), ClusterError> {
+        let _changing = self.changing.lock();
+        let credentials = self.check_certificate(pem)?;
+        self.home.save_key(self.me, KeyFile::Certificate, &credentials.pem)?;
+        self.credentials.send_replace(credentials);
+        Ok(())
+    }
+
+    /// Takes up a newer roster or another certificate that someone has put in the folder.
+    pub fn reload(&self) -> Result<(), ClusterError> {
+        let _changing = self.changing.lock();
+        let saved = self.home.config()?;
+        if saved.cluster == self.cluster() && saved.roster.generation > self.roster().generation {
+            self.publish(saved.roster);
+        }
+        let pem = self.home.key_text(self.me, KeyFile::Certificate)?;
+        if pem != self.credentials().pem {
+            self.credentials.send_replace(self.check_certificate(pem)?);
+        }
+        Ok(())
+    }
+
+    fn check_certificate(&self, pem: String) -> Result<Arc<Credentials>, ClusterError> {
+        let credentials = Credentials::new(&self.home, self.me, pem)?;
+        self.vouch(self.me, &credentials.certificate)?;
+        if credentials.key != self.credentials().key {
+            // The key is that of this process's successor.
+            return Err(ClusterError::Revoked(self.me));
+        }
+        tracing::info!("using a renewed certificate");
+        Ok(Arc::new(credentials))
+    }
+
+    fn publish(&self, roster: Roster) {
+        tracing::info!(generation = roster.generation, "the members have changed");
+        self.roster.send_replace(Arc::new(roster));
+    }
+}

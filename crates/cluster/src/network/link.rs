@@ -1,0 +1,183 @@
+//! One open connection: its queue, its reading and writing, and its signs of life.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Buf;
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{Event, Lane, Shared};
+use crate::frame::{self, Splitter};
+use crate::handshake::Connection;
+use crate::{Peer, Roster};
+
+/// A queue this long takes no more. The cores' own windows are far smaller.
+const QUEUE_BYTES: usize = 32 << 20;
+/// A buffer that has grown past this is freed after its write.
+const KEPT_BYTES: usize = 1 << 20;
+
+/// A side that has nothing to write for a whole beat writes an empty frame.
+const BEAT: Duration = Duration::from_millis(300);
+/// TCP's own retries back off for minutes, so after this many silent beats a new connection is
+/// the quicker way to notice that the network has healed.
+const SILENT_BEATS: u32 = 5;
+
+/// The first byte of a frame.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum Kind {
+    Message,
+    Roster,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    queue: Mutex<Vec<u8>>,
+    filled: Notify,
+    closed: Notify,
+}
+
+impl Outbox {
+    /// Returns whether there was room.
+    pub fn push(&self, kind: Kind, message: &impl Serialize) -> bool {
+        let mut queue = self.queue.lock();
+        let room = queue.len() < QUEUE_BYTES;
+        if room {
+            frame::put(&mut queue, &(kind as u8, message));
+            drop(queue);
+            self.filled.notify_one();
+        }
+        room
+    }
+
+    pub fn close(&self) {
+        self.closed.notify_one();
+    }
+}
+
+struct Link<'a> {
+    shared: &'a Shared,
+    outbox: &'a Outbox,
+    peer: Peer,
+    /// Since the last beat.
+    heard: AtomicBool,
+    wrote: AtomicBool,
+    /// The driver is behind, so the socket is not being read, and silence means nothing.
+    stalled: AtomicBool,
+}
+
+/// Runs a connection, and returns why it ended.
+pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
+    let Connection { peer, lane, certificate, stream } = connection;
+    let (heard, wrote, stalled) = Default::default();
+    let link = Link { shared, outbox, peer, heard, wrote, stalled };
+    let (reader, writer) = tokio::io::split(stream);
+    let Err(reason) = tokio::select! {
+        biased;
+        failure = link.write(writer) => failure,
+        failure = link.read(reader) => failure,
+        failure = link.supervise(lane, &certificate) => failure,
+    };
+    reason
+}
+
+impl Link<'_> {
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut bytes = Vec::new();
+        loop {
+            self.outbox.filled.notified().await;
+            std::mem::swap(&mut bytes, &mut *self.outbox.queue.lock());
+            if bytes.is_empty() {
+                continue;
+            }
+            writer.write_all(&bytes).await?;
+            writer.flush().await?;
+            self.wrote.store(true, Relaxed);
+            self.shared.traffic.writes.fetch_add(1, Relaxed);
+            self.shared.traffic.sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            bytes.clear();
+            bytes.shrink_to(KEPT_BYTES);
+        }
+    }
+
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let mut frames = Splitter::default();
+        loop {
+            frames.fill(&mut reader).await?;
+            self.heard.store(true, Relaxed);
+            while let Some(mut message) = frames.next()? {
+                self.shared.traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
+                match message.try_get_u8() {
+                    Err(_empty) => {}
+                    Ok(kind) if kind == Kind::Roster as u8 => self.adopt(frame::decode(&message)?),
+                    Ok(_) => {
+                        self.stalled.store(true, Relaxed);
+                        let event = Event::Message { from: self.peer, message };
+                        self.shared.events.send(event).await.map_err(io::Error::other)?;
+                        self.stalled.store(false, Relaxed);
+                    }
+                }
+            }
+        }
+    }
+
+    fn adopt(&self, roster: Roster) {
+        let (membership, peer) = (self.shared.membership.clone(), self.peer);
+        if roster.generation > membership.roster().generation {
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = membership.adopt(roster) {
+                    tracing::warn!(%peer, %error, "cannot keep the members that a peer sent");
+                }
+            });
+        }
+    }
+
+    /// Keeps the beat, passes each new roster on, and ends the link if its key is revoked.
+    async fn supervise(
+        &self,
+        lane: Lane,
+        certificate: &CertificateDer<'_>,
+    ) -> io::Result<Infallible> {
+        let mut rosters = self.shared.membership.watch_roster();
+        rosters.mark_changed();
+        let mut beats = interval(BEAT);
+        // A pause of this process is no evidence against the peer.
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut silent = 0;
+        loop {
+            tokio::select! {
+                _ = beats.tick() => silent = self.beat(silent)?,
+                _ = rosters.changed() => {
+                    self.shared.membership.vouch(self.peer, certificate).map_err(io::Error::other)?;
+                    let roster = self.shared.membership.roster();
+                    if lane == Lane::Main && roster.generation > 1 {
+                        self.outbox.push(Kind::Roster, &*roster);
+                    }
+                }
+                () = self.outbox.closed.notified() => return Err(io::Error::other("replaced")),
+            }
+        }
+    }
+
+    /// Takes and returns the count of silent beats.
+    fn beat(&self, silent: u32) -> io::Result<u32> {
+        if !self.wrote.swap(false, Relaxed) {
+            self.outbox.queue.lock().extend_from_slice(&frame::EMPTY);
+            self.outbox.filled.notify_one();
+        }
+        if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {
+            Ok(0)
+        } else if silent + 1 < SILENT_BEATS {
+            Ok(silent + 1)
+        } else {
+            Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"))
+        }
+    }
+}

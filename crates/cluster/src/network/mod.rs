@@ -1,0 +1,181 @@
+//! Messages between nodes.
+//!
+//! Each pair of nodes keeps one connection for each [`Lane`]. Within a connection, messages
+//! arrive in order. One that is sent with no connection, or into a full queue, is dropped: the
+//! cores above expect that, and are told when a connection comes or goes.
+//!
+//! There are only tasks here, no threads, so on a single-threaded runtime a message goes from the
+//! socket to the core and its answer back to a socket without waking another thread.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::handshake::{self, Connection, HandshakeError};
+use crate::{Member, Membership, Peer};
+
+mod link;
+
+use link::{Kind, Outbox};
+
+/// When this many events wait for the driver, sockets are no longer read.
+const EVENT_QUEUE: usize = 256;
+const FIRST_RETRY: Duration = Duration::from_millis(10);
+const LAST_RETRY: Duration = Duration::from_millis(150);
+/// A refusal needs an operator, so asking again soon is pointless.
+const REFUSED_RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// Everything that someone is waiting for.
+    Main,
+    /// Old entries and files, which must not hold up a heartbeat.
+    Bulk,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// `from` is proven by its certificate. [`crate::frame::decode`] reads the message.
+    Message { from: Peer, message: Bytes },
+    /// The main lane has opened.
+    Connected(Peer),
+    /// The main lane has closed or fallen silent. Messages may have been lost.
+    Disconnected(Peer),
+}
+
+/// Totals since the process started.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub writes: AtomicU64,
+    pub dropped_messages: AtomicU64,
+    pub connections: AtomicU64,
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    membership: Arc<Membership>,
+    events: mpsc::Sender<Event>,
+    open: Mutex<BTreeMap<(Peer, Lane), Arc<Outbox>>>,
+    /// Why each peer that answers was not connected to.
+    refusals: Mutex<BTreeMap<Peer, String>>,
+    traffic: Traffic,
+}
+
+impl Network {
+    /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
+    pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
+        let (events, receiver) = mpsc::channel(EVENT_QUEUE);
+        let (open, refusals, traffic) = Default::default();
+        let network = Self(Arc::new(Shared { membership, events, open, refusals, traffic }));
+        tokio::spawn(network.clone().follow_roster());
+        (network, receiver)
+    }
+
+    /// Queues a message. All that are queued when the caller next yields leave in one write.
+    pub fn send(&self, to: Peer, lane: Lane, message: &impl Serialize) {
+        let outbox = self.0.open.lock().get(&(to, lane)).cloned();
+        if !outbox.is_some_and(|outbox| outbox.push(Kind::Message, message)) {
+            self.0.traffic.dropped_messages.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Carries messages over a connection until it fails, or a newer one replaces it.
+    pub async fn serve(&self, connection: Connection) {
+        let (peer, lane) = (connection.peer, connection.lane);
+        let outbox = Arc::new(Outbox::default());
+        let older = self.0.open.lock().insert((peer, lane), outbox.clone());
+        self.0.traffic.connections.fetch_add(1, Relaxed);
+        self.0.refusals.lock().remove(&peer);
+        if let Some(older) = older {
+            older.close();
+            self.announce(lane, Event::Disconnected(peer)).await;
+        }
+        tracing::debug!(%peer, ?lane, "connected");
+        self.announce(lane, Event::Connected(peer)).await;
+
+        let reason = link::run(&self.0, connection, &outbox).await;
+        let is_this = |_: &_, open: &mut _| Arc::ptr_eq(open, &outbox);
+        if self.0.open.lock().extract_if(.., is_this).count() > 0 {
+            if lane == Lane::Main {
+                tracing::info!(%peer, %reason, "lost a connection");
+            }
+            self.announce(lane, Event::Disconnected(peer)).await;
+        }
+    }
+
+    /// The peers whose main lane is open.
+    pub fn connected(&self) -> Vec<Peer> {
+        let open = self.0.open.lock();
+        open.keys().filter(|(_, lane)| *lane == Lane::Main).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Peers that answer but cannot be connected to, each with the reason.
+    pub fn refusals(&self) -> BTreeMap<Peer, String> {
+        self.0.refusals.lock().clone()
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.0.traffic
+    }
+
+    async fn announce(&self, lane: Lane, event: Event) {
+        if lane == Lane::Main {
+            // The driver is gone only while the process stops.
+            _ = self.0.events.send(event).await;
+        }
+    }
+
+    /// Keeps dialling exactly the roster's lesser members.
+    async fn follow_roster(self) {
+        let mut rosters = self.0.membership.watch_roster();
+        let mut dialled = BTreeSet::new();
+        loop {
+            let roster = rosters.borrow_and_update().clone();
+            for &Member { name, .. } in &roster.node {
+                if name < self.0.membership.me() && dialled.insert(name) {
+                    tokio::spawn(self.clone().dial(name, Lane::Main));
+                    tokio::spawn(self.clone().dial(name, Lane::Bulk));
+                }
+            }
+            if rosters.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Ends when `peer` leaves the roster. A name that has left never returns.
+    async fn dial(self, peer: Peer, lane: Lane) {
+        let mut retry = FIRST_RETRY;
+        while self.0.membership.roster().member(peer).is_some() {
+            match handshake::dial(&self.0.membership, peer, lane).await {
+                Ok(connection) => {
+                    self.serve(connection).await;
+                    retry = FIRST_RETRY;
+                }
+                Err(HandshakeError::Unreachable(_)) => {
+                    self.0.refusals.lock().remove(&peer);
+                    retry = LAST_RETRY.min(retry * 2);
+                }
+                Err(refusal) => {
+                    let reason = refusal.to_string();
+                    if self.0.refusals.lock().insert(peer, reason.clone()) != Some(reason) {
+                        tracing::warn!(%peer, reason = %refusal, "cannot connect");
+                    }
+                    retry = REFUSED_RETRY;
+                }
+            }
+            tokio::time::sleep(retry).await;
+        }
+        self.0.refusals.lock().remove(&peer);
+    }
+}

@@ -1,0 +1,91 @@
+//! The list of a cluster's members.
+//!
+//! A node trusts the roster in its own `cluster.toml`. It takes another from the network only
+//! if the operator signed it and its generation is higher, so any node can pass one on.
+
+use daybook_format::{ClusterId, LogId, ProjectionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Peer, PublicKey, Secret};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    /// Rises with each change.
+    pub generation: u64,
+    #[serde(with = "hex")]
+    pub signature: Vec<u8>,
+    /// Invariant: sorted by name, without repeats, and the log replicas have no gaps.
+    pub node: Vec<Member>,
+    /// Former members. Their keys open no connection, but what they signed still verifies.
+    #[serde(default)]
+    pub retired: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: Peer,
+    /// Its one port, for other nodes, SQL and HTTP.
+    pub address: Address,
+    /// The DER `SubjectPublicKeyInfo` of its certificate. A renewal keeps it.
+    #[serde(with = "hex")]
+    pub tls_key: Vec<u8>,
+    pub signing_key: PublicKey,
+}
+
+impl Roster {
+    pub fn member(&self, name: Peer) -> Option<&Member> {
+        self.node.iter().find(|member| member.name == name)
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = LogId> {
+        self.node.iter().filter_map(|member| match member.name {
+            Peer::Log(id) => Some(id),
+            _ => None,
+        })
+    }
+
+    pub fn projections(&self) -> impl Iterator<Item = ProjectionId> {
+        self.node.iter().filter_map(|member| match member.name {
+            Peer::Projection(id) => Some(id),
+            _ => None,
+        })
+    }
+
+    /// A name that no projection has had.
+    pub fn next_projection(&self) -> ProjectionId {
+        let used = self.node.iter().chain(&self.retired).filter_map(|member| match member.name {
+            Peer::Projection(id) => Some(id.0.saturating_add(1)),
+            _ => None,
+        });
+        ProjectionId(used.max().unwrap_or(0))
+    }
+
+    /// Revokes a member's keys, if it has any.
+    pub fn retire(&mut self, name: Peer) {
+        self.retired.extend(self.node.extract_if(.., |member| member.name == name));
+    }
+
+    /// Adds a member, retiring any other of its name.
+    pub fn admit(&mut self, member: Member) {
+        self.retire(member.name);
+        self.node.push(member);
+        self.node.sort_by_key(|member| member.name);
+    }
+
+    /// Makes this the next generation.
+    pub(crate) fn seal(&mut self, cluster: ClusterId, operator: &Secret) {
+        self.generation += 1;
+        self.signature = operator.sign(&self.signed_bytes(cluster));
+    }
+
+    pub(crate) fn is_sealed_by(&self, cluster: ClusterId, operator: PublicKey) -> bool {
+        operator.verifies(&self.signed_bytes(cluster), &self.signature)
+    }
+
+    fn signed_bytes(&self, cluster: ClusterId) -> Vec<u8> {
+        let signed = ("daybook roster 1", cluster, self.generation, &self.node, &self.retired);
+        postcard::to_stdvec(&signed).expect("a roster encodes")
+    }
+}
