@@ -1,0 +1,133 @@
+//! Who a replica is, and its timeouts and sizes.
+
+use std::time::Duration;
+
+use daybook_format::{ClusterId, LogId};
+
+/// The most log replicas that a cluster can have.
+pub const MAX_REPLICAS: usize = 9;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cluster: ClusterId,
+    pub id: LogId,
+    /// How many log replicas the cluster has.
+    pub replicas: usize,
+    /// Names this boot of this machine. A marker from another boot is ignored.
+    pub boot: u128,
+    /// Incarnations are drawn from it, so it must be fresh and random at every start.
+    pub seed: u64,
+    pub timing: Timing,
+    pub sizes: Sizes,
+}
+
+impl Config {
+    /// A configuration with the default timeouts and sizes.
+    pub fn new(cluster: ClusterId, id: LogId, replicas: usize, boot: u128, seed: u64) -> Self {
+        Self {
+            cluster,
+            id,
+            replicas,
+            boot,
+            seed,
+            timing: Timing::default(),
+            sizes: Sizes::default(),
+        }
+    }
+
+    /// Every replica but this one.
+    pub(crate) fn peers(&self) -> impl Iterator<Item = LogId> + use<> {
+        let id = self.id;
+        (0..self.replicas as u8).map(LogId).filter(move |&peer| peer != id)
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.replicas / 2 + 1
+    }
+}
+
+/// Timeouts. They affect progress only, never safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How often a leader and a feed speak when they have nothing to say.
+    pub heartbeat: Duration,
+    /// How long a leader may be silent before it is replaced.
+    pub election: Duration,
+    /// How long to wait before trying a full disk, or another peer for a repair.
+    pub retry: Duration,
+    /// The pause after the scrub has checked [`Sizes::message_bytes`] of entries.
+    pub scrub_pause: Duration,
+    /// The pause before each pass of the scrub over the whole log.
+    pub scrub_rest: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election: Duration::from_millis(550),
+            retry: Duration::from_millis(250),
+            scrub_pause: Duration::from_millis(100),
+            scrub_rest: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Bounds on memory, messages and files. One entry may pass any of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The first segment. Each is four times the last, up to `segment_bytes`.
+    pub first_segment_bytes: usize,
+    pub segment_bytes: usize,
+    /// Entries that are compressed, and so read, together.
+    pub block_bytes: usize,
+    /// Entries in one message.
+    pub message_bytes: usize,
+    /// Entries sent to one follower that it has not yet synced.
+    pub follower_window_bytes: usize,
+    /// Entries sent on one feed that the projection has not yet reported.
+    pub feed_window_bytes: usize,
+    /// Recent entries kept in memory.
+    pub cache_bytes: usize,
+    /// With this much uncommitted, the leader refuses proposals as busy.
+    pub uncommitted_bytes: usize,
+    /// With this much waiting for its own disk, a replica takes no more entries.
+    pub unwritten_bytes: usize,
+    /// Written keys that the leader remembers, to certify proposals.
+    pub certifier_keys: usize,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self {
+            first_segment_bytes: 1 << 20,
+            segment_bytes: 64 << 20,
+            block_bytes: 128 << 10,
+            message_bytes: 1 << 20,
+            follower_window_bytes: 16 << 20,
+            feed_window_bytes: 8 << 20,
+            cache_bytes: 64 << 20,
+            uncommitted_bytes: 32 << 20,
+            unwritten_bytes: 256 << 20,
+            certifier_keys: 1 << 20,
+        }
+    }
+}
+
+impl Sizes {
+    /// Small enough that a few hundred entries reach sealing, reads from disk and every bound.
+    pub fn tiny() -> Self {
+        Self {
+            first_segment_bytes: 2 << 10,
+            segment_bytes: 8 << 10,
+            block_bytes: 512,
+            message_bytes: 2 << 10,
+            follower_window_bytes: 8 << 10,
+            feed_window_bytes: 8 << 10,
+            cache_bytes: 8 << 10,
+            uncommitted_bytes: 16 << 10,
+            unwritten_bytes: 64 << 10,
+            certifier_keys: 256,
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Messages between log replicas.
+
+use bytes::Bytes;
+use daybook_format::protocol::Stretch;
+use daybook_format::{Hash, Incarnation, Position, Term, Timestamp, Tip};
+use serde::{Deserialize, Serialize};
+
+/// A message from one replica to another. The transport authenticates the sender.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft { term: Term, incarnation: Incarnation, says: Says },
+    Fetch(Fetch),
+    Fetched { ask: u64, found: Found },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Says {
+    Canvass(Canvass),
+    Ballot(Ballot),
+    Append(Append),
+    Ack(Ack),
+    /// Your term is over. Mine is on the envelope.
+    Outdated,
+    /// My log has named a later incarnation of you than this one.
+    Retired(Incarnation),
+    /// From the leader: stand for election now.
+    TakeOver,
+    /// From the leader: I have stopped leading.
+    Resigned,
+}
+
+/// Asks for a vote in the sender's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Canvass {
+    /// If set, this is a pre-vote: it only asks whether a vote in the next term would be given.
+    pub poll: Option<u64>,
+    pub last_term: Term,
+    pub last: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub to: Incarnation,
+    pub poll: Option<u64>,
+    pub granted: bool,
+    pub confirmed: bool,
+    pub blank: bool,
+    pub clock: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// Rises within a term. An answer that echoes it was sent after the round began.
+    pub round: u64,
+    /// Rises each time that the leader rewinds this follower, so that one gap costs one rewind.
+    pub attempt: u64,
+    pub commit: Position,
+    /// The leader's last roster entry. An unconfirmed follower that answers promises to stay
+    /// unconfirmed until it holds that entry.
+    pub roster_at: Position,
+    pub before: Tip,
+    pub after: Tip,
+    /// The batch from `before` to `after`, or one piece of it. A very large entry goes in
+    /// pieces, so that the follower keeps hearing from its leader.
+    pub piece: Bytes,
+    pub piece_offset: usize,
+    pub batch_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub to: Incarnation,
+    pub round: u64,
+    /// The follower's disk holds the leader's log up to here.
+    pub durable: Position,
+    pub rewind: Option<Rewind>,
+    pub confirmed: bool,
+    /// Its disk is full or far behind, and it wants no entries.
+    pub stalled: bool,
+    pub clock: Timestamp,
+}
+
+/// An append of this attempt did not join on. Send again from `after`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rewind {
+    pub attempt: u64,
+    pub after: Position,
+}
+
+/// Asks for the first entries of `after + 1..=last`, to replace damaged ones. They must be
+/// committed, unless the peer's log has `hash` at `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub ask: u64,
+    pub after: Position,
+    pub last: Position,
+    pub hash: Option<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Found {
+    Entries(Stretch),
+    /// The peer does not have them. It has committed an entry of `committed_term`.
+    Absent {
+        committed_term: Term,
+    },
+    /// The peer may have had them, but cannot read them.
+    Damaged,
+}

@@ -1,0 +1,101 @@
+//! A replica's account of itself, for operators and metrics.
+
+use std::fmt;
+
+use daybook_format::{Incarnation, LogId, Position, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub role: Role,
+    pub term: Term,
+    pub leader: Option<LogId>,
+    pub incarnation: Option<Incarnation>,
+    /// Whether it counts toward a majority and serves projections. If not, it is recovering.
+    pub confirmed: bool,
+    pub commit: Position,
+    pub durable: Position,
+    pub last: Position,
+    pub sealed_segments: usize,
+    pub open_segments: usize,
+    pub feeds: usize,
+    /// What is wrong, each with the next move in its `Display`.
+    pub troubles: Vec<Trouble>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It found damage as it started, and takes no part until a peer has supplied the entries.
+    Mending,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    DiskFull,
+    /// Entries after this position cannot be read here.
+    Damaged {
+        after: Position,
+    },
+    /// There is no leader, and the replicas that answer are not a quorum.
+    NoQuorum {
+        confirmed: Vec<LogId>,
+        unconfirmed: Vec<LogId>,
+        silent: Vec<LogId>,
+    },
+    /// Most disks are empty, so acknowledged entries may be gone.
+    MajorityBlank {
+        blank: Vec<LogId>,
+    },
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |ids: &[LogId]| ids.iter().map(LogId::to_string).collect::<Vec<_>>().join(", ");
+        match self {
+            Self::DiskFull => write!(f, "the disk is full; free some space and writing resumes"),
+            Self::Damaged { after } => write!(
+                f,
+                "entries after position {after} are damaged and are being fetched from a peer; \
+                 if this lasts, start the other replicas or restore from a backup"
+            ),
+            Self::NoQuorum { unconfirmed, silent, .. } if unconfirmed.is_empty() => {
+                write!(f, "no majority answers; start or reconnect {}", list(silent))
+            }
+            Self::NoQuorum { unconfirmed, silent, .. } => write!(
+                f,
+                "{} cannot vouch for what was on disk, so electing a leader needs a majority \
+                 without them, or every replica; start or reconnect {}. If a disk is really lost, \
+                 start its replica with an empty folder, but never do that for one that is only \
+                 out of reach",
+                list(unconfirmed),
+                list(silent)
+            ),
+            Self::MajorityBlank { blank } => write!(
+                f,
+                "{} have empty disks, so acknowledged writes may be lost and no leader will be \
+                 elected; bring a disk back, or restore from a backup",
+                list(blank)
+            ),
+        }
+    }
+}
+
+/// Totals since this process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub elections_started: u64,
+    pub proposals_accepted: u64,
+    pub rows_rebased: u64,
+    pub refused_conflict: u64,
+    pub refused_too_old: u64,
+    pub refused_busy: u64,
+    pub refused_malformed: u64,
+    pub syncs: u64,
+    pub segments_sealed: u64,
+    pub segments_repaired: u64,
+    pub scrub_passes: u64,
+}
