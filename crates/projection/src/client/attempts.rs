@@ -1,0 +1,189 @@
+//! Getting one transaction committed, through conflicts and changes of leader.
+
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::{Label, Position, Refusal, Time};
+use daybook_store::{Reader, View};
+
+use super::waits::Waits;
+use crate::desk::Verdict;
+use crate::{Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
+
+/// After this many conflicts, a transaction asks the leader for a turn.
+const TURN_AFTER: u32 = 2;
+/// However long it takes to run, a transaction gets this many runs before it gives up.
+const LEAST_RUNS: u32 = 4;
+/// How long to wait for an entry that the leader named, and that may never commit.
+const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finish {
+    /// Its entry is at this position, and this projection has applied it.
+    Committed(Position),
+    /// It wrote nothing, and its reads are true at this position, which is fresh.
+    Held(Position),
+    /// Something that it read has changed. Nothing was written. Begin again.
+    RunAgain,
+}
+
+/// The runs of one transaction. Make it after the transaction's first request has arrived.
+pub struct Attempts {
+    waits: Waits,
+    /// The next run must see this position.
+    floor: Position,
+    /// A position at or after a commit point that was asked for during this transaction.
+    fresh: Option<Position>,
+    conflicts: u32,
+    first_conflict: Option<Time>,
+    begun: Time,
+    turn: Option<u64>,
+}
+
+impl Projection {
+    /// Starts a transaction. All of its waits together take at most `wait_limit`.
+    pub fn attempts(&self, wait_limit: Duration) -> Attempts {
+        Attempts {
+            waits: Waits::new(self, wait_limit),
+            floor: Position::ORIGIN,
+            fresh: None,
+            conflicts: 0,
+            first_conflict: None,
+            begun: Time::default(),
+            turn: None,
+        }
+    }
+}
+
+impl Attempts {
+    /// Starts a run at the applied position, once that has reached `floor`. It may be stale,
+    /// so no result may leave before `confirm` or `finish` has passed it.
+    pub async fn begin(&mut self, floor: Position) -> Result<Transaction, ReadError> {
+        let view = self.waits.at_least(floor.max(self.floor)).await?;
+        self.begun = self.waits.now();
+        Ok(Transaction::new(view.latest()))
+    }
+
+    /// Starts a run at a fresh commit point, so that its results may leave as they come.
+    pub async fn begin_fresh(&mut self, floor: Position) -> Result<Transaction, ReadError> {
+        self.fresh_view().await?;
+        self.begin(floor).await
+    }
+
+    /// Gives later waits their whole limit again: for the next statement of an open transaction.
+    pub fn set_wait_limit(&mut self, wait_limit: Duration) {
+        (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
+    }
+
+    async fn fresh_view(&mut self) -> Result<View, ReadError> {
+        let view = match self.fresh {
+            Some(fresh) => self.waits.applied(fresh).await?,
+            None => self.waits.fresh(Position::ORIGIN).await?,
+        };
+        self.floor = self.floor.max(*self.fresh.get_or_insert(view.tip().position));
+        Ok(view)
+    }
+
+    /// A fresh position at which everything read so far is true, or `None` if the transaction
+    /// must run again. A run begun after this call always passes, at no cost.
+    pub async fn confirm(&mut self, run: &Transaction) -> Result<Option<Position>, ReadError> {
+        if self.fresh.is_some_and(|fresh| fresh <= run.position()) || planted("stale-no-op") {
+            return Ok(Some(run.position()));
+        }
+        let view = self.fresh_view().await?;
+        Ok(run.holds_in(&view, run.position())?.then_some(view.tip().position))
+    }
+
+    /// Commits the run's writes or, if it has none, confirms its reads.
+    pub async fn finish(
+        &mut self,
+        run: &Transaction,
+        label: Label<'_>,
+    ) -> Result<Finish, CommitError> {
+        if !run.has_writes() {
+            self.end_turn();
+            return Ok(self.confirm(run).await?.map_or(Finish::RunAgain, Finish::Held));
+        }
+        let run_time = self.waits.now().since(self.begun);
+        let mut proposal = run.proposal(label)?;
+        loop {
+            proposal.turn = self.turn.take();
+            let verdict =
+                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal.clone(), by));
+            let newer = match verdict.await.unwrap_or(Verdict::Unknown) {
+                Verdict::Committed(position) => return Ok(Finish::Committed(position)),
+                Verdict::Unknown => return Err(CommitError::Unknown),
+                Verdict::Refused(Refusal::Malformed) => return Err(TooLarge.into()),
+                Verdict::Refused(Refusal::Conflict { with }) => {
+                    self.waits.try_applied(with, UNCOMMITTED_WAIT).await;
+                    return self.conflicted(run, run_time).await;
+                }
+                Verdict::Refused(Refusal::TooOld { oldest }) => {
+                    reached("snapshot-too-old");
+                    self.waits.try_applied(oldest, UNCOMMITTED_WAIT).await
+                }
+                Verdict::Refused(Refusal::Busy) => {
+                    let next = self.waits.projection.view().tip().position.next();
+                    self.waits.try_applied(next, TICK).await;
+                    None
+                }
+                Verdict::Lost => None,
+            };
+            self.waits.go_on(Awaited::Leader)?;
+            if let Some(view) = newer.filter(|view| view.tip().position > proposal.snapshot) {
+                let holds = run.holds_in(&view, proposal.snapshot).map_err(ReadError::from)?;
+                if !holds && !planted("too-old-unchecked") {
+                    return self.conflicted(run, run_time).await;
+                }
+                proposal.snapshot = view.tip().position;
+            }
+        }
+    }
+
+    async fn conflicted(
+        &mut self,
+        run: &Transaction,
+        run_time: Duration,
+    ) -> Result<Finish, CommitError> {
+        let now = self.waits.now();
+        self.conflicts += 1;
+        let trying_for = now.since(*self.first_conflict.get_or_insert(now));
+        let overdue = self.conflicts >= LEAST_RUNS && trying_for >= self.waits.limit;
+        if overdue || self.waits.left.is_zero() {
+            return Err(CommitError::Conflict { conflicts: self.conflicts });
+        }
+        if self.conflicts >= TURN_AFTER {
+            self.take_turn(run, run_time.saturating_mul(2) + UNCOMMITTED_WAIT).await;
+        }
+        Ok(Finish::RunAgain)
+    }
+
+    async fn take_turn(&mut self, run: &Transaction, hold: Duration) {
+        let (reads, turn) = (run.all_reads(), &mut self.turn);
+        // Some of the limit is kept for the commit itself.
+        let granted = self.waits.reply(self.waits.left.mul_f64(0.9), |desk, by| {
+            let (number, reply) = desk.ask_turn(reads, hold, by);
+            *turn = Some(number);
+            reply
+        });
+        match granted.await {
+            Some(last) => {
+                reached("turn-taken");
+                self.waits.try_applied(last, UNCOMMITTED_WAIT).await;
+            }
+            None => self.end_turn(),
+        }
+    }
+
+    fn end_turn(&mut self) {
+        if let Some(turn) = self.turn.take() {
+            self.waits.leave(|desk| desk.end_turn(turn));
+        }
+    }
+}
+
+impl Drop for Attempts {
+    fn drop(&mut self) {
+        self.end_turn();
+    }
+}

@@ -1,0 +1,12 @@
+//! The clients' side of a projection: reads at a position, and transactions.
+
+mod attempts;
+mod overlay;
+mod read;
+mod read_set;
+mod transaction;
+mod waits;
+
+pub use attempts::{Attempts, Finish};
+pub use read::ReadAt;
+pub use transaction::{Savepoint, Transaction};

@@ -1,0 +1,99 @@
+//! Choosing the position of a read, and waiting for it or refusing.
+
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::{Answer, Query};
+use daybook_format::{LogId, Position, Timestamp};
+use daybook_store::{Snapshot, View};
+
+use super::waits::Waits;
+use crate::{Awaited, Projection, ReadError};
+
+/// How long one message may go unanswered before it is sent again.
+const RESEND_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadAt {
+    /// After every write that was acknowledged, anywhere, before the read began.
+    Fresh,
+    AtLeast(Position),
+    AsOf(Position),
+    /// The last position whose entry's time is not after this.
+    AsOfTime(Timestamp),
+}
+
+impl Projection {
+    /// A snapshot to answer from. It stays exact for as long as it is held.
+    pub async fn read(&self, at: ReadAt, wait_limit: Duration) -> Result<Snapshot, ReadError> {
+        let mut waits = Waits::new(self, wait_limit);
+        match at {
+            ReadAt::Fresh => Ok(waits.fresh(Position::ORIGIN).await?.latest()),
+            ReadAt::AtLeast(floor) => Ok(waits.at_least(floor).await?.latest()),
+            ReadAt::AsOf(position) => retained(waits.at_least(position).await?, position),
+            ReadAt::AsOfTime(time) => {
+                let view = past(&mut waits, time).await?;
+                let position = view.position_at(time)?;
+                retained(view, position)
+            }
+        }
+    }
+
+    /// Puts a question about committed entries to the log replicas, until one answers it.
+    /// The answer is never [`Answer::Unavailable`].
+    pub async fn ask_log(&self, query: Query, wait_limit: Duration) -> Result<Answer, ReadError> {
+        let mut waits = Waits::new(self, wait_limit);
+        let (logs, first) = (self.0.config.logs, self.0.gauges.lock().source);
+        let mut patience = RESEND_AFTER;
+        loop {
+            for log in (0..logs).map(|step| LogId((first.0 + step) % logs)) {
+                match waits.reply(patience, |desk, by| desk.query(log, query.clone(), by)).await {
+                    Some(Answer::Unavailable) => {}
+                    Some(answer) => return Ok(answer),
+                    None => patience *= 2,
+                }
+                waits.go_on(Awaited::LogAnswer)?;
+            }
+            waits.try_applied(Position::UNCOMMITTED, crate::TICK).await;
+        }
+    }
+
+    /// Returns once every projection has applied `position`, which has committed, or can no
+    /// longer be answering without it. That takes at most [`crate::Config::freshness`].
+    pub async fn await_everywhere(&self, position: Position) {
+        // Clocks may run at slightly different rates.
+        let longest = self.0.config.freshness.mul_f64(1.02);
+        let mut waits = Waits::new(self, longest);
+        waits.reply(longest, |desk, by| desk.roll_call().wait(position, by)).await;
+    }
+}
+
+fn retained(view: View, requested: Position) -> Result<Snapshot, ReadError> {
+    let horizon = view.horizon();
+    if requested < horizon {
+        return Err(ReadError::BeforeHorizon { requested, horizon });
+    }
+    Ok(view.at(requested)?)
+}
+
+/// A view with an entry later than `time`. Until then, more entries could still fall before it.
+async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
+    let mut view = waits.at_least(Position::ORIGIN).await?;
+    if view.time() > time {
+        return Ok(view);
+    }
+    let point = waits.commit_point().await?;
+    view = waits.applied(point.position).await?;
+    if view.time() <= time && point.clock < time {
+        let (clock, commit) = (point.clock, point.position);
+        return Err(ReadError::FutureTime { requested: time, clock, commit });
+    }
+    while view.time() <= time {
+        reached("mark-asked-for");
+        let next = view.tip().position.next();
+        waits.go_on(Awaited::Position(next))?;
+        waits.leave(|desk| desk.ask_mark(time));
+        view = waits.try_applied(next, RESEND_AFTER).await.unwrap_or(view);
+    }
+    Ok(view)
+}

@@ -1,0 +1,262 @@
+//! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use daybook_format::probe::planted;
+use daybook_format::{
+    Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Step, Write,
+};
+use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version, View};
+use parking_lot::Mutex;
+
+use super::overlay::{Overlay, OwnWrite};
+use super::read_set::{ReadKind, ReadSet};
+use crate::{TooLarge, WriteError};
+
+/// The most that a write takes in a body besides its key and value.
+const WRITE_FRAME_BYTES: usize = 8;
+
+/// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
+/// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
+///
+/// A write is not a read. Whoever calls `insert`, `update` or `delete` must have read something
+/// that proves the key absent or present: the key itself, or the row that an index key is for.
+#[derive(Debug)]
+pub struct Transaction {
+    snapshot: Snapshot,
+    reads: Mutex<ReadSet>,
+    writes: Writes,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Writes {
+    by_key: BTreeMap<Vec<u8>, Pending>,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Pending {
+    /// Relative to the snapshot, however many statements have touched the key.
+    op: Op,
+    value: Bytes,
+    rebase: Option<Vec<Step>>,
+}
+
+/// A transaction's writes at one moment. Taking one costs a copy of their keys.
+#[derive(Clone, Debug)]
+pub struct Savepoint(Writes);
+
+impl Transaction {
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { snapshot, reads: Mutex::default(), writes: Writes::default() }
+    }
+
+    /// Reads from this are not recorded. It is for the catalog, which every transaction
+    /// depends on anyway.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.by_key.is_empty()
+    }
+
+    /// About the size that the entry would have.
+    pub fn written_bytes(&self) -> usize {
+        self.writes.bytes
+    }
+
+    /// As [`Reader::get`], but an [`Transaction::update_rebasable`] may follow and stand in for it.
+    pub fn peek(&self, key: &[u8]) -> Result<Option<Version>> {
+        self.read_key(key, ReadKind::Peek)
+    }
+
+    fn read_key(&self, key: &[u8], kind: ReadKind) -> Result<Option<Version>> {
+        let own = self.writes.by_key.get(key);
+        self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });
+        let Some(Pending { op, value, .. }) = own else { return self.snapshot.get(key) };
+        let position = Position::UNCOMMITTED;
+        Ok((*op != Op::Delete).then(|| Version { position, op: *op, value: value.clone() }))
+    }
+
+    /// Writes a key that has no live row.
+    pub fn insert(&mut self, key: Vec<u8>, value: impl Into<Bytes>) -> Result<(), TooLarge> {
+        let op = match self.own_op(&key) {
+            Some(Op::Delete | Op::Update) => Op::Update,
+            Some(Op::Insert) | None => Op::Insert,
+        };
+        self.write(key, Pending { op, value: value.into(), rebase: None })
+    }
+
+    /// Replaces a key's live row.
+    pub fn update(&mut self, key: Vec<u8>, value: impl Into<Bytes>) -> Result<(), TooLarge> {
+        let op = if self.own_op(&key) == Some(Op::Insert) { Op::Insert } else { Op::Update };
+        self.write(key, Pending { op, value: value.into(), rebase: None })
+    }
+
+    /// Replaces a row that was just read with [`Transaction::peek`]. The caller vouches that
+    /// all it did and showed depends on that row only through its existence and `steps`.
+    /// If anything else in the transaction reads or writes the row, this is a plain update.
+    pub fn update_rebasable(
+        &mut self,
+        key: Vec<u8>,
+        value: impl Into<Bytes>,
+        steps: Vec<Step>,
+    ) -> Result<(), TooLarge> {
+        if self.own_op(&key).is_some() || !self.reads.get_mut().rebase(&key) {
+            return self.update(key, value);
+        }
+        self.write(key, Pending { op: Op::Update, value: value.into(), rebase: Some(steps) })
+    }
+
+    /// Removes a key's live row, which is `old`.
+    pub fn delete(&mut self, key: Vec<u8>, old: impl Into<Bytes>) -> Result<(), WriteError> {
+        let value = match self.own_op(&key) {
+            Some(Op::Insert) => {
+                let undone = self.writes.by_key.remove(&key);
+                self.writes.bytes -= undone.map_or(0, |write| size(&key, &write));
+                return Ok(());
+            }
+            // History must show the row that had committed, not one that never did.
+            Some(_) => self.snapshot.get(&key)?.map_or_else(|| old.into(), |row| row.value),
+            None => old.into(),
+        };
+        Ok(self.write(key, Pending { op: Op::Delete, value, rebase: None })?)
+    }
+
+    /// Reads a key, then inserts or updates it.
+    pub fn put(&mut self, key: Vec<u8>, value: impl Into<Bytes>) -> Result<(), WriteError> {
+        let exists = self.get(&key)?.is_some();
+        Ok(if exists { self.update(key, value) } else { self.insert(key, value) }?)
+    }
+
+    fn own_op(&self, key: &[u8]) -> Option<Op> {
+        self.writes.by_key.get(key).map(|write| write.op)
+    }
+
+    fn write(&mut self, key: Vec<u8>, write: Pending) -> Result<(), TooLarge> {
+        let replaced = self.writes.by_key.get(&key).map_or(0, |old| size(&key, old));
+        let bytes = self.writes.bytes - replaced + size(&key, &write);
+        if bytes > MAX_BODY_BYTES {
+            return Err(TooLarge);
+        }
+        self.writes.bytes = bytes;
+        self.writes.by_key.insert(key, write);
+        Ok(())
+    }
+
+    /// Drops every write and keeps every read, so that an error can be checked like an answer.
+    pub fn discard_writes(&mut self) {
+        self.roll_back_to(&Savepoint(Writes::default()));
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint(self.writes.clone())
+    }
+
+    /// Drops the writes made since, and keeps every read.
+    pub fn roll_back_to(&mut self, savepoint: &Savepoint) {
+        self.writes = savepoint.0.clone();
+        // A later update of the same key must not pass for one that was undone.
+        self.reads.get_mut().forget_rebases();
+    }
+
+    pub(super) fn proposal(&self, label: Label<'_>) -> Result<Proposal, TooLarge> {
+        let by_key = &self.writes.by_key;
+        let mut body = Vec::with_capacity(self.writes.bytes + 32);
+        let writes = by_key.iter().map(|(key, own)| Write { op: own.op, key, value: &own.value });
+        Body::encode(label, writes, &mut body);
+        if body.len() > MAX_BODY_BYTES {
+            return Err(TooLarge);
+        }
+        let rebases = by_key.values().zip(0..).filter_map(|(own, write)| {
+            own.rebase.as_ref().map(|steps| Rebase { write, steps: steps.clone() })
+        });
+        let is_rebased = |key: &[u8]| by_key.get(key).is_some_and(|own| own.rebase.is_some());
+        Ok(Proposal {
+            sequence: 0,
+            snapshot: self.position(),
+            turn: None,
+            reads: self.reads.lock().for_leader(is_rebased),
+            rebases: rebases.collect(),
+            body: body.into(),
+        })
+    }
+
+    /// Every read, rebased ones too.
+    pub(super) fn all_reads(&self) -> Reads {
+        self.reads.lock().for_leader(|_| false)
+    }
+
+    /// Whether the reads, known to be true at `since`, are still true at the view's tip.
+    pub(super) fn holds_in(&self, view: &View, since: Position) -> Result<bool> {
+        // Below the horizon, the evidence of a change may have been cleaned up.
+        if since < view.horizon() || since < view.schema_changed() {
+            return Ok(false);
+        }
+        Ok(since == view.tip().position || !self.reads.lock().written_since(view, since)?)
+    }
+
+    fn record(&self, range: &KeyRange) {
+        if !planted("index-keys-unchecked") {
+            self.reads.lock().add_range(range);
+        }
+    }
+}
+
+fn size(key: &[u8], write: &Pending) -> usize {
+    key.len() + write.value.len() + WRITE_FRAME_BYTES
+}
+
+impl Reader for Transaction {
+    fn position(&self) -> Position {
+        self.snapshot.position()
+    }
+
+    fn horizon(&self) -> Position {
+        self.snapshot.horizon()
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Version>> {
+        self.read_key(key, ReadKind::Whole)
+    }
+
+    fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
+        let stored = self.snapshot.scan(range)?;
+        if range.is_empty() {
+            return Ok(stored);
+        }
+        self.record(range);
+        let bounds = (Bound::Included(&range.start[..]), Bound::Excluded(&range.end[..]));
+        let own: Vec<OwnWrite> = (self.writes.by_key.range::<[u8], _>(bounds))
+            .map(|(key, own)| OwnWrite { key: key.clone(), op: own.op, value: own.value.clone() })
+            .collect();
+        Ok(if own.is_empty() { stored } else { Box::new(Overlay::new(stored, own)) })
+    }
+
+    fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
+        self.record(range);
+        // What history shows also depends on the horizon.
+        self.reads.lock().add_key(daybook_format::key::HORIZON, ReadKind::Whole);
+        self.snapshot.history(range)
+    }
+
+    /// Not recorded: no later entry can change it.
+    fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {
+        self.snapshot.diff(range, from, to)
+    }
+
+    fn stamp(&self, position: Position) -> Result<Stamp> {
+        self.snapshot.stamp(position)
+    }
+
+    fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>> {
+        self.snapshot.split(range, parts)
+    }
+
+    fn estimate(&self, range: &KeyRange) -> Result<u64> {
+        self.snapshot.estimate(range)
+    }
+}

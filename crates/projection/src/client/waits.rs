@@ -1,0 +1,105 @@
+//! One request's waits, which together take no more than its limit.
+
+use std::time::Duration;
+
+use daybook_format::probe::planted;
+use daybook_format::{Position, Time};
+use daybook_store::View;
+
+use crate::desk::{CommitPoint, Desk, Reply};
+use crate::{Awaited, Projection, ReadError};
+
+pub(super) struct Waits {
+    pub projection: Projection,
+    pub limit: Duration,
+    /// Time spent running statements is not taken from it.
+    pub left: Duration,
+}
+
+impl Waits {
+    pub fn new(projection: &Projection, limit: Duration) -> Self {
+        Self { projection: projection.clone(), limit, left: limit }
+    }
+
+    pub fn now(&self) -> Time {
+        self.projection.0.host.now()
+    }
+
+    /// Leaves something at the desk for the driver to send.
+    pub fn leave<T>(&self, work: impl FnOnce(&mut Desk) -> T) -> T {
+        let shared = &*self.projection.0;
+        let mut desk = shared.desk.lock();
+        let (result, wake) = (work(&mut desk), desk.needs_waking());
+        drop(desk);
+        if wake {
+            shared.host.wake();
+        }
+        result
+    }
+
+    /// Makes a request, given its deadline, and waits at most `longest` for the reply.
+    pub async fn reply<T>(
+        &mut self,
+        longest: Duration,
+        request: impl FnOnce(&mut Desk, Time) -> Reply<T>,
+    ) -> Option<T> {
+        let started = self.now();
+        let deadline = started + longest.min(self.left);
+        let reply = self.leave(|desk| request(desk, deadline)).await.ok();
+        self.left = self.left.saturating_sub(self.now().since(started));
+        reply
+    }
+
+    pub fn refusal(&self, awaited: Awaited) -> ReadError {
+        let limit = self.limit;
+        self.projection.failure().map_or(ReadError::WaitLimit { limit, awaited }, ReadError::Failed)
+    }
+
+    /// Refuses if there is no point in another try.
+    pub fn go_on(&self, awaited: Awaited) -> Result<(), ReadError> {
+        if self.left.is_zero() || self.projection.failure().is_some() {
+            return Err(self.refusal(awaited));
+        }
+        Ok(())
+    }
+
+    /// A commit point that holds every write acknowledged, anywhere, before this call.
+    pub async fn commit_point(&mut self) -> Result<CommitPoint, ReadError> {
+        let point = self.reply(self.left, Desk::await_commit_point).await;
+        point.ok_or_else(|| self.refusal(Awaited::CommitPoint))
+    }
+
+    /// A view that has `position`, if one comes within `longest`.
+    pub async fn try_applied(&mut self, position: Position, longest: Duration) -> Option<View> {
+        let view = self.projection.0.desk.lock().serving(position).cloned();
+        match view {
+            Some(view) => Some(view),
+            None => self.reply(longest, |desk, by| desk.await_position(position, by)).await,
+        }
+    }
+
+    pub async fn applied(&mut self, position: Position) -> Result<View, ReadError> {
+        let view = self.try_applied(position, self.left).await;
+        view.ok_or_else(|| self.refusal(Awaited::Position(position)))
+    }
+
+    /// A view at a fresh commit point or later. Refuses at once if `floor` has not committed.
+    pub async fn fresh(&mut self, floor: Position) -> Result<View, ReadError> {
+        let commit = self.commit_point().await?.position;
+        if floor > commit {
+            return Err(ReadError::BeyondCommit { requested: floor, commit });
+        }
+        self.applied(if planted("fresh-read-does-not-wait") { floor } else { commit }).await
+    }
+
+    /// A view that has `floor`, without asking any other node if that can be avoided.
+    pub async fn at_least(&mut self, floor: Position) -> Result<View, ReadError> {
+        let (now, floor) =
+            (self.now(), if planted("token-ignored") { Position::ORIGIN } else { floor });
+        let view = self.projection.0.desk.lock().serving_lately(floor, now).cloned();
+        match view {
+            Some(view) => Ok(view),
+            None => self.fresh(floor).await,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a projection is told, and what it asks of the process around it.
+
+use std::time::Duration;
+
+use daybook_format::{ProjectionId, Time};
+
+/// How often the driver passes [`crate::Input::Tick`] and [`crate::PeerInput::Tick`].
+pub const TICK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: ProjectionId,
+    /// How many log replicas there are.
+    pub logs: u8,
+    /// Every projection of the cluster. It may include this one.
+    pub peers: Vec<ProjectionId>,
+    /// Drawn at random each time that the process starts.
+    pub process: u64,
+    /// How long after asking for a commit point, and applying it, local reads may go on.
+    /// The same on every projection.
+    pub freshness: Duration,
+    pub feed_from: FeedFrom,
+    /// The least backlog, in entries, at which copying a peer is weighed against replaying.
+    pub rebuild_backlog: u64,
+    /// The most that this projection sends to rebuilding peers, in bytes a second.
+    pub donor_bytes_per_second: u64,
+}
+
+impl Config {
+    pub fn new(id: ProjectionId, logs: u8, peers: Vec<ProjectionId>, process: u64) -> Self {
+        Self {
+            id,
+            logs,
+            peers,
+            process,
+            freshness: Duration::from_secs(10),
+            feed_from: FeedFrom::Followers,
+            rebuild_backlog: 1_000_000,
+            donor_bytes_per_second: 1 << 30,
+        }
+    }
+}
+
+/// Which log replicas a projection prefers as its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedFrom {
+    /// Spares the leader's network, at the price of one more hop.
+    Followers,
+    Leader,
+}
+
+/// The process around a projection. Clients call it from their own threads.
+pub trait Host: Send + Sync {
+    /// The monotonic clock. It is read for each request, because a process may have been
+    /// paused since its last tick.
+    fn now(&self) -> Time;
+
+    /// A client has left work: call [`crate::Projection::flush`] soon. Must not block, and
+    /// must not call the projection itself.
+    fn wake(&self);
+}

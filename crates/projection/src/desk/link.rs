@@ -1,0 +1,237 @@
+//! The link to the leader, and the fate of each proposal sent over it.
+//!
+//! A proposal is acknowledged only when this projection applies its entry. It is known to be
+//! dead, and so safe to send again, on any of: the leader's refusal; a later proposal of the
+//! link applied; an entry of a later term applied; a later link of this process applied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::ToLog;
+use daybook_format::{Header, Kind, LinkName, Position, Proposal, Reads, Refusal, Term, Time};
+
+use super::waiter::{Reply, Waiter};
+
+const REOPEN_EVERY: Duration = Duration::from_millis(100);
+/// A proposal is presumed lost if a commit point asked for this much later does not hold it.
+const LOST_AFTER: Duration = Duration::from_millis(250);
+/// One message of proposals grows no further once it has this many bytes.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Committed(Position),
+    Refused(Refusal),
+    /// It was never sent, or can never commit.
+    Lost,
+    /// It was sent, and the wait ended before its fate was known.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+struct Opened {
+    position: Position,
+    term: Term,
+}
+
+pub(crate) struct Link {
+    /// The name of the link that is open, or that is being opened.
+    name: LinkName,
+    /// The last link of this process that was applied. Invariant: all of `sent` went over it.
+    opened: Option<Opened>,
+    /// Whether `opened` takes new proposals.
+    usable: bool,
+    open_sent: Option<Time>,
+    next_number: u64,
+    queued: VecDeque<(Proposal, Waiter<Verdict>)>,
+    sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
+    turns: BTreeMap<u64, Waiter<Position>>,
+    /// Turn messages, which follow the proposals that were queued before them.
+    notes: Vec<ToLog>,
+}
+
+impl Link {
+    pub fn new(process: u64) -> Self {
+        Self {
+            name: LinkName { process, count: 1 },
+            opened: None,
+            usable: false,
+            open_sent: None,
+            next_number: 1,
+            queued: VecDeque::new(),
+            sent: BTreeMap::new(),
+            turns: BTreeMap::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    pub fn pending(&self) -> usize {
+        self.queued.len() + self.sent.len()
+    }
+
+    fn number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+
+    fn open(&self) -> Option<Opened> {
+        self.opened.filter(|_| self.usable)
+    }
+
+    /// Queues a proposal, giving it its sequence. The reply is always answered.
+    pub fn propose(&mut self, mut proposal: Proposal, deadline: Time) -> Reply<Verdict> {
+        let (waiter, reply) = Waiter::until(deadline);
+        proposal.sequence = self.number();
+        self.queued.push_back((proposal, waiter));
+        reply
+    }
+
+    /// Asks for a turn. The reply is dropped unanswered if there is no link, or it ends.
+    pub fn ask_turn(&mut self, reads: Reads, hold: Duration, by: Time) -> (u64, Reply<Position>) {
+        let (turn, (waiter, reply)) = (self.number(), Waiter::until(by));
+        if let Some(Opened { position: link, .. }) = self.open() {
+            let micros = u32::try_from(hold.as_micros()).unwrap_or(u32::MAX);
+            self.notes.push(ToLog::AskTurn { link, turn, reads, micros });
+            self.turns.insert(turn, waiter);
+        }
+        (turn, reply)
+    }
+
+    pub fn turn_granted(&mut self, turn: u64, last: Position) {
+        if let Some(waiter) = self.turns.remove(&turn) {
+            waiter.answer(last);
+        }
+    }
+
+    pub fn end_turn(&mut self, turn: u64) {
+        self.notes.extend(self.open().map(|open| ToLog::EndTurn { link: open.position, turn }));
+    }
+
+    /// Everything that should go to the leader now.
+    pub fn flush(&mut self, now: Time, mut send: impl FnMut(ToLog)) {
+        let Some(open) = self.open() else {
+            if self.open_sent.is_none_or(|sent| now.since(sent) >= REOPEN_EVERY) {
+                self.open_sent = Some(now);
+                send(ToLog::OpenLink(self.name));
+            }
+            return;
+        };
+        while !self.queued.is_empty() {
+            let (mut proposals, mut bytes) = (Vec::with_capacity(self.queued.len()), 0);
+            while let Some((proposal, waiter)) = self.queued.pop_front_if(|_| bytes < MESSAGE_BYTES)
+            {
+                bytes += proposal.body.len();
+                self.sent.insert(proposal.sequence, (now, waiter));
+                proposals.push(proposal);
+            }
+            send(ToLog::Propose { link: open.position, proposals });
+        }
+        self.notes.drain(..).for_each(send);
+    }
+
+    /// Stops using the link. What was sent over it is settled once the next link is applied.
+    pub fn abandon(&mut self) {
+        if self.usable {
+            self.name.count += 1;
+        }
+        (self.usable, self.open_sent) = (false, None);
+        self.turns.clear();
+        self.notes.clear();
+    }
+
+    pub fn leader_changed(&mut self, term: Term) {
+        if self.open().is_none_or(|open| open.term < term) {
+            self.abandon();
+        }
+    }
+
+    pub fn ended(&mut self, link: Position) {
+        if self.open().is_some_and(|open| open.position == link) {
+            self.abandon();
+        }
+    }
+
+    pub fn refused(&mut self, link: Position, sequence: u64, refusal: Refusal) {
+        if self.opened.is_some_and(|opened| opened.position == link)
+            && let Some((_, waiter)) = self.sent.remove(&sequence)
+        {
+            waiter.answer(Verdict::Refused(refusal));
+        }
+    }
+
+    /// Learns from a committed entry. The desk passes, in order, every entry of this link and
+    /// every one that is not a transaction. Verdicts go to `settled`, to be given out of the lock.
+    pub fn applied(&mut self, header: &Header, settled: &mut Vec<(Waiter<Verdict>, Verdict)>) {
+        if self.opened.is_some_and(|opened| opened.term < header.term) {
+            self.settle_all(Verdict::Lost);
+            self.abandon();
+            self.opened = None;
+        }
+        match header.kind {
+            Kind::Link(name) if name.process == self.name.process => {
+                self.settle_all(Verdict::Lost);
+                self.opened = Some(Opened { position: header.position, term: header.term });
+                self.usable = name == self.name;
+            }
+            Kind::Transaction { link, sequence } if self.position() == Some(link) => {
+                while let Some(first) = self.sent.first_entry().filter(|e| *e.key() <= sequence) {
+                    let committed = *first.key() == sequence || planted("ack-overtaken-proposal");
+                    let verdict =
+                        if committed { Verdict::Committed(header.position) } else { Verdict::Lost };
+                    settled.push((first.remove().1, verdict));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.opened.map(|opened| opened.position)
+    }
+
+    /// Entries were passed over without being read, so nothing in flight can be settled.
+    pub fn skipped_entries(&mut self) {
+        self.settle_all(if planted("retry-after-snapshot") {
+            Verdict::Lost
+        } else {
+            Verdict::Unknown
+        });
+        self.abandon();
+        // The entry that opens the current name may be among those skipped.
+        self.name.count += 1;
+        self.opened = None;
+    }
+
+    fn settle_all(&mut self, verdict: Verdict) {
+        for (_, waiter) in std::mem::take(&mut self.sent).into_values() {
+            reached(if verdict == Verdict::Lost { "proposal-fenced" } else { "proposal-skipped" });
+            waiter.answer(verdict);
+        }
+    }
+
+    /// Ends waits that are over, and gives up on a link that has lost a message.
+    pub fn expire(&mut self, now: Time, complete_at: Option<Time>) {
+        for (_, (_, waiter)) in self.sent.extract_if(.., |_, (_, waiter)| !waiter.is_waiting(now)) {
+            reached("proposal-timed-out");
+            waiter.answer(if planted("retry-on-timeout") {
+                Verdict::Lost
+            } else {
+                Verdict::Unknown
+            });
+        }
+        for (proposal, waiter) in std::mem::take(&mut self.queued) {
+            if waiter.is_waiting(now) {
+                self.queued.push_back((proposal, waiter));
+            } else {
+                waiter.answer(Verdict::Lost);
+            }
+        }
+        self.turns.retain(|_, waiter| waiter.is_waiting(now));
+        let oldest = self.sent.first_key_value().map(|(_, (sent, _))| *sent);
+        if self.usable && oldest.is_some_and(|sent| complete_at > Some(sent + LOST_AFTER)) {
+            reached("link-presumed-lossy");
+            self.abandon();
+        }
+    }
+}

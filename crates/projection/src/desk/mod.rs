@@ -1,0 +1,315 @@
+//! The desk: the state that clients and the driver share, under one briefly held lock.
+
+mod commit_points;
+mod link;
+mod roll_call;
+mod waiter;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
+use daybook_format::{Header, Kind, LogId, Position, Proposal, Reads, Time, Timestamp, Tip};
+use daybook_store::View;
+
+use crate::{Config, Effect, Failure, State};
+pub(crate) use commit_points::CommitPoint;
+use commit_points::CommitPoints;
+use link::Link;
+pub(crate) use link::Verdict;
+use roll_call::RollCall;
+pub(crate) use waiter::{Reply, Waiter};
+
+/// After this long without a commit point, every replica is asked who leads.
+const SEARCH_AFTER: Duration = Duration::from_millis(150);
+
+pub(crate) struct Desk {
+    logs: u8,
+    freshness: Duration,
+    state: State,
+    /// What clients read. Invariant: while `state` is `Serving`, its tip never moves backward,
+    /// and is at least as far as any that this projection has ever served.
+    view: View,
+    /// The highest commit point heard of.
+    commit: Position,
+    /// The leader of the highest term heard to have one.
+    leadership: Leadership,
+    commit_points: CommitPoints,
+    link: Link,
+    roll_call: RollCall,
+    /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
+    repairing: bool,
+    /// Each waits to be serving at a position. The second part only makes keys differ.
+    positions: BTreeMap<(Position, u64), Waiter<View>>,
+    queries: BTreeMap<u64, Waiter<Answer>>,
+    next_number: u64,
+    outbox: Vec<Effect>,
+    /// Whether the host has been woken since the last flush.
+    woken: bool,
+    pub conflicts: u64,
+}
+
+impl Desk {
+    pub fn new(config: &Config, view: View) -> Self {
+        let mut roll_call = RollCall::default();
+        roll_call.set_members(config.id, &config.peers);
+        Self {
+            roll_call,
+            repairing: false,
+            logs: config.logs,
+            freshness: config.freshness,
+            state: State::Recovering,
+            commit: view.tip().position,
+            view,
+            leadership: Leadership::default(),
+            commit_points: CommitPoints::new(config.process),
+            link: Link::new(config.process),
+            positions: BTreeMap::new(),
+            queries: BTreeMap::new(),
+            next_number: config.process >> 1,
+            outbox: Vec::new(),
+            woken: false,
+            conflicts: 0,
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn commit(&self) -> Position {
+        self.commit
+    }
+
+    pub fn leader(&self) -> Option<LogId> {
+        self.leadership.leader
+    }
+
+    pub fn pending_writes(&self) -> usize {
+        self.link.pending()
+    }
+
+    pub fn staleness(&self, now: Time) -> Option<Duration> {
+        self.commit_points.complete_at().map(|time| now.since(time))
+    }
+
+    /// The view, if it may be shown and has reached `position`.
+    pub fn serving(&self, position: Position) -> Option<&View> {
+        (self.state == State::Serving && self.view.tip().position >= position).then_some(&self.view)
+    }
+
+    /// As [`Desk::serving`], and recent enough to have any horizon or revocation in force.
+    pub fn serving_lately(&self, position: Position, now: Time) -> Option<&View> {
+        let lately = self.staleness(now).is_some_and(|staleness| staleness < self.freshness);
+        self.serving(position).filter(|_| lately || planted("endless-freshness"))
+    }
+
+    /// A number that no other ask of this process, or of an earlier one, has.
+    pub fn number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+
+    /// Whether the caller is the first to leave work since the last flush.
+    pub fn needs_waking(&mut self) -> bool {
+        !std::mem::replace(&mut self.woken, true)
+    }
+}
+
+/// Requests from clients.
+impl Desk {
+    pub fn await_position(&mut self, position: Position, deadline: Time) -> Reply<View> {
+        let (waiter, reply) = Waiter::until(deadline);
+        if let Some(view) = self.serving(position) {
+            waiter.answer(view.clone());
+        } else {
+            let number = self.number();
+            self.positions.insert((position, number), waiter);
+        }
+        reply
+    }
+
+    pub fn await_commit_point(&mut self, deadline: Time) -> Reply<CommitPoint> {
+        self.commit_points.wait(deadline)
+    }
+
+    /// Queues a proposal. Its turn, if it has one, ends behind it.
+    pub fn propose(&mut self, proposal: Proposal, deadline: Time) -> Reply<Verdict> {
+        proposal.turn.inspect(|&turn| self.link.end_turn(turn));
+        self.link.propose(proposal, deadline)
+    }
+
+    pub fn ask_turn(&mut self, reads: Reads, hold: Duration, by: Time) -> (u64, Reply<Position>) {
+        self.link.ask_turn(reads, hold, by)
+    }
+
+    pub fn end_turn(&mut self, turn: u64) {
+        self.link.end_turn(turn);
+    }
+
+    pub fn roll_call(&mut self) -> &mut RollCall {
+        &mut self.roll_call
+    }
+
+    pub fn ask_mark(&mut self, after: Timestamp) {
+        self.outbox.extend(self.leader().map(|to| Effect::ToLog(to, ToLog::AskMark { after })));
+    }
+
+    pub fn query(&mut self, to: LogId, query: Query, deadline: Time) -> Reply<Answer> {
+        let (ask, (waiter, reply)) = (self.number(), Waiter::until(deadline));
+        self.queries.insert(ask, waiter);
+        self.outbox.push(Effect::ToLog(to, ToLog::Query { ask, query }));
+        reply
+    }
+}
+
+/// News from the driver.
+impl Desk {
+    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        self.woken = false;
+        if matches!(self.state, State::Failed(_)) {
+            self.outbox.clear();
+            return;
+        }
+        effects.append(&mut self.outbox);
+        self.roll_call.flush(now, effects);
+        if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
+            self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
+        }
+        if let Some(ask) = self.commit_points.ask(now, self.view.tip().position) {
+            let leader = self.leader().filter(|_| self.commit_points.silence(now) < SEARCH_AFTER);
+            let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
+            effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.commit_points.expire(now);
+        self.roll_call.expire(now);
+        self.link.expire(now, self.commit_points.complete_at());
+        self.positions.retain(|_, waiter| waiter.is_waiting(now));
+        self.queries.retain(|_, waiter| waiter.is_waiting(now));
+    }
+
+    pub fn heard_of(&mut self, leadership: Leadership) {
+        let known = leadership.leader.is_some_and(|leader| leader.0 < self.logs);
+        if known && (leadership.term > self.leadership.term || self.leader().is_none()) {
+            self.leadership = leadership;
+            self.link.leader_changed(leadership.term);
+            self.commit_points.hurry();
+        }
+    }
+
+    pub fn heard_commit(&mut self, commit: Position) {
+        self.commit = self.commit.max(commit);
+    }
+
+    pub fn disconnected(&mut self, log: LogId) {
+        if self.leader() == Some(log) {
+            self.link.abandon();
+        }
+    }
+
+    pub fn link(&mut self) -> &mut Link {
+        &mut self.link
+    }
+
+    pub fn answered(&mut self, ask: u64, answer: Answer) {
+        if let Some(waiter) = self.queries.remove(&ask) {
+            waiter.answer(answer);
+        }
+    }
+
+    pub fn commit_point(&mut self, ask: u64, commit: Tip, clock: Timestamp) {
+        let Some(ask) = self.commit_points.take(ask) else { return };
+        let (applied, position) = (self.view.tip(), commit.position);
+        if position < ask.applied {
+            return self.fail(Failure::LogRolledBack { applied: ask.applied, commit: position });
+        }
+        if position == applied.position && commit != applied {
+            return self.fail(Failure::Diverged {
+                position,
+                ours: applied.hash,
+                theirs: commit.hash,
+            });
+        }
+        self.heard_commit(position);
+        self.commit_points.answered(ask, CommitPoint { position, clock });
+        self.release_readers();
+    }
+
+    /// Publishes a view, with the headers of the entries that it adds. Returns the verdicts
+    /// that follow, for the caller to give once it has let go of the lock.
+    pub fn applied(&mut self, view: View, headers: &[Header]) -> Vec<(Waiter<Verdict>, Verdict)> {
+        let (old, new) = (self.view.tip().position, view.tip().position);
+        assert!(old <= new, "applied moved backward: {old} to {new}");
+        self.view = view;
+        self.heard_commit(new);
+        let mut settled = Vec::new();
+        for header in headers {
+            match header.kind {
+                Kind::Transaction { link, .. } if self.link.position() != Some(link) => {}
+                _ => self.link.applied(header, &mut settled),
+            }
+        }
+        self.release_readers();
+        settled
+    }
+
+    /// Publishes a view that came from a peer, or an emptied one.
+    pub fn replaced(&mut self, view: View) {
+        if view.tip().position < self.view.tip().position {
+            self.stop_serving();
+        }
+        (self.view, self.repairing) = (view, false);
+        self.link.skipped_entries();
+        self.release_readers();
+    }
+
+    /// Answers nothing until the store has been replaced.
+    pub fn begin_repair(&mut self) {
+        self.repairing = true;
+        self.stop_serving();
+    }
+
+    /// Answers nothing more until a commit point asked for from now on has been applied.
+    fn stop_serving(&mut self) {
+        if self.state == State::Serving {
+            reached("serving-suspended");
+            self.state = State::Recovering;
+        }
+        self.commit_points.start_over();
+    }
+
+    pub fn fail(&mut self, failure: Failure) {
+        if !matches!(self.state, State::Failed(_)) {
+            reached("projection-failed");
+            self.state = State::Failed(failure);
+        }
+        let never = Time(u64::MAX);
+        self.commit_points.expire(never);
+        self.link.expire(never, None);
+        self.positions.clear();
+        self.queries.clear();
+    }
+
+    fn release_readers(&mut self) {
+        let applied = self.view.tip().position;
+        self.commit_points.applied(applied);
+        let caught_up =
+            self.commit_points.complete_at().is_some() || planted("serve-before-catch-up");
+        if self.state == State::Recovering && caught_up && !self.repairing {
+            self.state = State::Serving;
+        }
+        while self.state == State::Serving
+            && let Some(first) = self.positions.first_entry().filter(|e| e.key().0 <= applied)
+        {
+            first.remove().answer(self.view.clone());
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! One client's wait for one value.
+
+use daybook_format::Time;
+use futures_channel::oneshot;
+
+/// The desk's end. Dropping it unanswered tells the client that its wait is over.
+pub(crate) struct Waiter<T> {
+    deadline: Time,
+    sender: oneshot::Sender<T>,
+}
+
+/// The client's end.
+pub(crate) type Reply<T> = oneshot::Receiver<T>;
+
+impl<T> Waiter<T> {
+    pub fn until(deadline: Time) -> (Self, Reply<T>) {
+        let (sender, reply) = oneshot::channel();
+        (Self { deadline, sender }, reply)
+    }
+
+    pub fn is_waiting(&self, now: Time) -> bool {
+        now < self.deadline && !self.sender.is_canceled()
+    }
+
+    pub fn answer(self, value: T) {
+        // A client that has gone away needs no answer.
+        let _ = self.sender.send(value);
+    }
+}

@@ -1,0 +1,193 @@
+//! The driver's side of a projection: inputs in, messages out.
+
+use std::sync::Arc;
+
+use daybook_format::protocol::{Answer, FromLog, ToLog};
+use daybook_format::{LogId, ProjectionId, Refusal, Time};
+use daybook_store::{Store, View};
+use parking_lot::Mutex;
+
+use crate::desk::Desk;
+use crate::feed::Feed;
+use crate::peers::Peers;
+use crate::{Config, Failure, Host, PeerInput, PeerMessage, RebuildProgress, State, Status};
+
+#[derive(Debug)]
+pub enum Input {
+    /// Every [`crate::TICK`].
+    Tick,
+    FromLog(LogId, FromLog),
+    /// The connection to this replica broke, so messages may have been lost. Only a hint.
+    LogDisconnected(LogId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    ToLog(LogId, ToLog),
+    ToPeer(ProjectionId, PeerMessage),
+}
+
+/// A handle to one projection. Every method may be called from any thread.
+///
+/// The driver also runs the store's flush, merge and scrub steps, and passes their errors on
+/// as [`PeerInput::StoreFailed`].
+#[derive(Clone)]
+pub struct Projection(pub(crate) Arc<Shared>);
+
+/// Locks are taken in the order of the fields.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub host: Arc<dyn Host>,
+    pub store: Store,
+    pub peers: Mutex<Peers>,
+    /// Held by whoever changes the store's tip.
+    pub feed: Mutex<Feed>,
+    pub desk: Mutex<Desk>,
+    pub gauges: Mutex<Gauges>,
+}
+
+/// Copies of what `status` reports from behind the locks that are held for long.
+#[derive(Clone, Copy)]
+pub(crate) struct Gauges {
+    pub source: LogId,
+    pub apply_rate: u64,
+    pub rebuild: Option<RebuildProgress>,
+}
+
+impl Projection {
+    pub fn new(config: Config, store: Store, host: Arc<dyn Host>) -> Self {
+        let feed = Feed::new(&config, host.now());
+        let gauges = Gauges { source: feed.source.current(), apply_rate: 0, rebuild: None };
+        Self(Arc::new(Shared {
+            peers: Mutex::new(Peers::new(&config)),
+            feed: Mutex::new(feed),
+            desk: Mutex::new(Desk::new(&config, store.view())),
+            gauges: Mutex::new(gauges),
+            config,
+            host,
+            store,
+        }))
+    }
+
+    /// Handles one input, then flushes. It does no I/O. Applying a stretch of entries takes
+    /// up to a few milliseconds, during which clients and [`Projection::flush`] go on.
+    pub fn step(&self, input: Input, effects: &mut Vec<Effect>) {
+        let shared = &*self.0;
+        let now = shared.host.now();
+        match input {
+            Input::Tick => self.tick(now, effects),
+            Input::FromLog(..) | Input::LogDisconnected(_) if self.failure().is_some() => {}
+            Input::FromLog(from, message) => self.hear(now, from, message, effects),
+            Input::LogDisconnected(log) => {
+                shared.feed.lock().source.distrust(log);
+                shared.desk.lock().disconnected(log);
+            }
+        }
+        self.flush(effects);
+    }
+
+    /// Handles one input about other projections. It reads and writes files, so a node calls
+    /// it from a thread of its own.
+    pub fn step_peers(&self, input: PeerInput, effects: &mut Vec<Effect>) {
+        self.0.peers.lock().step(&self.0, input, effects);
+    }
+
+    /// Collects the messages that clients have left. Call it after [`Host::wake`].
+    pub fn flush(&self, effects: &mut Vec<Effect>) {
+        self.0.desk.lock().flush(self.0.host.now(), effects);
+    }
+
+    fn tick(&self, now: Time, effects: &mut Vec<Effect>) {
+        let shared = &*self.0;
+        shared.desk.lock().expire(now);
+        if self.failure().is_none() {
+            let mut feed = shared.feed.lock();
+            feed.tick(shared, now, effects);
+            let mut gauges = shared.gauges.lock();
+            (gauges.source, gauges.apply_rate) = (feed.source.current(), feed.rate.per_second());
+        }
+    }
+
+    fn hear(&self, now: Time, from: LogId, message: FromLog, effects: &mut Vec<Effect>) {
+        let shared = &*self.0;
+        match message {
+            FromLog::Feed { feed, stretch, commit, leader } => {
+                shared.desk.lock().heard_of(leader);
+                let sender = (from, feed, commit);
+                let applied = shared.feed.lock().received(shared, sender, &stretch, effects);
+                applied.unwrap_or_else(|failure| self.fail(failure));
+            }
+            FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
+            FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
+            FromLog::Refused { link, refusals } => {
+                let mut desk = shared.desk.lock();
+                for (sequence, refusal) in refusals {
+                    desk.conflicts += u64::from(matches!(refusal, Refusal::Conflict { .. }));
+                    desk.link().refused(link, sequence, refusal);
+                }
+            }
+            FromLog::Turn { turn, last } => shared.desk.lock().link().turn_granted(turn, last),
+            FromLog::Commit { ask, commit, clock, leader } => {
+                let mut desk = shared.desk.lock();
+                desk.heard_of(leader);
+                desk.commit_point(ask, commit, clock);
+            }
+            FromLog::Answer { ask, answer } => {
+                let mut feed = shared.feed.lock();
+                if feed.source.probe_number() == Some(ask) && answer != Answer::Unavailable {
+                    feed.offered(shared, now, from, effects);
+                }
+                shared.desk.lock().answered(ask, answer);
+            }
+        }
+    }
+
+    /// Stops this projection for good.
+    pub fn fail(&self, failure: Failure) {
+        self.0.desk.lock().fail(failure);
+    }
+
+    pub(crate) fn failure(&self) -> Option<Failure> {
+        match self.0.desk.lock().state() {
+            State::Failed(failure) => Some(failure.clone()),
+            State::Recovering | State::Serving => None,
+        }
+    }
+
+    /// The newest applied state, without waiting. It is for logins and privileges; answers
+    /// come from [`Projection::read`]. While recovering it may be old, or empty.
+    pub fn view(&self) -> View {
+        self.0.desk.lock().view().clone()
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub fn status(&self) -> Status {
+        let shared = &*self.0;
+        let durable = shared.store.durable();
+        let desk = shared.desk.lock();
+        let Gauges { source, apply_rate, rebuild } = *shared.gauges.lock();
+        let tip = desk.view().tip();
+        Status {
+            state: desk.state().clone(),
+            applied: (*desk.state() == State::Serving).then_some(tip),
+            replayed: tip.position,
+            durable,
+            horizon: desk.view().horizon(),
+            commit: desk.commit(),
+            staleness: desk.staleness(shared.host.now()),
+            apply_rate,
+            source,
+            leader: desk.leader(),
+            pending_writes: desk.pending_writes(),
+            conflicts: desk.conflicts,
+            rebuild,
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Why a read or a commit was refused, and why a projection stops.
+
+use std::time::Duration;
+
+use daybook_format::{Hash, MAX_BODY_BYTES, Position, Timestamp};
+use daybook_store::StoreError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// SQLSTATE `YD001`.
+    #[error("position {requested} is beyond commit point {commit}; retry once it commits")]
+    BeyondCommit { requested: Position, commit: Position },
+
+    /// SQLSTATE `YD001`.
+    #[error("that time is still in the future; the commit point is {commit}")]
+    FutureTime { requested: Timestamp, clock: Timestamp, commit: Position },
+
+    /// SQLSTATE `YD002`.
+    #[error("position {requested} is no longer retained; query {horizon} or later")]
+    BeforeHorizon { requested: Position, horizon: Position },
+
+    /// SQLSTATE `YD003`. Nothing was written.
+    #[error("waited {limit:?} for {awaited}; retry, or use another projection")]
+    WaitLimit { limit: Duration, awaited: Awaited },
+
+    #[error("this projection has stopped: {0}")]
+    Failed(Failure),
+
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// What a request was waiting for when its limit passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Awaited {
+    #[error("a fresh commit point from a majority of the log replicas")]
+    CommitPoint,
+    #[error("this projection to apply position {0}")]
+    Position(Position),
+    #[error("the log's leader to take the write, which was not written")]
+    Leader,
+    #[error("a log replica to answer")]
+    LogAnswer,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CommitError {
+    /// Nothing was written.
+    #[error(transparent)]
+    NotWritten(#[from] ReadError),
+
+    /// SQLSTATE `40001`. Nothing was written.
+    #[error("the transaction conflicted with others {conflicts} times; run it again")]
+    Conflict { conflicts: u32 },
+
+    /// SQLSTATE `40003`.
+    #[error(
+        "the write may or may not have committed; it is safe to send again only under the same \
+         daybook.request_id"
+    )]
+    Unknown,
+
+    /// SQLSTATE `54000`. Nothing was written.
+    #[error(transparent)]
+    TooLarge(#[from] TooLarge),
+}
+
+/// Why a write that also reads failed.
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error(transparent)]
+    TooLarge(#[from] TooLarge),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// SQLSTATE `54000`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a transaction may write at most {} MiB; split it", MAX_BODY_BYTES >> 20)]
+pub struct TooLarge;
+
+/// Why a projection has stopped for good. Its data is kept, as evidence.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("its hash at position {position} is {ours}, but the log's is {theirs}")]
+    Diverged { position: Position, ours: Hash, theirs: Hash },
+
+    #[error("it had applied position {applied}, but the log's commit point is {commit}")]
+    LogRolledBack { applied: Position, commit: Position },
+
+    #[error("its rows at position {position} differ from the log's")]
+    WrongRows { position: Position },
+
+    #[error("its store failed: {0}")]
+    Store(String),
+}

@@ -1,0 +1,201 @@
+//! Following the log: checking each stretch of committed entries, and applying it.
+
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::{Query, Stretch, ToLog};
+use daybook_format::{Batch, Header, LogId, Position, Time, Tip, codec::Decoder};
+
+use crate::driver::Shared;
+use crate::source::Source;
+use crate::{Config, Effect, Failure};
+
+const REPORT_EVERY: Duration = Duration::from_millis(50);
+const REPORT_BYTES: usize = 256 << 10;
+
+pub(crate) struct Feed {
+    pub source: Source,
+    /// The number of the running feed, if there is one.
+    running: Option<u64>,
+    /// While a peer's files are being copied, nothing is applied.
+    pub suspended: bool,
+    reported_at: Time,
+    unreported_bytes: usize,
+    pub rate: ApplyRate,
+}
+
+impl Feed {
+    pub fn new(config: &Config, now: Time) -> Self {
+        Self {
+            source: Source::new(config, now),
+            running: None,
+            suspended: false,
+            reported_at: now,
+            unreported_bytes: 0,
+            rate: ApplyRate::default(),
+        }
+    }
+
+    pub fn tick(&mut self, shared: &Shared, now: Time, effects: &mut Vec<Effect>) {
+        let (commit, leader, ask) = {
+            let mut desk = shared.desk.lock();
+            // An idle desk's view would otherwise hold merged-away files for ever.
+            desk.applied(shared.store.view(), &[]);
+            (desk.commit(), desk.leader(), desk.number())
+        };
+        if self.suspended || shared.store.is_full() {
+            self.source.heard(now, commit, commit);
+            return self.stop(effects);
+        }
+        for log in self.source.probe(now, leader, ask) {
+            let ask = self.source.probe_number().unwrap_or(ask);
+            let query = Query::Entries { after: commit, last: commit };
+            effects.push(Effect::ToLog(log, ToLog::Query { ask, query }));
+        }
+        if self.running.is_none() || now.since(self.reported_at) >= REPORT_EVERY {
+            self.report(shared, now, effects);
+        }
+    }
+
+    /// `log` holds the commit point that it was probed for.
+    pub fn offered(&mut self, shared: &Shared, now: Time, log: LogId, effects: &mut Vec<Effect>) {
+        let old = self.source.current();
+        if self.source.offered(now, log) {
+            let ended = self.running.take();
+            effects.extend(ended.map(|feed| Effect::ToLog(old, ToLog::Unfollow { feed })));
+            self.report(shared, now, effects);
+        }
+    }
+
+    /// Ends the running feed. The next report starts another from the applied position.
+    pub fn stop(&mut self, effects: &mut Vec<Effect>) {
+        let to = self.source.current();
+        effects.extend(self.running.take().map(|feed| Effect::ToLog(to, ToLog::Unfollow { feed })));
+    }
+
+    fn report(&mut self, shared: &Shared, now: Time, effects: &mut Vec<Effect>) {
+        let mut desk = shared.desk.lock();
+        let feed = *self.running.get_or_insert_with(|| desk.number());
+        let after = desk.view().tip().position;
+        effects.push(Effect::ToLog(self.source.current(), ToLog::Follow { feed, after }));
+        (self.reported_at, self.unreported_bytes) = (now, 0);
+    }
+
+    /// Takes a stretch from any feed, old ones too: its entries are committed whoever sent them.
+    pub fn received(
+        &mut self,
+        shared: &Shared,
+        (from, feed, commit): (LogId, u64, Position),
+        stretch: &Stretch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Failure> {
+        let started = shared.host.now();
+        let (applied, known) = {
+            let mut desk = shared.desk.lock();
+            desk.heard_commit(commit);
+            (desk.view().tip(), desk.commit())
+        };
+        let is_current = self.running == Some(feed);
+        if self.suspended || shared.store.is_full() {
+            reached("feed-paused");
+            self.stop(effects);
+            return Ok(());
+        }
+        if stretch.before.position > applied.position {
+            if is_current {
+                reached("feed-gap");
+                self.stop(effects);
+                self.report(shared, started, effects);
+            }
+            return Ok(());
+        }
+        let Some(news) = News::beyond(applied, stretch) else {
+            reached("feed-unsound");
+            self.source.distrust(from);
+            return Ok(());
+        };
+        if let Some(theirs) = news.log_hash_at_applied.filter(|&tip| tip != applied) {
+            let (position, ours) = (applied.position, applied.hash);
+            return Err(Failure::Diverged { position, ours, theirs: theirs.hash });
+        }
+        if !news.headers.is_empty() {
+            self.apply(shared, &news, stretch.after)?;
+            self.rate.record(news.headers.len(), shared.host.now().since(started));
+        }
+        let now = shared.host.now();
+        if is_current {
+            self.source.heard(now, commit, known);
+        }
+        if self.unreported_bytes >= REPORT_BYTES {
+            self.report(shared, now, effects);
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, shared: &Shared, news: &News, after: Tip) -> Result<(), Failure> {
+        let applied = shared.store.apply(&news.entries, after);
+        applied.map_err(|error| Failure::Store(error.to_string()))?;
+        let view = shared.store.view();
+        let settled = shared.desk.lock().applied(view, &news.headers);
+        settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
+        self.source.made_progress();
+        self.unreported_bytes += news.entries.0.len();
+        Ok(())
+    }
+}
+
+/// The part of a stretch that lies beyond the applied position.
+struct News {
+    /// `None` if the stretch ends before the applied position.
+    log_hash_at_applied: Option<Tip>,
+    entries: Batch,
+    headers: Vec<Header>,
+}
+
+impl News {
+    /// Recomputes the chain. Returns `None` if the entries do not give the hash that they claim.
+    fn beyond(applied: Tip, stretch: &Stretch) -> Option<Self> {
+        let all = &stretch.entries.0;
+        let (mut tip, mut rest) = (stretch.before, Decoder(all));
+        let mut news =
+            Self { log_hash_at_applied: None, entries: Batch::default(), headers: Vec::new() };
+        loop {
+            if tip.position == applied.position {
+                news.log_hash_at_applied = Some(tip);
+                news.entries = Batch(all.slice_ref(rest.0));
+                news.headers.reserve(rest.0.len() / 128);
+            }
+            if rest.is_empty() {
+                return (tip == stretch.after).then_some(news);
+            }
+            let entry = rest.bytes().ok()?;
+            tip = tip.extend(entry);
+            if tip.position > applied.position {
+                let header = Header::decode(entry).ok()?.0;
+                news.headers.push((header.position == tip.position).then_some(header)?);
+            }
+        }
+    }
+}
+
+/// Entries applied for each second spent applying, over about the last such second.
+#[derive(Default)]
+pub(crate) struct ApplyRate {
+    entries: u64,
+    busy: Duration,
+}
+
+impl ApplyRate {
+    fn record(&mut self, entries: usize, busy: Duration) {
+        if self.busy > Duration::from_secs(1) {
+            (self.entries, self.busy) = (self.entries / 2, self.busy / 2);
+        }
+        self.entries += entries as u64;
+        self.busy += busy;
+    }
+
+    pub fn per_second(&self) -> u64 {
+        (u128::from(self.entries) * 1_000_000).checked_div(self.busy.as_micros()).unwrap_or(0)
+            as u64
+    }
+}

@@ -1,0 +1,27 @@
+//! A projection: it follows the committed log into a store, and serves reads and transactions.
+//!
+//! It has two sides. The *driver* (a node, or the simulator) feeds it messages and ticks through
+//! [`Projection::step`] and sends what comes back. *Clients* call its async methods, which need
+//! no runtime: they leave their request at the desk, and a later step completes it.
+//!
+//! - `feed` chooses a log replica, checks its entries against the chain, and applies them.
+//! - `desk` holds what clients wait for: positions, fresh commit points and verdicts.
+//! - `client` builds reads and the transaction retry loop on those waits.
+//! - `peers` talks to other projections, to rebuild from one or to serve as a donor.
+
+mod client;
+mod config;
+mod desk;
+mod driver;
+mod error;
+mod feed;
+mod peers;
+mod source;
+mod status;
+
+pub use client::{Attempts, Finish, ReadAt, Savepoint, Transaction};
+pub use config::{Config, FeedFrom, Host, TICK};
+pub use driver::{Effect, Input, Projection};
+pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
+pub use peers::{PeerInput, PeerMessage, Standing};
+pub use status::{RebuildProgress, State, Status};

@@ -1,0 +1,133 @@
+//! Dealings with other projections: rebuilding from one, and being a donor.
+
+mod donor;
+mod rebuild;
+mod transfer;
+
+use bytes::Bytes;
+use daybook_format::{Position, ProjectionId};
+use daybook_store::{Chunk, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::driver::Shared;
+use crate::{Config, Effect, Failure, State};
+use donor::Donor;
+use rebuild::Rebuild;
+
+#[derive(Debug)]
+pub enum PeerInput {
+    /// Every [`crate::TICK`].
+    Tick,
+    FromPeer(ProjectionId, PeerMessage),
+    /// The cluster's projections are now these.
+    Members(Vec<ProjectionId>),
+    /// A flush, merge or scrub step failed.
+    StoreFailed(StoreError),
+}
+
+/// Between projections. Any message may be lost, delayed, duplicated or reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    AskStanding,
+    /// Sent only by a projection that is serving.
+    Standing(Standing),
+    /// Pin the durable state under the number `copy`, unless that is done, and describe it.
+    AskManifest {
+        copy: u64,
+    },
+    Manifest {
+        copy: u64,
+        manifest: Bytes,
+    },
+    /// Also renews the pin.
+    AskChunks {
+        copy: u64,
+        chunks: Vec<Chunk>,
+    },
+    /// The only bulk message.
+    Chunk {
+        copy: u64,
+        chunk: Chunk,
+        bytes: Bytes,
+    },
+    /// The donor has no such pin, or cannot read its files.
+    Gone {
+        copy: u64,
+    },
+    Release {
+        copy: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub applied: Position,
+    pub durable: Position,
+    pub disk_bytes: u64,
+}
+
+pub(crate) struct Peers {
+    donor: Donor,
+    rebuild: Rebuild,
+}
+
+impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self { donor: Donor::new(config), rebuild: Rebuild::default() }
+    }
+
+    pub fn step(&mut self, shared: &Shared, input: PeerInput, effects: &mut Vec<Effect>) {
+        if matches!(shared.desk.lock().state(), State::Failed(_)) {
+            return;
+        }
+        let outcome = match input {
+            PeerInput::Tick => self.rebuild.tick(shared, effects),
+            PeerInput::FromPeer(from, message) => self.hear(shared, from, message, effects),
+            PeerInput::Members(members) => {
+                shared.desk.lock().roll_call().set_members(shared.config.id, &members);
+                Ok(())
+            }
+            PeerInput::StoreFailed(error) => Err(error),
+        };
+        // Damage is found through `Store::damage`. Other errors pass, or the step is repeated.
+        if let Err(error @ (StoreError::Fatal { .. } | StoreError::NewerFormat { .. })) = outcome {
+            shared.desk.lock().fail(Failure::Store(error.to_string()));
+        }
+        self.donor.serve(shared.host.now(), effects);
+        shared.gauges.lock().rebuild = self.rebuild.progress(shared.host.now());
+    }
+
+    fn hear(
+        &mut self,
+        shared: &Shared,
+        from: ProjectionId,
+        message: PeerMessage,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        let now = shared.host.now();
+        let serving = shared.desk.lock().serving(Position::ORIGIN).map(|view| view.tip().position);
+        let mut reply = |message| effects.push(Effect::ToPeer(from, message));
+        match (message, serving) {
+            (PeerMessage::AskStanding, Some(applied)) => reply(PeerMessage::Standing(Standing {
+                applied,
+                durable: shared.store.durable().position,
+                disk_bytes: shared.store.stats().disk_bytes,
+            })),
+            (PeerMessage::AskStanding, None) => {}
+            (PeerMessage::Standing(standing), _) => {
+                shared.desk.lock().roll_call().heard(from, standing.applied);
+                self.rebuild.heard(now, from, standing);
+            }
+            (PeerMessage::AskManifest { copy }, Some(_)) => {
+                reply(self.donor.pin(now, from, copy, &shared.store));
+            }
+            (PeerMessage::AskManifest { copy }, None) => reply(PeerMessage::Gone { copy }),
+            (PeerMessage::AskChunks { copy, chunks }, _) => {
+                self.donor.request(now, from, copy, chunks).into_iter().for_each(reply);
+            }
+            (PeerMessage::Release { copy }, _) => self.donor.release(from, copy),
+            (message, _) => return self.rebuild.hear(shared, from, message, effects),
+        }
+        Ok(())
+    }
+}

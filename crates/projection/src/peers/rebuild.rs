@@ -1,0 +1,185 @@
+//! Deciding to copy a peer, choosing which, and installing the copy.
+//!
+//! A projection copies a peer when its own files are damaged, or when that is quicker than
+//! replaying the log. A damaged one with no peer empties itself and replays from position 1.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::{Position, ProjectionId, Time};
+use daybook_store::StoreError;
+
+use super::Standing;
+use super::transfer::{Outcome, Transfer};
+use crate::driver::Shared;
+use crate::{Effect, PeerMessage, RebuildProgress};
+
+const SURVEY_EVERY: Duration = Duration::from_millis(100);
+/// How long a peer's answer is believed.
+const STANDING_LIFE: Duration = Duration::from_millis(500);
+/// A damaged projection waits this long for a donor before it replays the whole log.
+const DONOR_WAIT: Duration = Duration::from_secs(10);
+/// What a copy and a replay are assumed to achieve, at best, over an ordinary link.
+const COPY_BYTES_PER_SECOND: f64 = 100e6;
+const REPLAY_ENTRIES_PER_SECOND: u64 = 300_000;
+
+#[derive(Default)]
+pub(super) struct Rebuild {
+    /// Set while the store is damaged: when a donor was last in sight.
+    damaged: Option<Time>,
+    surveyed: Time,
+    standings: BTreeMap<ProjectionId, (Time, Standing)>,
+    /// How often each donor has let a copy down. The least tried goes first.
+    failures: BTreeMap<ProjectionId, u32>,
+    transfer: Option<Transfer>,
+    /// Whether the files of unfinished copies have been removed.
+    swept: bool,
+}
+
+impl Rebuild {
+    pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
+        self.transfer.as_ref()?.progress(now)
+    }
+
+    pub fn heard(&mut self, now: Time, peer: ProjectionId, standing: Standing) {
+        self.standings.insert(peer, (now, standing));
+    }
+
+    pub fn tick(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
+        let now = shared.host.now();
+        if self.damaged.is_none() && shared.store.damage().is_some() {
+            reached("store-damage-found");
+            self.damaged = Some(now);
+            shared.feed.lock().suspended = true;
+            shared.desk.lock().begin_repair();
+        }
+        if self.transfer.is_some() {
+            return self.advance(shared, Ok(()), effects);
+        }
+        let (applied, commit, peers, serving) = {
+            let mut desk = shared.desk.lock();
+            let serving = desk.serving(Position::ORIGIN).is_some();
+            (desk.view().tip().position, desk.commit(), desk.roll_call().members(), serving)
+        };
+        if self.damaged.is_none() && commit.since(applied) < shared.config.rebuild_backlog {
+            let sweep = serving && !std::mem::replace(&mut self.swept, true);
+            return if sweep { shared.store.abandon_import() } else { Ok(()) };
+        }
+        self.standings.retain(|_, (heard, _)| now.since(*heard) < STANDING_LIFE);
+        if now.since(self.surveyed) >= SURVEY_EVERY {
+            self.surveyed = now;
+            effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskStanding)));
+            if let Some(donor) = self.choose_donor(shared, applied) {
+                reached("rebuild-begun");
+                shared.feed.lock().suspended = true;
+                self.transfer = Some(Transfer::new(donor, shared.desk.lock().number(), now));
+                self.swept = false;
+                return self.advance(shared, Ok(()), effects);
+            }
+        }
+        match &mut self.damaged {
+            Some(since) if !self.standings.is_empty() => *since = now,
+            Some(since) if peers.is_empty() || now.since(*since) >= DONOR_WAIT => {
+                reached("replay-from-origin");
+                return self.replace_store(shared, || shared.store.reset());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {
+        let measured = Some(shared.gauges.lock().apply_rate).filter(|&rate| rate > 0);
+        let replay_rate = measured.unwrap_or(u64::MAX).min(REPLAY_ENTRIES_PER_SECOND);
+        let helps = |peer: &Standing| {
+            let saved = peer.durable.since(applied);
+            let quicker =
+                peer.disk_bytes as f64 / COPY_BYTES_PER_SECOND < saved as f64 / replay_rate as f64;
+            let worthwhile = quicker && saved >= shared.config.rebuild_backlog / 2;
+            // Even a damaged store is not replaced by an earlier one.
+            peer.durable >= applied && (worthwhile || self.damaged.is_some())
+        };
+        let donors = self.standings.iter().filter(|(_, (_, standing))| helps(standing));
+        // Peers that rebuild together start at different donors, and return to the same one.
+        let order = |peer: &ProjectionId| {
+            (self.failures.get(peer).copied(), peer.0.wrapping_sub(shared.config.id.0))
+        };
+        donors.map(|(peer, _)| *peer).min_by_key(order)
+    }
+
+    /// Takes a donor's message.
+    pub fn hear(
+        &mut self,
+        shared: &Shared,
+        from: ProjectionId,
+        message: PeerMessage,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.donor == from)
+        else {
+            return Ok(());
+        };
+        let taken = match message {
+            PeerMessage::Manifest { copy, manifest } if copy == transfer.copy => {
+                transfer.manifest(shared, &manifest)
+            }
+            PeerMessage::Chunk { copy, chunk, bytes } if copy == transfer.copy => {
+                transfer.chunk(shared.host.now(), chunk, &bytes)
+            }
+            PeerMessage::Gone { copy } if copy == transfer.copy => {
+                reached("donor-gone");
+                self.end_transfer(shared, true, effects);
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        self.advance(shared, taken, effects)
+    }
+
+    fn advance(
+        &mut self,
+        shared: &Shared,
+        so_far: Result<(), StoreError>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        let Some(transfer) = &mut self.transfer else { return Ok(()) };
+        let outcome = so_far.and_then(|()| transfer.advance(shared, effects));
+        let (failed, result) = match outcome {
+            // A full disk is no fault of the donor's: keep the copy, and wait for space.
+            Ok(Outcome::Going) | Err(StoreError::DiskFull { .. }) => return Ok(()),
+            Ok(Outcome::Complete(mut importer)) => {
+                reached("rebuild-installed");
+                (false, self.replace_store(shared, || importer.install()))
+            }
+            Ok(Outcome::Failed) => (true, Ok(())),
+            Err(error) => (true, Err(error)),
+        };
+        self.end_transfer(shared, failed, effects);
+        result
+    }
+
+    fn end_transfer(&mut self, shared: &Shared, failed: bool, effects: &mut Vec<Effect>) {
+        if let Some(Transfer { donor, copy, .. }) = self.transfer.take() {
+            effects.push(Effect::ToPeer(donor, PeerMessage::Release { copy }));
+            self.standings.remove(&donor);
+            if failed {
+                *self.failures.entry(donor).or_default() += 1;
+            }
+        }
+        shared.feed.lock().suspended = self.damaged.is_some();
+    }
+
+    fn replace_store(
+        &mut self,
+        shared: &Shared,
+        replace: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut feed = shared.feed.lock();
+        replace()?;
+        shared.desk.lock().replaced(shared.store.view());
+        feed.suspended = false;
+        self.damaged = None;
+        Ok(())
+    }
+}

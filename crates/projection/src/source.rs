@@ -1,0 +1,124 @@
+//! Which log replica feeds this projection.
+//!
+//! It moves only to a replica that has just shown that it holds the newest known commit point.
+//! So a dead replica never costs a pause, and in a partition the choice stays where it is.
+
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::{LogId, Position, Time};
+
+use crate::{Config, FeedFrom};
+
+/// A source that is silent or behind for this long is replaced. The limit doubles with each
+/// move that brings nothing, because a very large entry looks like silence.
+const PATIENCE: Duration = Duration::from_millis(120);
+const MAX_PATIENCE: Duration = Duration::from_millis(480);
+const PROBE_EVERY: Duration = Duration::from_millis(50);
+/// How often a healthy source is compared with the preferred one.
+const RETURN_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Source {
+    logs: u8,
+    /// Spreads the projections over the replicas.
+    offset: usize,
+    feed_from: FeedFrom,
+    current: LogId,
+    /// The last time at which it was both heard and not behind. `None` once disconnected.
+    healthy_at: Option<Time>,
+    /// The highest commit point known when it was last heard. It must have that by next time.
+    owed: Position,
+    patience: Duration,
+    probed_at: Time,
+    probe: Option<u64>,
+    leader: Option<LogId>,
+}
+
+impl Source {
+    pub fn new(config: &Config, now: Time) -> Self {
+        Self {
+            logs: config.logs,
+            offset: config.id.index(),
+            feed_from: config.feed_from,
+            current: LogId((config.id.index() % usize::from(config.logs)) as u8),
+            healthy_at: Some(now),
+            owed: Position::ORIGIN,
+            patience: PATIENCE,
+            probed_at: now,
+            probe: None,
+            leader: None,
+        }
+    }
+
+    pub fn current(&self) -> LogId {
+        self.current
+    }
+
+    fn preferred(&self) -> LogId {
+        let followers = (0..self.logs).map(LogId).filter(|&log| Some(log) != self.leader);
+        let follower = followers.cycle().nth(self.offset);
+        let leader = self.leader.filter(|_| self.feed_from == FeedFrom::Leader);
+        leader.or(follower).unwrap_or(self.current)
+    }
+
+    /// The source sent something usable, and has committed up to `commit`, while some replica
+    /// is known to have reached `known`.
+    pub fn heard(&mut self, now: Time, commit: Position, known: Position) {
+        if commit >= self.owed {
+            (self.healthy_at, self.owed) = (Some(now), known);
+        }
+    }
+
+    pub fn made_progress(&mut self) {
+        self.patience = PATIENCE;
+    }
+
+    pub fn distrust(&mut self, log: LogId) {
+        if log == self.current {
+            self.healthy_at = None;
+        }
+    }
+
+    fn is_troubled(&self, now: Time) -> bool {
+        self.healthy_at.is_none_or(|healthy| now.since(healthy) >= self.patience)
+    }
+
+    /// The replicas to probe now, under the number `ask`.
+    pub fn probe(&mut self, now: Time, leader: Option<LogId>, ask: u64) -> Vec<LogId> {
+        let leader_moved = std::mem::replace(&mut self.leader, leader) != leader;
+        let idle = now.since(self.probed_at);
+        let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
+        let targets: Vec<LogId> = if !self.is_troubled(now) {
+            let due = leader_moved || idle >= RETURN_EVERY;
+            others.filter(|&log| due && log == self.preferred()).collect()
+        } else if idle < PROBE_EVERY {
+            Vec::new()
+        } else if self.logs == 1 {
+            vec![self.current]
+        } else {
+            others.collect()
+        };
+        if !targets.is_empty() {
+            self.probed_at = now;
+            // A round trip may be longer than the gap between probes, so the number stays.
+            self.probe.get_or_insert(ask);
+        }
+        targets
+    }
+
+    pub fn probe_number(&self) -> Option<u64> {
+        self.probe
+    }
+
+    /// `log` answered the probe. Returns whether it is now the source.
+    pub fn offered(&mut self, now: Time, log: LogId) -> bool {
+        if self.is_troubled(now) {
+            reached("source-replaced");
+            self.patience = MAX_PATIENCE.min(self.patience * 2);
+        } else if log != self.preferred() || log == self.current {
+            return false;
+        }
+        (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
+        true
+    }
+}

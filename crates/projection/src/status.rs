@@ -1,0 +1,48 @@
+//! What a projection reports about itself.
+
+use std::time::Duration;
+
+use daybook_format::{LogId, Position, ProjectionId, Tip};
+
+use crate::Failure;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Not yet at a commit point obtained since it started, or since it found damage.
+    /// It answers nothing, so the position that anyone sees never moves backward.
+    Recovering,
+    Serving,
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub state: State,
+    /// `None` unless serving.
+    pub applied: Option<Tip>,
+    /// How far recovery has got. Unlike `applied`, it starts lower after a restart.
+    pub replayed: Position,
+    pub durable: Tip,
+    pub horizon: Position,
+    /// The highest commit point heard of.
+    pub commit: Position,
+    /// The time since it asked for the newest commit point that it has applied.
+    pub staleness: Option<Duration>,
+    /// Entries applied for each second spent applying: `A` in the catch-up bound.
+    pub apply_rate: u64,
+    pub source: LogId,
+    pub leader: Option<LogId>,
+    /// Transactions that wait for a verdict.
+    pub pending_writes: usize,
+    /// Proposals that the leader has refused for a conflict.
+    pub conflicts: u64,
+    pub rebuild: Option<RebuildProgress>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RebuildProgress {
+    pub donor: ProjectionId,
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub time_left: Option<Duration>,
+}
