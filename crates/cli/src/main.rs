@@ -4,7 +4,18 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+mod common;
 mod completions;
+mod demo;
+mod init;
+mod local;
+mod member;
+mod node;
+mod renew;
+mod sql;
+mod status;
+mod table;
+mod up;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,6 +23,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// An auditable records database that speaks the PostgreSQL protocol.
 #[derive(Parser)]
 #[command(name = "daybook", version, max_term_width = 100)]
+#[command(after_help = "Start with `daybook demo`. `daybook help COMMAND` says more about each.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -19,11 +31,27 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Args),
+    Up(up::Args),
+    Init(init::Args),
+    Node(node::Args),
+    Status(status::Args),
+    Sql(sql::Args),
+    Member(member::Args),
+    Renew(renew::Args),
     Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Demo(args) => demo::run(args),
+        Command::Up(args) => up::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Sql(args) => sql::run(args),
+        Command::Member(args) => member::run(args),
+        Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),
     };
     match outcome {

@@ -39,13 +39,13 @@ pub struct Settings {
     /// How long a projection that has lost the log goes on answering about the past.
     /// Must be the same on every node.
     pub stale_after_ms: u64,
-    /// A projection's cache of stored blocks.
-    pub cache_mib: u64,
+    /// What a projection's store may keep in memory: recent versions, filters and indexes.
+    pub store_memory_mib: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { stale_after_ms: 10_000, cache_mib: 512 }
+        Self { stale_after_ms: 10_000, store_memory_mib: 1216 }
     }
 }
 
@@ -83,8 +83,8 @@ impl Config {
             "stale_after_ms must be between 500 and 3600000",
         )?;
         require(
-            (8..=1 << 22).contains(&self.settings.cache_mib),
-            "cache_mib must be between 8 and 4194304",
+            (64..=1 << 22).contains(&self.settings.store_memory_mib),
+            "store_memory_mib must be between 64 and 4194304",
         )?;
         self.layout().check()
     }
@@ -128,7 +128,7 @@ impl Layout {
     }
 
     /// The names that a new cluster gives these addresses.
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = (Peer, &Address)> {
+    pub fn nodes(&self) -> impl Iterator<Item = (Peer, &Address)> {
         let logs = (0..).map(|index| Peer::Log(LogId(index))).zip(&self.logs);
         let projections = (0..).map(|index| Peer::Projection(ProjectionId(index)));
         logs.chain(projections.zip(&self.projections))

@@ -1,0 +1,45 @@
+//! `daybook init`.
+
+use std::path::PathBuf;
+
+use daybook_cluster::{Address, Home, Layout, Settings};
+use daybook_node::bundle;
+
+use crate::common::say;
+
+/// Create a cluster for separate machines
+///
+/// Writes the configuration, all keys, and one bundle for each machine that holds only that
+/// node's secrets. A node uses its one port for other nodes, SQL and HTTP.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  daybook init --dir pharmacy \\
+    --log l1:7400 l2:7400 l3:7400 l4:7400 l5:7400 --projection p1:7400 p2:7400")]
+pub struct Args {
+    /// A new folder. Keep it safe: it holds every key
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The addresses of log1, log2...: 1, 3, 5 or 7 of them
+    #[arg(long = "log", value_name = "HOST:PORT", num_args = 1.., required = true)]
+    logs: Vec<Address>,
+    /// The addresses of proj1, proj2...
+    #[arg(long = "projection", value_name = "HOST:PORT", num_args = 1.., required = true)]
+    projections: Vec<Address>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let home = Home::in_folder(&args.dir)?;
+    let layout = Layout { logs: args.logs, projections: args.projections };
+    let config = daybook_node::create(&home, &layout, Settings::default())?;
+    say!("created cluster {} in {}\n", config.cluster, home.folder().display());
+    let mut rows = vec![["NODE", "ADDRESS", "BUNDLE"].map(String::from).to_vec()];
+    for member in &config.roster.node {
+        let bundle = bundle::write(&home, member.name, true)?.display().to_string();
+        rows.push(vec![member.name.to_string(), member.address.to_string(), bundle]);
+    }
+    say!("{}", crate::table::render(&rows));
+    say!("Unpack each bundle into an empty folder on its machine, and there run");
+    say!("  daybook node --config cluster.toml --name NAME");
+    say!("The first election needs every log replica. Then connect with the URL in");
+    say!("  {}", home.admin_url_path().display());
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! `daybook member`.
+
+use std::fs::File;
+
+use anyhow::{Context, bail, ensure};
+use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer};
+use daybook_node::{Control, ControlError, Survey, bundle};
+use futures_util::future::join_all;
+
+use crate::common::{ConfigArg, block_on, say};
+
+/// List, add, remove or replace nodes while the cluster runs
+///
+/// Run it in the folder that `init` or `up` made, which has the operator's keys. A change reaches
+/// the running nodes at once, and the others from their peers when they start.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show the members, and the keys that have been revoked
+    List,
+    /// Add a projection, and write its bundle
+    Add {
+        #[arg(value_name = "HOST:PORT")]
+        address: Address,
+    },
+    /// Remove a projection, and revoke its key
+    Remove { name: Peer },
+    /// Revoke a node's key, and write a bundle with a new key and an empty disk in its place
+    Replace {
+        name: Peer,
+        /// The new machine's address, or the old one again
+        #[arg(value_name = "HOST:PORT")]
+        address: Address,
+        /// Replace a log replica even though the others are no confirmed majority. Only for a
+        /// disk that is really lost
+        #[arg(long)]
+        disk_is_lost: bool,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let home = args.config.home()?;
+    match args.action {
+        Action::List => list(&home.config()?),
+        Action::Add { address } => block_on(async {
+            let change = Change::begin(home).await?;
+            let name = Peer::Projection(change.config.roster.next_projection());
+            change.admit(name, address).await
+        })?,
+        Action::Remove { name } => {
+            block_on(async { Change::begin(home).await?.remove(name).await })?
+        }
+        Action::Replace { name, address, disk_is_lost } => block_on(async {
+            let change = Change::begin(home).await?;
+            change.config.member(name)?;
+            if name.is_log() && !disk_is_lost {
+                change.require_majority_without(name)?;
+            }
+            change.admit(name, address).await
+        })?,
+    }
+    Ok(())
+}
+
+fn list(config: &Config) {
+    let heading = ["NODE", "ADDRESS", "KEY", "SIGNING KEY"].map(String::from).to_vec();
+    let current = config.roster.node.iter().map(|member| (member, "current"));
+    let retired = config.roster.retired.iter().map(|member| (member, "revoked"));
+    let rows = current.chain(retired).map(|(member, standing)| {
+        let (name, address) = (member.name.to_string(), member.address.to_string());
+        vec![name, address, standing.into(), member.signing_key.to_string()]
+    });
+    let rows: Vec<_> = [heading].into_iter().chain(rows).collect();
+    say!("{}generation {}", crate::table::render(&rows), config.roster.generation);
+}
+
+/// One change to the roster.
+struct Change {
+    home: Home,
+    config: Config,
+    authority: Authority,
+    /// Knows the members as they were, so it reaches the one that leaves too.
+    operator: std::sync::Arc<Membership>,
+    survey: Survey,
+    /// Two changes at once would give two rosters one generation.
+    _lock: File,
+}
+
+impl Change {
+    async fn begin(home: Home) -> anyhow::Result<Self> {
+        let _lock = File::open(home.keys_folder(Peer::Operator))
+            .context("the operator's keys are not here; use the folder that `init` made")?;
+        _lock.lock()?;
+        let operator = Membership::load(&home, Peer::Operator)?;
+        let config = operator.first_config().clone();
+        let survey = Survey::take(config.cluster, &config.roster).await;
+        let is_ahead = |node: &&daybook_node::report::Report| {
+            node.process.as_ref().is_some_and(|p| p.generation > config.roster.generation)
+        };
+        if let Some(node) = survey.nodes.iter().find(is_ahead) {
+            bail!("{} has a newer list of members; copy its cluster.toml here first", node.name);
+        }
+        let authority = Authority::open(&home, config.cluster)?;
+        Ok(Self { home, config, authority, operator, survey, _lock })
+    }
+
+    fn require_majority_without(&self, name: Peer) -> anyhow::Result<()> {
+        let all = self.survey.logs().count();
+        ensure!(
+            all > 1,
+            "{name} is the only log replica; move its data folder, or restore a backup"
+        );
+        let others = self.survey.logs().filter(|(node, _)| node.name != name && node.is_serving());
+        let others = others.count();
+        ensure!(
+            others > all / 2,
+            "only {others} of the other log replicas are serving, so {name} may hold the last copy \
+             of an acknowledged write; start the others first, or pass --disk-is-lost"
+        );
+        Ok(())
+    }
+
+    async fn admit(mut self, name: Peer, address: Address) -> anyhow::Result<()> {
+        // Checked before any key is overwritten.
+        let mut layout = self.config.clone();
+        layout.roster.retire(name);
+        let mut layout = layout.layout();
+        if name.is_log() { &mut layout.logs } else { &mut layout.projections }
+            .push(address.clone());
+        layout.check()?;
+
+        self.config.roster.admit(self.authority.enrol(name, address.clone())?);
+        self.publish().await?;
+        let bundle = bundle::write(&self.home, name, false)?;
+        say!(
+            "{name} is at {address}. Unpack {} into an empty folder there, and run",
+            bundle.display()
+        );
+        say!("  daybook node --config cluster.toml --name {name}");
+        Ok(())
+    }
+
+    async fn remove(mut self, name: Peer) -> anyhow::Result<()> {
+        self.config.member(name)?;
+        ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
+        self.config.roster.retire(name);
+        self.publish().await?;
+        say!("{name} is removed and its key revoked. Its data folder can be deleted.");
+        Ok(())
+    }
+
+    async fn publish(&mut self) -> anyhow::Result<()> {
+        self.authority.seal(&mut self.config.roster)?;
+        self.home.save_config(&self.config)?;
+        self.home.save_admin_url(&self.config)?;
+        let tell = async |node: Peer| -> Result<(), ControlError> {
+            Control::connect(&self.operator, node).await?.adopt(self.config.roster.clone()).await
+        };
+        let nodes = || self.survey.nodes.iter().map(|node| node.name);
+        let outcomes = join_all(nodes().map(tell)).await;
+        let told = outcomes.iter().flatten().count();
+        say!(
+            "generation {}: told {told} of {} nodes",
+            self.config.roster.generation,
+            outcomes.len()
+        );
+        for (name, outcome) in nodes().zip(outcomes) {
+            if let Err(error) = outcome {
+                say!("  {name} was not told ({error})");
+            }
+        }
+        if told == 0 {
+            say!("Copy cluster.toml to at least one of them, and it will tell the others.");
+        }
+        Ok(())
+    }
+}

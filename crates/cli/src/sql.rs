@@ -1,0 +1,73 @@
+//! `daybook sql`.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Context, ensure};
+use daybook_client::Rows;
+
+use crate::common::{UrlArg, block_on};
+
+/// Run SQL without psql
+///
+/// Rows go to standard output. Their count and the position go to standard error. Several
+/// statements in one text are one transaction.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  daybook sql 'SELECT * FROM prescriptions AS OF POSITION 17'")]
+pub struct Args {
+    #[command(flatten)]
+    target: UrlArg,
+    /// Print CSV with a heading, in place of columns
+    #[arg(long)]
+    csv: bool,
+    /// The statements [default: standard input]
+    sql: Option<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let target = args.target.target()?;
+    let sql = args.sql.map_or_else(read_input, Ok)?;
+    let (results, position) = block_on(async {
+        let client = target.connect().await.context("cannot connect")?;
+        let results = daybook_client::run(&client, &sql).await?;
+        // The statements have succeeded, whatever becomes of this one.
+        Ok((results, daybook_client::position(&client).await.ok().flatten()))
+    })?;
+    for result in results.iter().filter(|result| !result.columns.is_empty()) {
+        let text = if args.csv { to_csv(result)? } else { to_columns(result).into() };
+        match io::stdout().write_all(&text) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+            written => written?,
+        }
+    }
+    let count = results.last().map_or(0, |result| result.count);
+    let position = position.map_or(String::new(), |position| format!(", position {position}"));
+    eprintln!("({count} row{}{position})", if count == 1 { "" } else { "s" });
+    Ok(())
+}
+
+fn read_input() -> anyhow::Result<String> {
+    ensure!(!io::stdin().is_terminal(), "give a statement, or pipe some in");
+    Ok(io::read_to_string(io::stdin())?)
+}
+
+/// A record's text may hold escape sequences, which must not reach a terminal as they are.
+pub fn to_columns(result: &Rows) -> String {
+    let printable = |text: &str| -> String {
+        let shown =
+            |c: char| if c.is_control() { c.escape_default().collect() } else { c.to_string() };
+        text.chars().map(shown).collect()
+    };
+    let heading = result.columns.iter().map(|name| printable(name)).collect();
+    let cell = |cell: &Option<String>| printable(cell.as_deref().unwrap_or_default());
+    let rows = result.rows.iter().map(|row| row.iter().map(cell).collect());
+    crate::table::render(&[heading].into_iter().chain(rows).collect::<Vec<_>>())
+}
+
+fn to_csv(result: &Rows) -> anyhow::Result<Vec<u8>> {
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    csv.write_record(&result.columns)?;
+    for row in &result.rows {
+        csv.write_record(row.iter().map(|cell| cell.as_deref().unwrap_or_default()))?;
+    }
+    Ok(csv.into_inner()?)
+}

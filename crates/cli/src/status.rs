@@ -1,0 +1,97 @@
+//! `daybook status`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use daybook_cluster::Config;
+use daybook_node::Survey;
+use daybook_node::advice::{Advice, advise};
+use daybook_node::report::{Report, RoleReport};
+
+use crate::common::{ConfigArg, block_on, say};
+
+const POLL_GAP: Duration = Duration::from_millis(100);
+
+/// Show every node's state, and what to do about anything that is wrong
+///
+/// It needs only the configuration file, and exits with 0 even when nodes are down.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigArg,
+    /// Print {"nodes": [...], "advice": [...]}
+    #[arg(long)]
+    json: bool,
+    /// First wait up to this long for a leader and for every node to serve, and fail otherwise
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config.home()?.config()?;
+    let patience = Duration::from_secs(args.wait.unwrap_or(0).into());
+    let survey = block_on(async { Ok(await_health(&config, patience).await) })?;
+    let advice = advise(&survey, config.roster.generation);
+    if args.json {
+        let page = serde_json::json!({ "nodes": survey.nodes, "advice": advice });
+        say!("{page:#}");
+    } else {
+        say!("{}", crate::table::render(&rows(&survey, &config)));
+        if advice.is_empty() {
+            say!("All is well.");
+        }
+        tell(&advice);
+    }
+    if args.wait.is_some() && !survey.is_whole() {
+        bail!("the cluster is not whole after {patience:?}");
+    }
+    Ok(())
+}
+
+/// Returns the last survey that it took.
+async fn await_health(config: &Config, patience: Duration) -> Survey {
+    let deadline = Instant::now() + patience;
+    loop {
+        let survey = Survey::take(config.cluster, &config.roster).await;
+        if survey.is_whole() || Instant::now() >= deadline {
+            return survey;
+        }
+        tokio::time::sleep(POLL_GAP).await;
+    }
+}
+
+pub fn tell(advice: &[Advice]) {
+    for Advice { wrong, remedy } in advice {
+        say!("{wrong}\n  What to do: {remedy}");
+    }
+}
+
+fn rows(survey: &Survey, config: &Config) -> Vec<Vec<String>> {
+    let heading = ["NODE", "ADDRESS", "STATE", "POSITION", "PID", "NOTE"].map(String::from);
+    let nodes = survey.nodes.iter().zip(&config.roster.node).map(|(node, member)| {
+        let (position, note) = progress(node);
+        vec![
+            node.name.to_string(),
+            member.address.to_string(),
+            node.state.as_str().into(),
+            position.map_or(String::new(), |position| position.to_string()),
+            node.process.as_ref().map_or(String::new(), |process| process.pid.to_string()),
+            note,
+        ]
+    });
+    [heading.to_vec()].into_iter().chain(nodes).collect()
+}
+
+fn progress(node: &Report) -> (Option<u64>, String) {
+    match &node.role {
+        _ if node.process.is_none() => (None, node.problem.clone().unwrap_or_default()),
+        RoleReport::Log(log) => {
+            (log.commit_position, if log.leader { "leader" } else { "" }.into())
+        }
+        RoleReport::Projection(projection) => {
+            let hash = projection.applied_hash.as_ref();
+            let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}"));
+            (projection.replayed_position, note)
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Connects to a projection by a libpq URL, for the commands and the tests.
+//!
+//! It is `tokio-postgres`, plus the two parameters that it lacks: `sslrootcert`, and the
+//! verifying values of `sslmode`.
+
+use std::error::Error;
+use std::str::FromStr;
+use std::time::Duration;
+
+use percent_encoding::percent_decode_str;
+use tokio_postgres::config::SslMode;
+pub use tokio_postgres::{self as postgres, Client};
+use tokio_postgres::{Config, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+mod tls;
+
+/// For each host, unless the URL has a `connect_timeout`.
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// It does not repeat the URL, which may hold a password.
+    #[error("the URL is not valid: {0}")]
+    Url(String),
+    #[error("cannot read the certificates in {path}: {reason}")]
+    Roots { path: String, reason: String },
+    #[error("{}", describe(.0))]
+    Postgres(tokio_postgres::Error),
+}
+
+impl From<tokio_postgres::Error> for ClientError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::Postgres(error)
+    }
+}
+
+impl ClientError {
+    /// The SQLSTATE, if this is the server's answer.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Postgres(error) => error.code().map(|code| code.code()),
+            Self::Url(_) | Self::Roots { .. } => None,
+        }
+    }
+}
+
+fn describe(error: &tokio_postgres::Error) -> String {
+    match (error.as_db_error(), error.source()) {
+        (Some(said), _) => {
+            let more = [said.detail(), said.hint()].into_iter().flatten();
+            let more: String = more.flat_map(|line| ["\n", line]).collect();
+            format!("{} ({}){more}", said.message(), said.code().code())
+        }
+        (None, Some(cause)) => format!("{error}: {cause}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+/// A parsed URL.
+#[derive(Clone)]
+pub struct Target {
+    config: Config,
+    tls: MakeRustlsConnect,
+}
+
+impl FromStr for Target {
+    type Err = ClientError;
+
+    fn from_str(url: &str) -> Result<Self, ClientError> {
+        let url = url.trim();
+        let (base, query) = url.split_once('?').unwrap_or((url, ""));
+        let (mut mode, mut roots, mut others) = ("prefer", None, Vec::new());
+        for parameter in query.split('&').filter(|parameter| !parameter.is_empty()) {
+            match parameter.split_once('=') {
+                Some(("sslmode", value)) => mode = value,
+                Some(("sslrootcert", path)) => {
+                    roots = Some(percent_decode_str(path).decode_utf8_lossy())
+                }
+                _ => others.push(parameter),
+            }
+        }
+        let invalid = |why: &str| Err(ClientError::Url(why.into()));
+        if !base.starts_with("postgres://") && !base.starts_with("postgresql://") {
+            return invalid("it must start with postgresql://");
+        }
+        let mut config: Config = format!("{base}?{}", others.join("&"))
+            .parse()
+            .map_err(|error| ClientError::Url(describe(&error)))?;
+        config.ssl_mode(match mode {
+            "disable" => SslMode::Disable,
+            "prefer" => SslMode::Prefer,
+            "verify-ca" | "verify-full" if roots.is_none() => {
+                return invalid("it needs sslrootcert");
+            }
+            "require" | "verify-ca" | "verify-full" => SslMode::Require,
+            _ => {
+                return invalid(
+                    "sslmode must be disable, prefer, require, verify-ca or verify-full",
+                );
+            }
+        });
+        if config.get_connect_timeout().is_none() {
+            config.connect_timeout(CONNECT_LIMIT);
+        }
+        let tls = tls::config(roots.as_deref(), mode == "verify-full")?;
+        Ok(Self { config, tls: MakeRustlsConnect::new(tls) })
+    }
+}
+
+impl Target {
+    /// Connects to the first of its hosts that is serving.
+    pub async fn connect(&self) -> Result<Client, ClientError> {
+        let (client, connection) = self.config.connect(self.tls.clone()).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+}
+
+/// One statement's result, as text.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows {
+    /// Empty for a statement that returns no rows.
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Option<String>>>,
+    /// The rows returned or changed.
+    pub count: u64,
+}
+
+/// Sends one or more statements as one message, and returns a result for each.
+pub async fn run(client: &Client, sql: &str) -> Result<Vec<Rows>, ClientError> {
+    let (mut results, mut current) = (Vec::new(), Rows::default());
+    for message in client.simple_query(sql).await? {
+        match message {
+            SimpleQueryMessage::RowDescription(columns) => {
+                current.columns = columns.iter().map(|column| column.name().into()).collect();
+            }
+            SimpleQueryMessage::Row(row) => {
+                current.rows.push((0..row.len()).map(|i| row.get(i).map(String::from)).collect());
+            }
+            SimpleQueryMessage::CommandComplete(count) => {
+                results.push(Rows { count, ..std::mem::take(&mut current) });
+            }
+            _ => {}
+        }
+    }
+    Ok(results)
+}
+
+/// Where the connection's last write landed, or the position that its last answer is true at.
+pub async fn position(client: &Client) -> Result<Option<u64>, ClientError> {
+    let shown = run(client, "SHOW daybook.position").await?;
+    Ok(shown.first().and_then(|shown| shown.rows.first()?.first()?.as_ref()?.parse().ok()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_that_cannot_be_honoured_is_refused_without_showing_its_password() {
+        for query in ["sslmode=verify-full", "sslmode=allow", "sslrootcert=/absent", "colour=red"] {
+            let url = format!("postgresql://admin:hunter2@db1:1,db2:2/daybook?{query}");
+            let error = url.parse::<Target>().err().expect(query).to_string();
+            assert!(!error.contains("hunter2"), "{error}");
+        }
+        let target: Target = "postgresql://a:b@db1:1,db2:2/daybook\n".parse().unwrap();
+        assert_eq!(target.config.get_ports(), [1, 2]);
+    }
+}

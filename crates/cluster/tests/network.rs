@@ -1,0 +1,147 @@
+//! Members on loopback sockets: who is let in, and what arrives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_cluster::handshake::{self, FORMAT_VERSION, HandshakeError, MAGIC};
+use daybook_cluster::{
+    Address, Authority, ClusterError, Config, Event, Home, KeyFile, Lane, Layout, Membership,
+    Network, Peer, frame,
+};
+use daybook_format::{LogId, ProjectionId};
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc::Receiver;
+
+const LOG: Peer = Peer::Log(LogId(0));
+const PROJECTION: Peer = Peer::Projection(ProjectionId(0));
+
+/// One log replica, which listens, and one projection, which dials it.
+struct Pair {
+    home: Home,
+    config: Config,
+    listener: TcpListener,
+    _folder: TempDir,
+}
+
+impl Pair {
+    async fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let logs = vec![Address::loopback(listener.local_addr().unwrap().port())];
+        let layout = Layout { logs, projections: vec!["never-dialled.invalid:1".parse().unwrap()] };
+        let _folder = tempfile::tempdir().unwrap();
+        let home = Home::in_folder(_folder.path()).unwrap();
+        let config = Authority::found(&home, &layout, None).unwrap();
+        home.save_config(&config).unwrap();
+        Self { home, config, listener, _folder }
+    }
+
+    fn load(&self, peer: Peer) -> Arc<Membership> {
+        Membership::load(&self.home, peer).unwrap()
+    }
+
+    async fn accept(&self, log: &Membership) -> Result<handshake::Connection, HandshakeError> {
+        handshake::accept(log, self.listener.accept().await.unwrap().0).await
+    }
+
+    /// What the dialler and the listener each make of one attempt.
+    async fn refusals(&self, dialler: &Membership, log: &Membership) -> [String; 2] {
+        let (dialled, accepted) =
+            tokio::join!(handshake::dial(dialler, LOG, Lane::Main), self.accept(log));
+        [dialled, accepted].map(|outcome| outcome.err().unwrap().to_string())
+    }
+
+    /// Starts the log's side, and serves both lanes.
+    async fn serve(&self, log: &Arc<Membership>) -> (Network, Receiver<Event>) {
+        let (network, events) = Network::start(log.clone());
+        for _ in [Lane::Main, Lane::Bulk] {
+            let (network, connection) = (network.clone(), self.accept(log).await.unwrap());
+            tokio::spawn(async move { network.serve(connection).await });
+        }
+        (network, events)
+    }
+}
+
+async fn next(events: &mut Receiver<Event>) -> Event {
+    tokio::time::timeout(Duration::from_secs(60), events.recv()).await.unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn messages_of_any_size_arrive_in_order_under_the_senders_name() {
+    let pair = Pair::new().await;
+    let (projection, mut replies) = Network::start(pair.load(PROJECTION));
+    let (_log, mut events) = pair.serve(&pair.load(LOG)).await;
+    assert_eq!(next(&mut replies).await, Event::Connected(LOG));
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+
+    let messages = [0, 1, 70_000, 5 << 20, 3].map(|length| "x".repeat(length));
+    messages.iter().for_each(|message| projection.send(LOG, Lane::Main, message));
+    for sent in messages {
+        let Event::Message { from, message } = next(&mut events).await else { panic!() };
+        assert!(from == PROJECTION && frame::decode::<String>(&message).unwrap() == sent);
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_falls_silent_is_dropped() {
+    let pair = Pair::new().await;
+    let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));
+    let (_open_but_mute, accepted) =
+        tokio::join!(handshake::dial(&projection, LOG, Lane::Main), pair.accept(&log));
+    let (network, mut events) = Network::start(log);
+    network.serve(accepted.unwrap()).await;
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+    assert_eq!(next(&mut events).await, Event::Disconnected(PROJECTION));
+}
+
+#[tokio::test]
+async fn another_cluster_or_version_is_refused_by_name() {
+    let (pair, other) = (Pair::new().await, Pair::new().await);
+    let [dialler, listener] = pair.refusals(&pair.load(PROJECTION), &other.load(LOG)).await;
+    assert!(dialler.starts_with(&format!("it is log1 of cluster {}", other.config.cluster)));
+    assert!(listener.starts_with(&format!("it is proj1 of cluster {}", pair.config.cluster)));
+
+    let mut greeting = MAGIC.to_vec();
+    frame::put(&mut greeting, &(FORMAT_VERSION + 1));
+    let mut socket = handshake::connect(&pair.config.layout().logs[0]).await.unwrap();
+    socket.write_all(&greeting).await.unwrap();
+    let refusal = pair.accept(&pair.load(LOG)).await.err().unwrap();
+    assert!(matches!(refusal, HandshakeError::OtherVersion(v) if v == FORMAT_VERSION + 1));
+}
+
+#[tokio::test]
+async fn a_projections_key_is_not_a_log_replicas() {
+    let pair = Pair::new().await;
+    let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));
+    let refusal = log.vouch(LOG, &projection.credentials().certificate);
+    assert!(matches!(refusal, Err(ClusterError::WrongName(LOG))));
+
+    for file in [KeyFile::Tls, KeyFile::Certificate] {
+        pair.home.save_key(LOG, file, &pair.home.key_text(PROJECTION, file).unwrap()).unwrap();
+    }
+    assert!(matches!(Membership::load(&pair.home, LOG), Err(ClusterError::WrongName(LOG))));
+}
+
+#[tokio::test]
+async fn only_the_operator_can_revoke_a_key_and_that_ends_its_connections() {
+    let pair = Pair::new().await;
+    let (log, old) = (pair.load(LOG), pair.load(PROJECTION));
+    let dialling = tokio::join!(handshake::dial(&old, LOG, Lane::Main), pair.accept(&log));
+    let (network, _events) = Network::start(log.clone());
+    let authority = Authority::open(&pair.home, pair.config.cluster).unwrap();
+    let mut roster = pair.config.roster.clone();
+    roster.admit(authority.enrol(PROJECTION, "elsewhere.invalid:1".parse().unwrap()).unwrap());
+    roster.generation += 1;
+    assert!(matches!(log.adopt(roster.clone()), Err(ClusterError::Unsigned)));
+
+    authority.seal(&mut roster).unwrap();
+    log.adopt(roster.clone()).unwrap();
+    log.adopt(pair.config.roster.clone()).unwrap();
+    assert_eq!(pair.home.config().unwrap().roster, roster);
+    network.serve(dialling.1.unwrap()).await;
+    assert_eq!(network.traffic().writes.load(std::sync::atomic::Ordering::Relaxed), 0);
+    for reason in pair.refusals(&old, &log).await {
+        assert!(reason.contains("this key of proj1 has been revoked"), "{reason}");
+    }
+}

@@ -1,0 +1,233 @@
+//! What is wrong with a cluster and what to do about it, in plain words.
+
+use daybook_cluster::Peer;
+use serde::Serialize;
+
+use crate::Survey;
+use crate::report::{NodeState, Process, Report};
+
+const DAY: u64 = 24 * 60 * 60;
+/// Certificates are due for renewal this long before they expire.
+pub const RENEW_WITHIN_SECONDS: u64 = 30 * DAY;
+const LOW_DISK_BYTES: u64 = 2 << 30;
+const LAGGING_MS: u64 = 3000;
+const CLOCK_SKEW_SECONDS: u64 = 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Advice {
+    pub wrong: String,
+    pub remedy: String,
+}
+
+fn advice(wrong: impl Into<String>, remedy: impl Into<String>) -> Advice {
+    Advice { wrong: wrong.into(), remedy: remedy.into() }
+}
+
+/// The most serious comes first. Empty if all is well.
+pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
+    if survey.nodes.iter().all(|node| node.state == NodeState::Down) {
+        return vec![advice(
+            "No node answers.",
+            "Start them with `daybook up`, or with `daybook node` on each machine.",
+        )];
+    }
+    let mut found = Vec::from_iter(quorum(survey));
+    found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
+    found.extend(down(survey));
+    for node in &survey.nodes {
+        found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
+    }
+    found.extend(upkeep(survey, generation));
+    found
+}
+
+fn list(names: &[Peer]) -> String {
+    match names {
+        [rest @ .., last] if !rest.is_empty() => {
+            let rest: Vec<_> = rest.iter().map(Peer::to_string).collect();
+            format!("{} and {last}", rest.join(", "))
+        }
+        _ => names.iter().map(Peer::to_string).collect(),
+    }
+}
+
+fn names(survey: &Survey, test: impl Fn(&Report) -> bool) -> Vec<Peer> {
+    survey.nodes.iter().filter(|node| test(node)).map(|node| node.name).collect()
+}
+
+fn is_running(node: &Report) -> bool {
+    matches!(node.state, NodeState::Serving | NodeState::Recovering)
+}
+
+fn quorum(survey: &Survey) -> Option<Advice> {
+    let all = survey.logs().count();
+    let majority = all / 2 + 1;
+    let absent = names(survey, |node| node.name.is_log() && !is_running(node));
+    let confirmed = survey.logs().filter(|(node, log)| is_running(node) && log.confirmed).count();
+    let blank = survey.logs().filter(|(_, log)| log.last_position == Some(0)).count();
+    if !absent.is_empty() && confirmed < majority {
+        let running = all - absent.len();
+        let wrong = if running < majority {
+            format!("Writes are stopped: {running} of {all} log replicas run, and {majority} must.")
+        } else {
+            format!(
+                "Writes are stopped: only {confirmed} of the running log replicas can vouch for \
+                 their disks. The others' machines restarted or their data changed, so all {all} \
+                 must take part."
+            )
+        };
+        let remedy = format!(
+            "Start {} with the data left as it is. If a disk is gone for good, start that replica \
+             with an empty folder, or use `daybook member replace`. Do that only for a disk that \
+             is really lost: it may hold the last copy of an acknowledged write.",
+            list(&absent)
+        );
+        Some(advice(wrong, remedy))
+    } else if survey.leader().is_some() {
+        None
+    } else if blank >= majority {
+        Some(advice(
+            format!("Writes are stopped: {blank} of {all} log replicas have empty disks."),
+            "Put their data folders back, or make a new cluster with `daybook restore`. Keep the \
+             projections' data: it shows what had been acknowledged.",
+        ))
+    } else {
+        Some(advice(
+            "Writes are waiting: the log replicas have no leader.",
+            "An election takes a second or two. If this lasts, check the network between them.",
+        ))
+    }
+}
+
+/// What one running node says of itself.
+fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
+    let name = node.name;
+    let commit = survey.commit_position().unwrap_or(0);
+    let problem = node.problem.as_deref().filter(|_| node.state != NodeState::Down);
+    if node.state == NodeState::Failed {
+        return Some(advice(
+            format!("{name} has stopped answering: {}.", problem.unwrap_or("it has failed")),
+            "Its data is kept as evidence. Stop it, move its data folder aside, and check that \
+             folder and a log replica's with `daybook verify`. If the log is sound, start it \
+             again and it refills itself.",
+        ));
+    }
+    if let Some(problem) = problem {
+        return Some(advice(format!("{name}: {problem}."), "Check its disk. No write is lost."));
+    }
+    let recovering = node.state == NodeState::Recovering;
+    let wait = "Nothing, as long as the figure rises.";
+    match (node.log(), node.projection()) {
+        (Some(log), _) if recovering && survey.leader().is_some() => Some(advice(
+            format!(
+                "{name} is catching up, at position {} of {commit}, and does not count yet.",
+                log.last_position?
+            ),
+            format!("{wait} Stop no other log replica until it is serving."),
+        )),
+        (_, Some(projection)) if recovering && survey.leader().is_some() => {
+            let progress = match &projection.rebuild {
+                Some(copy) => format!(
+                    "is copying {}'s files: {} of {} MiB{}",
+                    copy.donor,
+                    copy.copied_bytes >> 20,
+                    copy.total_bytes >> 20,
+                    copy.seconds_left
+                        .map_or(String::new(), |left| format!(", about {left} s left")),
+                ),
+                None => format!("is at position {} of {commit}", projection.replayed_position?),
+            };
+            Some(advice(format!("{name} {progress}, and refuses clients until it is done."), wait))
+        }
+        (_, Some(projection)) if survey.leader().is_some() => {
+            let behind = projection.staleness_ms.filter(|&ms| ms > LAGGING_MS)? / 1000;
+            Some(advice(
+                format!("{name} is {behind} s behind the log."),
+                "Check its processor, its disk and its network to the log replicas.",
+            ))
+        }
+        _ => None,
+    }
+}
+
+fn down(survey: &Survey) -> Option<Advice> {
+    let down = names(survey, |node| node.state == NodeState::Down);
+    let first = *down.first()?;
+    let counting = survey.logs().filter(|(node, log)| is_running(node) && log.confirmed).count();
+    let margin = match counting.checked_sub(survey.logs().count() / 2 + 1) {
+        Some(0) if first.is_log() => " Writes stop if one more log replica does.",
+        _ => "",
+    };
+    Some(advice(
+        format!("{} {} down.{margin}", list(&down), if down.len() == 1 { "is" } else { "are" }),
+        format!("Start each again, as in `daybook node --config cluster.toml --name {first}`."),
+    ))
+}
+
+/// Connections that are missing between two running nodes, told from the dialler's side.
+fn links(name: Peer, process: &Process, survey: &Survey) -> Vec<Advice> {
+    let mut found = Vec::new();
+    for (peer, reason) in &process.refusals {
+        found.push(advice(
+            format!("{name} cannot connect to {peer}: {reason}."),
+            "Give both the same version, and files from this cluster's bundles.",
+        ));
+    }
+    let mut cut_off = process.unreachable.clone();
+    cut_off.retain(|peer| *peer < name && !process.refusals.contains_key(peer));
+    cut_off.retain(|peer| survey.node(*peer).is_some_and(|peer| peer.process.is_some()));
+    if !cut_off.is_empty() {
+        found.push(advice(
+            format!("{name} runs, but cannot reach {}.", list(&cut_off)),
+            "If it has not just started, check the network and firewalls between them.",
+        ));
+    }
+    found
+}
+
+/// What will go wrong later.
+fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
+    let mut clocks: Vec<_> =
+        survey.nodes.iter().flat_map(|n| &n.process).map(|p| p.clock).collect();
+    clocks.sort_unstable();
+    let now = clocks[clocks.len() / 2];
+    let having = |test: &dyn Fn(&Process) -> bool| {
+        names(survey, |node| node.process.as_ref().is_some_and(test))
+    };
+    let checks = [
+        (
+            having(&|p| p.disk_free_bytes < LOW_DISK_BYTES.min(p.disk_total_bytes / 10)),
+            "Little disk space is left on",
+            "Free some or enlarge the disk. A full node stops writing, and loses nothing.",
+        ),
+        (
+            having(&|p| p.certificate_expires < now + RENEW_WITHIN_SECONDS),
+            "A certificate expires within 30 days on",
+            "Run `daybook renew`. No node needs to stop.",
+        ),
+        (
+            having(&|p| p.clock.abs_diff(now) > CLOCK_SKEW_SECONDS),
+            "The clock is more than 30 s from the others' on",
+            "Set it by NTP. Entries take their time from the median of the log replicas' clocks.",
+        ),
+        (
+            having(&|p| p.generation < generation),
+            "The list of members is out of date on",
+            "It spreads by itself. If this lasts, copy this cluster.toml over theirs.",
+        ),
+        (
+            having(&|p| p.generation > generation),
+            "This cluster.toml is older than the one on",
+            "Use the operator's copy.",
+        ),
+        (
+            names(survey, |node| is_running(node) && node.log().is_some_and(|l| !l.keeps_marker)),
+            "A restart of the process will count as a lost disk on",
+            "Give it a folder on tmpfs with `--marker-dir`. Its log says what is in the way.",
+        ),
+    ];
+    let failing = checks.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
+    failing
+        .map(|(nodes, what, remedy)| advice(format!("{what} {}.", list(&nodes)), remedy))
+        .collect()
+}

@@ -1,0 +1,26 @@
+//! The machine's clocks, in the cores' terms.
+
+use std::time::SystemTime;
+
+use daybook_format::{Now, Time, Timestamp};
+use rustix::time::{ClockId, clock_gettime};
+
+/// It must count the time that a machine spends suspended, or a projection could wake up and go
+/// on answering from a commit point that it takes to be fresh.
+#[cfg(target_os = "linux")]
+const MONOTONIC: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const MONOTONIC: ClockId = ClockId::Monotonic;
+
+pub fn now() -> Now {
+    let wall = match SystemTime::UNIX_EPOCH.elapsed() {
+        Ok(since) => since.as_micros() as i64,
+        Err(before) => -(before.duration().as_micros() as i64),
+    };
+    Now { time: time(), wall: Timestamp(wall) }
+}
+
+pub fn time() -> Time {
+    let reading = clock_gettime(MONOTONIC);
+    Time(reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1000)
+}

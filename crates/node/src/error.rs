@@ -1,0 +1,38 @@
+//! Why a node cannot start, or stops.
+
+use std::io;
+use std::path::PathBuf;
+
+use daybook_cluster::{Address, ClusterError};
+use daybook_log::LogError;
+use daybook_store::StoreError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+
+    #[error("{0}")]
+    Log(LogError),
+
+    #[error("{0}")]
+    Store(StoreError),
+
+    #[error("another process is using {0}; stop it first")]
+    InUse(PathBuf),
+
+    #[error("cannot use the data folder {path}: {cause}")]
+    Folder { path: PathBuf, cause: io::Error },
+
+    #[error("{path} holds the data of {found}, and this node is {wanted}; name another folder")]
+    OtherData { path: PathBuf, found: String, wanted: String },
+
+    #[error("{0} already exists; a new cluster needs a folder of its own")]
+    Occupied(PathBuf),
+
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: Address, cause: io::Error },
+
+    #[error("cannot start: {0}")]
+    System(#[from] io::Error),
+}

@@ -1,0 +1,37 @@
+//! A node's data folder: held by one process, and labelled with whose it is.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use daybook_cluster::Peer;
+use daybook_disk::{Disk, RealDisk};
+use daybook_format::ClusterId;
+
+use crate::NodeError;
+
+/// Holds one line twice, so that damage is not mistaken for another cluster's label.
+const LABEL: &str = "label";
+
+/// Creates the folder if it is missing.
+pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>, NodeError> {
+    let failed = |cause: io::Error| match cause.kind() {
+        io::ErrorKind::WouldBlock => NodeError::InUse(path.into()),
+        _ => NodeError::Folder { path: path.into(), cause },
+    };
+    let disk = RealDisk::new(path).map_err(failed)?;
+    disk.lock().map_err(failed)?;
+
+    let role = if node.is_log() { "log replica" } else { "projection" };
+    let wanted = format!("a {role} of cluster {cluster}, layout 1");
+    let label = disk.read(LABEL).map_err(failed)?.unwrap_or_default();
+    let label = String::from_utf8_lossy(&label);
+    match label.lines().collect::<Vec<_>>()[..] {
+        [found, again] if found == again && found == wanted => {}
+        [found, again] if found == again => {
+            return Err(NodeError::OtherData { path: path.into(), found: found.into(), wanted });
+        }
+        _ => disk.replace(LABEL, format!("{wanted}\n{wanted}\n").as_bytes()).map_err(failed)?,
+    }
+    Ok(Arc::new(disk))
+}

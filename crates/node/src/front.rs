@@ -1,0 +1,124 @@
+//! A node's one port. The first bytes of a connection say what it is for.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use daybook_cluster::handshake::{self, HandshakeError};
+use daybook_cluster::{Address, Peer};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, control, http};
+
+/// Thousands of clients may reconnect at once.
+const BACKLOG: u32 = 8192;
+const FIRST_BYTES_LIMIT: Duration = Duration::from_secs(30);
+const TLS_HANDSHAKE: u8 = 0x16;
+/// How a PostgreSQL client that starts with TLS names its protocol in the ClientHello.
+const POSTGRESQL_ALPN: &[u8] = b"\x0apostgresql";
+const REFUSAL_LOG_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Protocol {
+    Member,
+    Sql,
+    Http,
+    Https,
+}
+
+impl Protocol {
+    fn of(first: &[u8]) -> Self {
+        let names_postgresql =
+            || first.windows(POSTGRESQL_ALPN.len()).any(|w| w == POSTGRESQL_ALPN);
+        match first[0] {
+            byte if byte == handshake::MAGIC[0] => Self::Member,
+            // The high byte of a startup packet's length.
+            0 => Self::Sql,
+            TLS_HANDSHAKE if names_postgresql() => Self::Sql,
+            TLS_HANDSHAKE => Self::Https,
+            _ => Self::Http,
+        }
+    }
+}
+
+/// Listens at the first of the host's addresses that this machine has.
+pub async fn listen(address: &Address) -> io::Result<TcpListener> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for local in tokio::net::lookup_host((address.host(), address.port())).await? {
+        outcome = bind(local);
+        if !matches!(&outcome, Err(error) if error.kind() != io::ErrorKind::AddrInUse) {
+            break;
+        }
+    }
+    outcome
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+struct Front {
+    node: Arc<Node>,
+    routes: Router,
+    last_refusal: Mutex<Option<Instant>>,
+}
+
+pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
+    let routes = http::routes(node.clone());
+    let front = Arc::new(Front { node, routes, last_refusal: Mutex::new(None) });
+    loop {
+        match listener.accept().await {
+            Ok((socket, from)) => drop(tokio::spawn(front.clone().route(socket, from))),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+impl Front {
+    async fn route(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
+        let Some(protocol) = sniff(&socket).await else { return };
+        _ = socket.set_nodelay(true);
+        // Boxed, so that each of thousands of SQL connections is not as large as all of these.
+        match protocol {
+            Protocol::Member => Box::pin(self.member(socket, from)).await,
+            Protocol::Http => Box::pin(http::plain(socket, self.routes.clone())).await,
+            Protocol::Https => {
+                Box::pin(http::secure(socket, &self.node, self.routes.clone())).await
+            }
+            Protocol::Sql => {}
+        }
+    }
+
+    async fn member(&self, socket: TcpStream, from: SocketAddr) {
+        match handshake::accept(&self.node.membership, socket).await {
+            Ok(connection) if connection.peer == Peer::Operator => {
+                control::serve(&self.node, connection.stream).await;
+            }
+            Ok(connection) => self.node.network.serve(connection).await,
+            Err(HandshakeError::Unreachable(_)) => {}
+            Err(reason) => {
+                let mut last = self.last_refusal.lock();
+                if last.is_none_or(|last| last.elapsed() > REFUSAL_LOG_GAP) {
+                    *last = Some(Instant::now());
+                    tracing::warn!(%from, %reason, "refused a node");
+                }
+            }
+        }
+    }
+}
+
+async fn sniff(socket: &TcpStream) -> Option<Protocol> {
+    let mut first = vec![0; 4096];
+    let length = timeout(FIRST_BYTES_LIMIT, socket.peek(&mut first)).await.ok()?.ok()?;
+    (length > 0).then(|| Protocol::of(&first[..length]))
+}

@@ -1,0 +1,29 @@
+//! Runs a log replica or a projection on real sockets, disks and clocks.
+//!
+//! The cores decide everything. This crate only carries their inputs and effects, and tells
+//! operators what they are doing. [`run`] is one node's whole life.
+
+pub mod advice;
+pub mod bundle;
+mod clock;
+mod control;
+mod create;
+mod error;
+mod folder;
+mod front;
+pub mod http;
+mod log_driver;
+pub mod marker;
+mod metrics;
+mod node;
+pub mod process;
+mod projection_driver;
+pub mod report;
+pub mod survey;
+
+pub use control::{Control, ControlError};
+pub use create::create;
+pub use error::NodeError;
+use node::Node;
+pub use node::{Options, run};
+pub use survey::Survey;

@@ -1,0 +1,254 @@
+//! Drives a log replica.
+//!
+//! The core runs on the thread that reads and writes the sockets. Each of its disk lanes has
+//! threads of its own, so a sync runs beside the sends and never behind a read.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc as blocking};
+use std::time::Duration;
+
+use daybook_cluster::{Event, Lane, Membership, Network, Peer, frame};
+use daybook_disk::Disk;
+use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
+use daybook_format::{LogId, ProjectionId};
+use daybook_log::{
+    ClientId, Config, Effect, Input, Job, Lane as DiskLane, Replica, Role, Status, TICK, Trouble,
+};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::marker::MarkerPlace;
+use crate::node::{Condition, Driver};
+use crate::process::{Priority, spawn_worker};
+use crate::report::{LogReport, NodeState, RoleReport};
+use crate::{NodeError, clock};
+
+/// Projections are clients under their own numbers, which are all below this.
+const OPERATOR: ClientId = ClientId(1 << 32);
+const EVENTS_PER_STEP: usize = 256;
+const READ_THREADS: usize = 2;
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+const QUERY_LIMIT: Duration = Duration::from_secs(5);
+
+/// From this process to the core. Each job and each operator's connection has at most one out.
+enum Local {
+    Input(Input),
+    Query(Query, oneshot::Sender<Answer>),
+}
+
+pub(crate) struct LogHandle {
+    /// Locked by the driver's own thread only, so never contended.
+    replica: Arc<Mutex<Replica>>,
+    local: mpsc::UnboundedSender<Local>,
+    keeps_marker: bool,
+}
+
+impl LogHandle {
+    pub fn start(
+        id: LogId,
+        membership: &Membership,
+        disk: Arc<dyn Disk>,
+        marker: MarkerPlace,
+        network: &Network,
+        events: mpsc::Receiver<Event>,
+    ) -> Result<(Self, Driver), NodeError> {
+        let replicas = membership.roster().logs().count();
+        let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
+        let replica = Replica::open(config, disk, marker.disk, clock::now());
+        let replica = Arc::new(Mutex::new(replica.map_err(NodeError::Log)?));
+        let (local, locals) = mpsc::unbounded_channel();
+        let driver = LogDriver {
+            replica: replica.clone(),
+            network: network.clone(),
+            writes: workers("write", 1, Priority::Normal, &local),
+            reads: workers("read", READ_THREADS, Priority::Normal, &local),
+            chores: workers("seal", 1, Priority::Background, &local),
+            queries: BTreeMap::new(),
+            last_ask: 0,
+            stopping: false,
+        };
+        let handle = Self { replica, local, keeps_marker: marker.lasting };
+        Ok((handle, tokio::spawn(driver.run(events, locals))))
+    }
+
+    pub fn status(&self) -> Status {
+        self.replica.lock().status()
+    }
+
+    pub fn condition(&self) -> Condition {
+        let status = self.status();
+        let serving = status.confirmed && status.role != Role::Mending;
+        // `status` works out the rest from all the replicas' reports.
+        let own =
+            |trouble: &&Trouble| matches!(trouble, Trouble::DiskFull | Trouble::Damaged { .. });
+        Condition {
+            state: if serving { NodeState::Serving } else { NodeState::Recovering },
+            problem: status.troubles.iter().find(own).map(Trouble::to_string),
+            role: RoleReport::Log(LogReport {
+                leader: status.role == Role::Leader,
+                commit_position: Some(status.commit.get()),
+                last_position: Some(status.last.get()),
+                term: Some(status.term.0),
+                confirmed: status.confirmed,
+                keeps_marker: self.keeps_marker,
+            }),
+        }
+    }
+
+    pub async fn query(&self, query: Query) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.local.send(Local::Query(query, reply)).ok()?;
+        timeout(QUERY_LIMIT, answer).await.ok()?.ok()
+    }
+
+    /// Passes the leadership on, if this replica has it and another can take it.
+    pub async fn hand_over(&self, driver: Driver) -> Result<(), NodeError> {
+        _ = self.local.send(Local::Input(Input::HandOver));
+        match timeout(HAND_OVER_LIMIT, driver).await {
+            Ok(ended) => ended.expect("a panic in a driver aborts"),
+            Err(_) => Ok(()),
+        }
+    }
+}
+
+/// Starts threads that run jobs and return the results to the core.
+fn workers(
+    name: &str,
+    threads: usize,
+    priority: Priority,
+    results: &mpsc::UnboundedSender<Local>,
+) -> blocking::Sender<Job> {
+    let (jobs, queue) = blocking::channel::<Job>();
+    let queue = Arc::new(Mutex::new(queue));
+    for _ in 0..threads {
+        let (queue, results) = (queue.clone(), results.clone());
+        spawn_worker(name, priority, move || {
+            for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                _ = results.send(Local::Input(Input::Done(job.run())));
+            }
+        });
+    }
+    jobs
+}
+
+struct LogDriver {
+    replica: Arc<Mutex<Replica>>,
+    network: Network,
+    writes: blocking::Sender<Job>,
+    reads: blocking::Sender<Job>,
+    chores: blocking::Sender<Job>,
+    queries: BTreeMap<u64, oneshot::Sender<Answer>>,
+    last_ask: u64,
+    stopping: bool,
+}
+
+impl LogDriver {
+    async fn run(
+        mut self,
+        mut events: mpsc::Receiver<Event>,
+        mut locals: mpsc::UnboundedReceiver<Local>,
+    ) -> Result<(), NodeError> {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut arrived, mut inputs, mut effects) = (Vec::new(), Vec::new(), Vec::new());
+        let mut told = None;
+        while !(self.stopping && self.replica.lock().can_stop()) {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tell_changes(&mut told),
+                Some(local) = locals.recv() => inputs.push(self.local_input(local)),
+                _ = events.recv_many(&mut arrived, EVENTS_PER_STEP) => {}
+            }
+            arrived.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENTS_PER_STEP));
+            inputs
+                .extend(std::iter::from_fn(|| locals.try_recv().ok()).map(|l| self.local_input(l)));
+            inputs.extend(arrived.drain(..).filter_map(remote_input));
+
+            let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), &mut effects);
+            stepped.map_err(NodeError::Log)?;
+            effects.drain(..).for_each(|effect| self.perform(effect));
+        }
+        // The last messages are written when their connections' tasks next run.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
+    fn local_input(&mut self, local: Local) -> Input {
+        match local {
+            Local::Input(input) => {
+                self.stopping |= matches!(input, Input::HandOver);
+                input
+            }
+            Local::Query(query, reply) => {
+                self.last_ask += 1;
+                self.queries.retain(|_, reply| !reply.is_closed());
+                self.queries.insert(self.last_ask, reply);
+                Input::Client {
+                    from: OPERATOR,
+                    message: ToLog::Query { ask: self.last_ask, query },
+                }
+            }
+        }
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::SendPeer { to, message } => {
+                self.network.send(Peer::Log(to), Lane::Main, &message);
+            }
+            Effect::SendClient { to: OPERATOR, message } => {
+                if let FromLog::Answer { ask, answer } = message
+                    && let Some(reply) = self.queries.remove(&ask)
+                {
+                    _ = reply.send(answer);
+                }
+            }
+            Effect::SendClient { to, message } => {
+                let to = ProjectionId(to.0.try_into().expect("only projections are other clients"));
+                let bulk = matches!(message, FromLog::Answer { .. });
+                let lane = if bulk { Lane::Bulk } else { Lane::Main };
+                self.network.send(Peer::Projection(to), lane, &message);
+            }
+            Effect::Run(job) => {
+                let workers = match job.lane() {
+                    DiskLane::Write => &self.writes,
+                    DiskLane::Read => &self.reads,
+                    DiskLane::Background => &self.chores,
+                };
+                workers.send(job).expect("workers run until the process ends");
+            }
+        }
+    }
+
+    /// Logs a change of standing, once.
+    fn tell_changes(&self, told: &mut Option<Status>) {
+        let now = self.replica.lock().status();
+        let standing = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
+        if told.as_ref().map(standing) != Some(standing(&now)) {
+            let leader = now.leader.map_or("none".into(), |leader| leader.to_string());
+            let (term, confirmed, commit) = (now.term.0, now.confirmed, now.commit.get());
+            tracing::info!(term, %leader, confirmed, commit, "standing");
+        }
+        let is_new =
+            |trouble: &&Trouble| told.as_ref().is_none_or(|t| !t.troubles.contains(trouble));
+        now.troubles.iter().filter(is_new).for_each(|trouble| tracing::warn!("{trouble}"));
+        *told = Some(now);
+    }
+}
+
+/// The sender's certificate decides what its bytes can mean, so a projection cannot vote.
+fn remote_input(event: Event) -> Option<Input> {
+    let (from, input) = match event {
+        Event::Message { from: sender @ Peer::Log(from), message } => {
+            (sender, frame::decode(&message).map(|message| Input::Peer { from, message }))
+        }
+        Event::Message { from: sender @ Peer::Projection(id), message } => {
+            let from = ClientId(id.0.into());
+            (sender, frame::decode(&message).map(|message| Input::Client { from, message }))
+        }
+        Event::Disconnected(Peer::Log(peer)) => return Some(Input::PeerDisconnected(peer)),
+        _ => return None,
+    };
+    input.inspect_err(|error| tracing::warn!(%from, %error, "dropped a bad message")).ok()
+}

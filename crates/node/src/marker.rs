@@ -1,0 +1,95 @@
+//! Where a log replica's marker lives: in memory that outlasts the process but not the machine.
+//!
+//! The marker is how a restarted replica knows that its disk has forgotten nothing. Losing one
+//! is safe, because the replica then has to be confirmed again. Finding an outdated one is not,
+//! so it is never kept on a disk, which could be rolled back together with the data.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use daybook_cluster::Member;
+use daybook_disk::{Disk, RealDisk, SimDisk};
+use daybook_format::ClusterId;
+
+use crate::NodeError;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// `statfs` types of Linux's memory-backed file systems: tmpfs and ramfs.
+const MEMORY_BACKED: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
+/// Where markers go unless the operator names a folder.
+pub fn default_root() -> PathBuf {
+    format!("/dev/shm/daybook-{}", rustix::process::geteuid().as_raw()).into()
+}
+
+/// A replacement has a new key, and so shares no marker with the replica that it replaces.
+pub fn folder(root: &Path, cluster: ClusterId, replica: &Member) -> PathBuf {
+    let key = hex::encode(&replica.signing_key.0[..8]);
+    root.join(format!("{cluster}-{}-{key}", replica.name))
+}
+
+pub(crate) struct MarkerPlace {
+    pub disk: Arc<dyn Disk>,
+    pub boot: u128,
+    /// Whether a marker written here outlasts this process.
+    pub lasting: bool,
+}
+
+impl MarkerPlace {
+    /// Where no safe marker can be kept, it falls back to this process's own memory.
+    pub fn open(folder: &Path) -> Result<Self, NodeError> {
+        match Self::open_lasting(folder) {
+            Ok(place) => Ok(place),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Err(NodeError::InUse(folder.into()))
+            }
+            Err(error) => {
+                tracing::warn!(
+                    folder = %folder.display(), %error,
+                    "no marker can be kept, so this replica must be confirmed after each restart",
+                );
+                Ok(Self { disk: Arc::new(SimDisk::new(0)), boot: rand::random(), lasting: false })
+            }
+        }
+    }
+
+    fn open_lasting(folder: &Path) -> io::Result<Self> {
+        let boot = fs::read_to_string(BOOT_ID)?.trim().replace('-', "");
+        let boot = u128::from_str_radix(&boot, 16).map_err(io::Error::other)?;
+        let disk = RealDisk::new(folder)?;
+        if !MEMORY_BACKED.contains(&(rustix::fs::statfs(folder)?.f_type as u32)) {
+            return Err(io::Error::other("the folder is not in memory (tmpfs)"));
+        }
+        let owner = fs::symlink_metadata(folder)?;
+        if owner.uid() != rustix::process::geteuid().as_raw() || owner.mode() & 0o022 != 0 {
+            return Err(io::Error::other("other users can write to the folder"));
+        }
+        disk.lock()?;
+        Ok(Self { disk: Arc::new(disk), boot, lasting: true })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_marker_lasts_only_in_a_private_folder_that_one_process_holds() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("log1");
+        let first = MarkerPlace::open(&folder).unwrap();
+        assert!(first.lasting);
+        assert!(matches!(MarkerPlace::open(&folder), Err(NodeError::InUse(_))));
+
+        let boot = first.boot;
+        drop(first);
+        assert_eq!(MarkerPlace::open(&folder).unwrap().boot, boot);
+
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(!MarkerPlace::open(&folder).unwrap().lasting);
+    }
+}

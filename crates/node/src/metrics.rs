@@ -1,0 +1,114 @@
+//! `/metrics`, in Prometheus's text format.
+
+use std::fmt::{Display, Write};
+use std::sync::atomic::Ordering::Relaxed;
+
+use daybook_log::{Role as LogRole, Status, Trouble};
+
+use crate::Node;
+use crate::node::Role;
+use crate::projection_driver::ProjectionHandle;
+use crate::report::NodeState;
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    /// A name that ends in `_total` is a counter, and any other a gauge.
+    fn add(&mut self, name: &str, value: impl Display, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let name = format!("daybook_{name}");
+        _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");
+    }
+
+    fn flag(&mut self, name: &str, value: bool, help: &str) {
+        self.add(name, u8::from(value), help);
+    }
+}
+
+pub(crate) fn render(node: &Node) -> String {
+    let mut page = Page::default();
+    any_node(&mut page, node);
+    match &node.role {
+        Role::Log(handle) => log(&mut page, &handle.status()),
+        Role::Projection(handle) => {
+            projection(&mut page, handle);
+            store(&mut page, handle);
+        }
+    }
+    page.0
+}
+
+#[rustfmt::skip]
+fn any_node(page: &mut Page, node: &Node) {
+    let (state, process, traffic) = (node.report().state, node.process(), node.network.traffic());
+    page.flag("serving", state == NodeState::Serving, "Whether the node is serving.");
+    page.flag("failed", state == NodeState::Failed, "Whether it has stopped answering for good.");
+    page.add("certificate_expiry_seconds", process.certificate_expires, "When its certificate expires, in Unix time.");
+    page.add("roster_generation", process.generation, "The generation of its list of members.");
+    page.add("disk_free_bytes", process.disk_free_bytes, "Free space under the data folder.");
+    page.add("disk_size_bytes", process.disk_total_bytes, "All space under the data folder.");
+    page.add("peers_unreachable", process.unreachable.len(), "Members that it has no connection to.");
+    page.add("peer_connections_total", traffic.connections.load(Relaxed), "Connections opened with other nodes.");
+    page.add("peer_sent_bytes_total", traffic.sent_bytes.load(Relaxed), "Bytes sent to other nodes.");
+    page.add("peer_received_bytes_total", traffic.received_bytes.load(Relaxed), "Bytes received from other nodes.");
+    page.add("peer_writes_total", traffic.writes.load(Relaxed), "Writes to other nodes, each of one or more messages.");
+    page.add("peer_dropped_messages_total", traffic.dropped_messages.load(Relaxed), "Messages that found no connection or a full queue.");
+}
+
+#[rustfmt::skip]
+fn log(page: &mut Page, status: &Status) {
+    let has = |test: fn(&Trouble) -> bool| status.troubles.iter().any(test);
+    let counters = status.counters;
+    page.flag("log_leader", status.role == LogRole::Leader, "Whether this replica leads.");
+    page.flag("log_confirmed", status.confirmed, "Whether it counts toward a majority.");
+    page.flag("log_damaged", has(|t| matches!(t, Trouble::Damaged { .. })), "Whether it has entries to repair.");
+    page.flag("log_disk_full", has(|t| *t == Trouble::DiskFull), "Whether a full disk has stopped its writes.");
+    page.add("log_term", status.term.0, "Its term.");
+    page.add("log_commit_position", status.commit, "The commit point that it knows.");
+    page.add("log_durable_position", status.durable, "The last entry that it has synced.");
+    page.add("log_last_position", status.last, "The last entry that it holds.");
+    page.add("log_feeds", status.feeds, "Projections that it feeds.");
+    page.add("log_elections_total", counters.elections_started, "Elections that it started.");
+    page.add("log_accepted_total", counters.proposals_accepted, "Transactions that it accepted as leader.");
+    page.add("log_rebased_rows_total", counters.rows_rebased, "Busy rows that it rebased as leader.");
+    page.add("log_conflicts_total", counters.refused_conflict, "Proposals refused for a conflict.");
+    page.add("log_too_old_total", counters.refused_too_old, "Proposals sent back to be checked again.");
+    page.add("log_busy_total", counters.refused_busy, "Proposals refused as busy.");
+    page.add("log_syncs_total", counters.syncs, "Syncs of the log.");
+    page.add("log_sealed_segments_total", counters.segments_sealed, "Segments sealed and compressed.");
+    page.add("log_repairs_total", counters.segments_repaired, "Damaged segments replaced from a peer.");
+    page.add("log_scrub_passes_total", counters.scrub_passes, "Complete checks of its files.");
+}
+
+#[rustfmt::skip]
+fn projection(page: &mut Page, handle: &ProjectionHandle) {
+    let status = handle.projection.status();
+    page.add("projection_applied_position", status.replayed, "The last entry applied, or replayed while recovering.");
+    page.add("projection_durable_position", status.durable.position, "The last entry that its files hold.");
+    page.add("projection_commit_position", status.commit, "The highest commit point that it has heard of.");
+    page.add("projection_horizon_position", status.horizon, "The oldest position that it answers for.");
+    if let Some(age) = status.staleness {
+        page.add("projection_staleness_seconds", age.as_secs_f64(), "The age of the newest commit point that it has applied.");
+    }
+    page.add("projection_apply_rate", status.apply_rate, "Entries that it can apply in a second.");
+    page.add("projection_pending_writes", status.pending_writes, "Transactions that wait for the leader.");
+    page.add("projection_conflicts_total", status.conflicts, "Proposals that the leader refused for a conflict.");
+    let left = status.rebuild.map_or(0, |copy| copy.total_bytes.saturating_sub(copy.copied_bytes));
+    page.add("projection_rebuild_left_bytes", left, "What is still to be copied from a peer.");
+}
+
+#[rustfmt::skip]
+fn store(page: &mut Page, handle: &ProjectionHandle) {
+    let stats = handle.projection.store().stats();
+    page.add("store_memory_bytes", stats.tail_bytes, "Versions that are not yet in files.");
+    page.add("store_disk_bytes", stats.disk_bytes, "The size of its files.");
+    page.add("store_versions", stats.disk_versions, "Versions in its files.");
+    page.add("store_runs", stats.runs, "Sorted runs. It rises when merging falls behind.");
+    page.add("store_cleaned_position", stats.cleaned, "The horizon that cleanup has caught up with.");
+    page.add("store_flushed_bytes_total", stats.flushed_bytes, "Bytes written from memory.");
+    page.add("store_merged_bytes_total", stats.merged_bytes, "Bytes written by merges.");
+    page.add("store_dropped_versions_total", stats.dropped_versions, "Versions removed below the horizon.");
+    page.add("store_damage_total", handle.health.damages.load(Relaxed), "Times that a damaged file was found.");
+    page.flag("store_troubled", handle.health.problem().is_some(), "Whether writing or checking its files is failing.");
+}

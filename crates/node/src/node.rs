@@ -1,0 +1,212 @@
+//! One node's life: start, serve, and stop in good order.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
+use daybook_format::protocol::{Answer, Query};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{Instant, sleep};
+
+use crate::log_driver::LogHandle;
+use crate::projection_driver::ProjectionHandle;
+use crate::report::{NodeState, Process, Report, RoleReport};
+use crate::{NodeError, folder, front, marker, process};
+
+/// A killed predecessor may take this long to let go of the data folder.
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
+/// How often `cluster.toml` and the certificate are read again.
+const RELOAD_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub home: Home,
+    pub name: Peer,
+    pub data: PathBuf,
+    /// Where to listen, if not at the address that the others dial.
+    pub listen: Option<Address>,
+    pub marker_root: PathBuf,
+    /// A projection's threads for clients. By default, one for each core.
+    pub threads: Option<NonZeroUsize>,
+    /// Whether `up` started this node, and will pass on a Ctrl-C.
+    pub supervised: bool,
+}
+
+/// What the node's port serves from.
+pub(crate) struct Node {
+    pub membership: Arc<Membership>,
+    pub network: Network,
+    pub role: Role,
+    address: Address,
+    data: PathBuf,
+}
+
+pub(crate) enum Role {
+    Log(LogHandle),
+    Projection(ProjectionHandle),
+}
+
+/// A core's part of a [`Report`].
+pub(crate) struct Condition {
+    pub state: NodeState,
+    pub problem: Option<String>,
+    pub role: RoleReport,
+}
+
+/// Runs a node until it is told to stop, leaves the cluster, or fails.
+pub fn run(options: &Options) -> Result<(), NodeError> {
+    process::stop_on_panic();
+    process::raise_open_file_limit();
+    let membership = Membership::load(&options.home, options.name)?;
+    let runtime = runtime(options)?;
+    let outcome = runtime.block_on(live(options, membership));
+    // Queries may still be running, and nothing depends on their ending.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// A log replica's sockets and core share one thread, so no message waits for another to wake.
+fn runtime(options: &Options) -> std::io::Result<Runtime> {
+    let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let threads =
+        if options.name.is_log() { 1 } else { options.threads.unwrap_or_else(cores).get() };
+    let mut builder =
+        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder
+        .worker_threads(threads)
+        .thread_name("sql")
+        .thread_stack_size(8 << 20)
+        .enable_all()
+        .build()
+}
+
+async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), NodeError> {
+    let signalled = process::stop_signal(options.supervised)?;
+    let (name, cluster) = (options.name, membership.cluster());
+    let member = membership.first_config().member(name)?;
+    let disk = patiently(|| folder::open(&options.data, cluster, name)).await?;
+
+    let (network, events) = Network::start(membership.clone());
+    let (role, mut driver) = match name {
+        Peer::Log(id) => {
+            let folder = marker::folder(&options.marker_root, cluster, member);
+            let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
+            let (log, driver) = LogHandle::start(id, &membership, disk, marker, &network, events)?;
+            (Role::Log(log), driver)
+        }
+        Peer::Projection(id) => {
+            let (projection, driver) =
+                ProjectionHandle::start(id, &membership, disk, &network, events)?;
+            (Role::Projection(projection), driver)
+        }
+        Peer::Operator => unreachable!("the roster does not list the operator"),
+    };
+
+    let address = options.listen.as_ref().unwrap_or(&member.address);
+    let listener = front::listen(address).await;
+    let listener =
+        listener.map_err(|cause| NodeError::Listen { address: address.clone(), cause })?;
+    tracing::info!(%name, %cluster, %address, version = env!("CARGO_PKG_VERSION"), "started");
+    let (address, data) = (member.address.clone(), options.data.clone());
+    let node = Arc::new(Node { membership, network, role, address, data });
+    tokio::spawn(front::serve(listener, node.clone()));
+    tokio::spawn(reload(node.membership.clone()));
+
+    tokio::select! {
+        ended = &mut driver => return ended.expect("a panic in a driver aborts"),
+        () = signalled => tracing::info!("stopping"),
+        reason = dismissed(&node.membership) => tracing::warn!(%reason, "stopping"),
+    }
+    match &node.role {
+        Role::Log(log) => log.hand_over(driver).await?,
+        Role::Projection(projection) => projection.drain().await?,
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn patiently<T>(open: impl Fn() -> Result<T, NodeError>) -> Result<T, NodeError> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    loop {
+        match open() {
+            Err(NodeError::InUse(_)) if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Completes when the roster no longer lists this node's key.
+async fn dismissed(membership: &Membership) -> ClusterError {
+    let mut rosters = membership.watch_roster();
+    loop {
+        if let Err(reason) =
+            membership.vouch(membership.me(), &membership.credentials().certificate)
+        {
+            return reason;
+        }
+        rosters.changed().await.expect("the membership holds the sender");
+    }
+}
+
+async fn reload(membership: Arc<Membership>) {
+    let mut reported = None;
+    loop {
+        sleep(RELOAD_GAP).await;
+        let membership = membership.clone();
+        let outcome = tokio::task::spawn_blocking(move || membership.reload()).await;
+        let problem = outcome.ok().and_then(Result::err).map(|error| error.to_string());
+        if let Some(problem) = problem.as_ref().filter(|_| problem != reported) {
+            tracing::warn!(problem, "carrying on with the files as they were");
+        }
+        reported = problem;
+    }
+}
+
+impl Role {
+    pub async fn query(&self, query: Query) -> Option<Answer> {
+        match self {
+            Self::Log(log) => log.query(query).await,
+            Self::Projection(_) => None,
+        }
+    }
+}
+
+impl Node {
+    pub fn report(&self) -> Report {
+        let Condition { state, problem, role } = match &self.role {
+            Role::Log(log) => log.condition(),
+            Role::Projection(projection) => projection.condition(&self.address),
+        };
+        Report { name: self.membership.me(), state, problem, role, process: Some(self.process()) }
+    }
+
+    pub fn process(&self) -> Process {
+        let seconds = |time: SystemTime| {
+            time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs())
+        };
+        let (disk_free_bytes, disk_total_bytes) = rustix::fs::statvfs(&self.data)
+            .map_or((0, 0), |disk| (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize));
+        let (roster, connected) = (self.membership.roster(), self.network.connected());
+        let mut unreachable: Vec<_> = roster.node.iter().map(|member| member.name).collect();
+        unreachable.retain(|name| *name != self.membership.me() && !connected.contains(name));
+        Process {
+            pid: std::process::id(),
+            http: format!("http://{}", self.address),
+            cluster: self.membership.cluster().to_string(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            generation: roster.generation,
+            certificate_expires: seconds(self.membership.credentials().expires),
+            clock: seconds(SystemTime::now()),
+            disk_free_bytes,
+            disk_total_bytes,
+            unreachable,
+            refusals: self.network.refusals(),
+        }
+    }
+}
+
+/// The task that steps a core. It ends only if the core fails or has agreed to stop.
+pub(crate) type Driver = tokio::task::JoinHandle<Result<(), NodeError>>;

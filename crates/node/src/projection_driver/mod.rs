@@ -1,0 +1,213 @@
+//! Drives a projection.
+//!
+//! The core's steps are a task among the clients' own, so a proposal reaches its socket, and an
+//! applied entry its client, without waking another thread. Whatever touches files is in
+//! [`workers`].
+
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use daybook_cluster::{Address, Event, Lane, Membership, Network, Peer, Settings, frame};
+use daybook_disk::Disk;
+use daybook_format::{ProjectionId, Time};
+use daybook_projection::{
+    Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
+};
+use daybook_store::{Options, Store, StoreError};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::node::{Condition, Driver};
+use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
+use crate::{NodeError, clock};
+
+mod workers;
+
+pub(crate) use workers::StoreHealth;
+
+pub(crate) struct ProjectionHandle {
+    pub projection: Projection,
+    pub health: Arc<StoreHealth>,
+}
+
+#[derive(Default)]
+struct Waker(Notify);
+
+impl Host for Waker {
+    fn now(&self) -> Time {
+        clock::time()
+    }
+
+    fn wake(&self) {
+        self.0.notify_one();
+    }
+}
+
+impl ProjectionHandle {
+    pub fn start(
+        id: ProjectionId,
+        membership: &Arc<Membership>,
+        disk: Arc<dyn Disk>,
+        network: &Network,
+        events: mpsc::Receiver<Event>,
+    ) -> Result<(Self, Driver), NodeError> {
+        let (settings, roster) = (&membership.first_config().settings, membership.roster());
+        let health = Arc::new(StoreHealth::default());
+        let store = open_store(disk, settings, &health).map_err(NodeError::Store)?;
+        let logs = roster.logs().count() as u8;
+        let config = Config {
+            freshness: Duration::from_millis(settings.stale_after_ms),
+            ..Config::new(id, logs, roster.projections().collect(), rand::random())
+        };
+        let waker = Arc::new(Waker::default());
+        let projection = Projection::new(config, store, waker.clone());
+
+        let peers = workers::start(&projection, network, membership, &health);
+        let driver =
+            ProjectionDriver { projection: projection.clone(), network: network.clone(), peers };
+        Ok((Self { projection, health }, tokio::spawn(driver.run(events, waker))))
+    }
+
+    pub fn condition(&self, address: &Address) -> Condition {
+        let status = self.projection.status();
+        let (state, problem) = match &status.state {
+            State::Recovering => (NodeState::Recovering, self.health.problem()),
+            State::Serving => (NodeState::Serving, self.health.problem()),
+            State::Failed(failure) => (NodeState::Failed, Some(failure.to_string())),
+        };
+        let role = RoleReport::Projection(ProjectionReport {
+            sql: address.to_string(),
+            applied_position: status.applied.map(|tip| tip.position.get()),
+            applied_hash: status.applied.map(|tip| tip.hash.to_string()),
+            durable_position: Some(status.durable.position.get()),
+            durable_hash: Some(status.durable.hash.to_string()),
+            horizon: Some(status.horizon.get()),
+            replayed_position: Some(status.replayed.get()),
+            staleness_ms: status.staleness.map(|age| age.as_millis() as u64),
+            apply_rate: Some(status.apply_rate),
+            source: Some(Peer::Log(status.source)),
+            rebuild: status.rebuild.map(|copy| Rebuild {
+                donor: Peer::Projection(copy.donor),
+                copied_bytes: copy.copied_bytes,
+                total_bytes: copy.total_bytes,
+                seconds_left: copy.time_left.map(|left| left.as_secs()),
+            }),
+        });
+        Condition { state, problem, role }
+    }
+
+    /// Lets clients finish, then saves what is applied, so that a restart has little to replay.
+    pub async fn drain(&self) -> Result<(), NodeError> {
+        self.projection.store().flush().map_err(NodeError::Store)
+    }
+}
+
+/// The log is the truth, so a store that cannot be read is thrown away and filled again.
+fn open_store(
+    disk: Arc<dyn Disk>,
+    settings: &Settings,
+    health: &StoreHealth,
+) -> Result<Store, StoreError> {
+    let usual = Options::default();
+    let whole = usual.tail_bytes + usual.filter_bytes + usual.cache_bytes;
+    let share = |bytes: usize| (bytes >> 20) * (settings.store_memory_mib << 20) / (whole >> 20);
+    let options = Options {
+        tail_bytes: share(usual.tail_bytes),
+        filter_bytes: share(usual.filter_bytes),
+        cache_bytes: share(usual.cache_bytes),
+        ..usual
+    };
+    match Store::open(disk.clone(), options.clone()) {
+        Err(damage @ StoreError::Damaged { .. }) => {
+            health.note("open", Some(&damage));
+            health.note("open", None);
+            Store::erase(&*disk)?;
+            Store::open(disk, options)
+        }
+        opened => opened,
+    }
+}
+
+struct ProjectionDriver {
+    projection: Projection,
+    network: Network,
+    peers: SyncSender<PeerInput>,
+}
+
+impl ProjectionDriver {
+    async fn run(
+        self,
+        mut events: mpsc::Receiver<Event>,
+        waker: Arc<Waker>,
+    ) -> Result<(), NodeError> {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut effects = Vec::new();
+        let mut told = State::Recovering;
+        loop {
+            tokio::select! {
+                Some(event) = events.recv() => self.hear(event, &mut effects),
+                () = waker.0.notified() => {
+                    // Clients that are ready to run go first, so that one write carries them all.
+                    tokio::task::yield_now().await;
+                    self.projection.flush(&mut effects);
+                }
+                _ = ticks.tick() => {
+                    self.projection.step(Input::Tick, &mut effects);
+                    self.tell_changes(&mut told);
+                }
+            }
+            send(&self.network, &mut effects);
+        }
+    }
+
+    fn hear(&self, event: Event, effects: &mut Vec<Effect>) {
+        let (from, heard) = match event {
+            Event::Message { from: sender @ Peer::Log(from), message } => {
+                let step = |message| self.projection.step(Input::FromLog(from, message), effects);
+                (sender, frame::decode(&message).map(step))
+            }
+            Event::Message { from: sender @ Peer::Projection(from), message } => {
+                let pass = |message| _ = self.peers.try_send(PeerInput::FromPeer(from, message));
+                (sender, frame::decode(&message).map(pass))
+            }
+            Event::Disconnected(Peer::Log(log)) => {
+                return self.projection.step(Input::LogDisconnected(log), effects);
+            }
+            _ => return,
+        };
+        if let Err(error) = heard {
+            tracing::warn!(%from, %error, "dropped a bad message");
+        }
+    }
+
+    fn tell_changes(&self, told: &mut State) {
+        let status = self.projection.status();
+        if status.state != *told {
+            let position = status.replayed.get();
+            match &status.state {
+                State::Recovering => tracing::warn!(position, "recovering"),
+                State::Serving => tracing::info!(position, "serving"),
+                State::Failed(failure) => tracing::error!(position, %failure, "failed"),
+            }
+            *told = status.state;
+        }
+    }
+}
+
+fn send(network: &Network, effects: &mut Vec<Effect>) {
+    for effect in effects.drain(..) {
+        match effect {
+            Effect::ToLog(to, message) => network.send(Peer::Log(to), Lane::Main, &message),
+            Effect::ToPeer(to, message) => {
+                let lane = if matches!(message, PeerMessage::Chunk { .. }) {
+                    Lane::Bulk
+                } else {
+                    Lane::Main
+                };
+                network.send(Peer::Projection(to), lane, &message);
+            }
+        }
+    }
+}

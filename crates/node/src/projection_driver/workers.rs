@@ -1,0 +1,139 @@
+//! A projection's threads that read and write files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use daybook_cluster::{Membership, Network, Roster};
+use daybook_projection::{PeerInput, Projection, TICK};
+use daybook_store::{Progress, Store, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::clock;
+use crate::process::{Priority, spawn_worker};
+
+/// Messages from other projections beyond this many are dropped, and sent again.
+const PEER_QUEUE: usize = 256;
+const AFTER_ERROR: Duration = Duration::from_millis(250);
+
+/// One kind of step that the store needs called again and again.
+struct Chore {
+    name: &'static str,
+    priority: Priority,
+    step: fn(&Store) -> Result<Progress, StoreError>,
+    after_work: Duration,
+    after_idle: Duration,
+}
+
+const CHORES: [Chore; 3] = [
+    Chore {
+        name: "flush",
+        priority: Priority::Normal,
+        step: |store| store.flush_step(clock::time()),
+        after_work: Duration::ZERO,
+        after_idle: Duration::from_millis(20),
+    },
+    Chore {
+        name: "merge",
+        priority: Priority::Background,
+        step: |store| store.merge_step(clock::time()),
+        after_work: Duration::ZERO,
+        after_idle: Duration::from_millis(50),
+    },
+    // A megabyte a step makes about 10 MB a second.
+    Chore {
+        name: "scrub",
+        priority: Priority::Background,
+        step: Store::scrub_step,
+        after_work: Duration::from_millis(100),
+        after_idle: Duration::from_secs(30),
+    },
+];
+
+/// The errors that the store's chores have met.
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    /// By chore, until it next succeeds.
+    problems: Mutex<BTreeMap<&'static str, String>>,
+    pub damages: AtomicU64,
+}
+
+impl StoreHealth {
+    pub fn problem(&self) -> Option<String> {
+        self.problems.lock().values().next().cloned()
+    }
+
+    pub(super) fn note(&self, chore: &'static str, error: Option<&StoreError>) {
+        let mut problems = self.problems.lock();
+        let Some(error) = error else { return drop(problems.remove(chore)) };
+        if problems.insert(chore, error.to_string()).is_none() {
+            tracing::error!(chore, %error, "the store met a problem");
+            self.damages.fetch_add(matches!(error, StoreError::Damaged { .. }).into(), Relaxed);
+        }
+    }
+}
+
+/// Returns the way to the thread that talks to other projections.
+pub(super) fn start(
+    projection: &Projection,
+    network: &Network,
+    membership: &Membership,
+    health: &Arc<StoreHealth>,
+) -> SyncSender<PeerInput> {
+    let (peers, inputs) = sync_channel(PEER_QUEUE);
+    for chore in &CHORES {
+        let (store, health, peers) = (projection.store().clone(), health.clone(), peers.clone());
+        spawn_worker(chore.name, chore.priority, move || chore.repeat(&store, &health, &peers));
+    }
+    let (projection, network, rosters) =
+        (projection.clone(), network.clone(), membership.watch_roster());
+    spawn_worker("peers", Priority::Normal, move || {
+        talk_to_peers(&projection, &network, rosters, &inputs)
+    });
+    peers
+}
+
+impl Chore {
+    fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
+        loop {
+            let outcome = (self.step)(store);
+            health.note(self.name, outcome.as_ref().err());
+            sleep(match outcome {
+                Ok(Progress::Worked) => self.after_work,
+                Ok(Progress::Idle) => self.after_idle,
+                Err(error) => {
+                    _ = peers.send(PeerInput::StoreFailed(error));
+                    AFTER_ERROR
+                }
+            });
+        }
+    }
+}
+
+fn talk_to_peers(
+    projection: &Projection,
+    network: &Network,
+    mut rosters: watch::Receiver<Arc<Roster>>,
+    inputs: &Receiver<PeerInput>,
+) {
+    let mut effects = Vec::new();
+    let mut next_tick = Instant::now();
+    rosters.mark_changed();
+    loop {
+        if rosters.has_changed().unwrap_or(false) {
+            let members = rosters.borrow_and_update().projections().collect();
+            projection.step_peers(PeerInput::Members(members), &mut effects);
+        }
+        let wait = next_tick.checked_duration_since(Instant::now());
+        let input = wait.and_then(|wait| inputs.recv_timeout(wait).ok()).unwrap_or_else(|| {
+            next_tick = Instant::now() + TICK;
+            PeerInput::Tick
+        });
+        projection.step_peers(input, &mut effects);
+        super::send(network, &mut effects);
+    }
+}

@@ -1,0 +1,140 @@
+//! What a node says about itself at `/health`, and `status --json` prints for each node.
+
+use std::collections::BTreeMap;
+
+use daybook_cluster::{Member, Peer};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub name: Peer,
+    pub state: NodeState,
+    /// Why it has failed or seems down, or what is wrong although it runs.
+    pub problem: Option<String>,
+    #[serde(flatten)]
+    pub role: RoleReport,
+    /// `None` if it is down.
+    #[serde(flatten)]
+    pub process: Option<Process>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Serving,
+    Recovering,
+    Down,
+    Failed,
+}
+
+impl NodeState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Serving => "serving",
+            Self::Recovering => "recovering",
+            Self::Down => "down",
+            Self::Failed => "failed",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    pub pid: u32,
+    pub http: String,
+    pub cluster: String,
+    pub version: String,
+    /// Of the roster that it goes by.
+    pub generation: u64,
+    /// Seconds since 1970, as is `clock`.
+    pub certificate_expires: u64,
+    pub clock: u64,
+    pub disk_free_bytes: u64,
+    pub disk_total_bytes: u64,
+    /// The members that it has no connection to.
+    pub unreachable: Vec<Peer>,
+    /// Those of them that answer, each with what is in the way.
+    pub refusals: BTreeMap<Peer, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "role", rename_all = "lowercase")]
+pub enum RoleReport {
+    Log(LogReport),
+    Projection(ProjectionReport),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogReport {
+    pub leader: bool,
+    pub commit_position: Option<u64>,
+    pub last_position: Option<u64>,
+    pub term: Option<u64>,
+    /// Whether it counts toward a majority. If not, it counts only when all replicas agree.
+    pub confirmed: bool,
+    /// Whether it will still be confirmed after its process restarts.
+    pub keeps_marker: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProjectionReport {
+    pub sql: String,
+    pub applied_position: Option<u64>,
+    pub applied_hash: Option<String>,
+    pub durable_position: Option<u64>,
+    pub durable_hash: Option<String>,
+    pub horizon: Option<u64>,
+    /// How far recovery has got.
+    pub replayed_position: Option<u64>,
+    /// The age of the newest commit point that it has applied.
+    pub staleness_ms: Option<u64>,
+    /// Entries a second, when it has a backlog.
+    pub apply_rate: Option<u64>,
+    pub source: Option<Peer>,
+    pub rebuild: Option<Rebuild>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rebuild {
+    pub donor: Peer,
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub seconds_left: Option<u64>,
+}
+
+impl Report {
+    pub fn down(member: &Member, reason: String) -> Self {
+        let role = match member.name {
+            Peer::Log(_) => RoleReport::Log(LogReport::default()),
+            _ => RoleReport::Projection(ProjectionReport {
+                sql: member.address.to_string(),
+                ..ProjectionReport::default()
+            }),
+        };
+        Self {
+            name: member.name,
+            state: NodeState::Down,
+            problem: Some(reason),
+            role,
+            process: None,
+        }
+    }
+
+    pub fn log(&self) -> Option<&LogReport> {
+        match &self.role {
+            RoleReport::Log(log) => Some(log),
+            RoleReport::Projection(_) => None,
+        }
+    }
+
+    pub fn projection(&self) -> Option<&ProjectionReport> {
+        match &self.role {
+            RoleReport::Projection(projection) => Some(projection),
+            RoleReport::Log(_) => None,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.state == NodeState::Serving
+    }
+}

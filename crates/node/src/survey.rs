@@ -1,0 +1,97 @@
+//! Every node's report, gathered at once. It needs `cluster.toml` and no key.
+
+use std::time::Duration;
+
+use axum::body::Bytes;
+use daybook_cluster::{Address, Member, Peer, Roster, handshake};
+use daybook_format::ClusterId;
+use futures_util::future::join_all;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::{Request, header};
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::report::{LogReport, Report, RoleReport};
+
+/// A node that takes longer than this counts as down.
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub nodes: Vec<Report>,
+}
+
+impl Survey {
+    pub async fn take(cluster: ClusterId, roster: &Roster) -> Self {
+        let mut nodes = join_all(roster.node.iter().map(|member| ask(cluster, member))).await;
+        // A deposed leader may not know it yet.
+        let newest = nodes.iter().filter_map(|node| node.log()?.term).max();
+        for node in &mut nodes {
+            if let RoleReport::Log(log) = &mut node.role {
+                log.leader &= log.term == newest;
+            }
+        }
+        Self { nodes }
+    }
+
+    pub fn node(&self, name: Peer) -> Option<&Report> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = (&Report, &LogReport)> {
+        self.nodes.iter().filter_map(|node| Some((node, node.log()?)))
+    }
+
+    pub fn leader(&self) -> Option<Peer> {
+        self.logs().find(|(_, log)| log.leader).map(|(node, _)| node.name)
+    }
+
+    /// The highest that any log replica knows of.
+    pub fn commit_position(&self) -> Option<u64> {
+        self.logs().filter_map(|(_, log)| log.commit_position).max()
+    }
+
+    /// Whether there is a leader, and every node is serving.
+    pub fn is_whole(&self) -> bool {
+        self.leader().is_some() && self.nodes.iter().all(Report::is_serving)
+    }
+
+    /// Whether there is a leader, and a projection through which to reach it.
+    pub fn takes_writes(&self) -> bool {
+        let serving_projection = |node: &Report| !node.name.is_log() && node.is_serving();
+        self.leader().is_some() && self.nodes.iter().any(serving_projection)
+    }
+}
+
+async fn ask(cluster: ClusterId, member: &Member) -> Report {
+    let report = async {
+        let report: Report = serde_json::from_slice(&get(&member.address, "/health").await?)
+            .map_err(|_| "something else answers there")?;
+        match &report.process {
+            Some(process) if process.cluster != cluster.to_string() => {
+                Err(format!("{} of cluster {} answers there", report.name, process.cluster))?
+            }
+            _ if report.name != member.name => Err(format!("{} answers there", report.name))?,
+            _ => Ok::<_, Cause>(report),
+        }
+    };
+    report.await.unwrap_or_else(|why| Report::down(member, why.to_string()))
+}
+
+/// The body of one of a node's pages, whatever its status.
+pub async fn get(address: &Address, path: &str) -> Result<Bytes, Cause> {
+    let exchange = async {
+        let socket = handshake::connect(address).await.map_err(|error| error.kind().to_string())?;
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
+        tokio::spawn(connection);
+        let request = Request::get(path).header(header::HOST, address.to_string());
+        let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
+        Ok(Limited::new(response.into_body(), MAX_PAGE_BYTES).collect().await?.to_bytes())
+    };
+    timeout(ANSWER_LIMIT, exchange).await.map_err(|_| format!("no answer in {ANSWER_LIMIT:?}"))?
+}

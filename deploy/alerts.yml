@@ -1,0 +1,64 @@
+# Example Prometheus rules. They expect one scrape job named "daybook" for one cluster,
+# with five log replicas. `daybook status` says what to do about each.
+groups:
+  - name: daybook
+    rules:
+      - alert: DaybookNodeDown
+        expr: up{job="daybook"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: DaybookQuorumLost
+        expr: (sum(daybook_log_leader) or vector(0)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The log has no leader, so writes are refused"}
+
+      - alert: DaybookQuorumAtRisk
+        expr: sum(daybook_log_confirmed) <= 3
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Writes stop if one more log replica does"}
+
+      - alert: DaybookDiverged
+        expr: daybook_failed == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} disagrees with the log, or its disk failed"}
+
+      - alert: DaybookProjectionLagging
+        expr: daybook_projection_staleness_seconds > 5
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value }} s behind the log"}
+
+      - alert: DaybookRecoveringForLong
+        expr: daybook_serving == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not served for 30 minutes"}
+
+      - alert: DaybookDamageFound
+        expr: >-
+          daybook_log_damaged == 1
+          or daybook_log_repairs_total > 0
+          or daybook_store_damage_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged files since it started"}
+
+      - alert: DaybookCannotWrite
+        expr: daybook_log_disk_full == 1 or daybook_store_troubled == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk"}
+
+      - alert: DaybookDiskFilling
+        expr: daybook_disk_free_bytes / daybook_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has less than 15% of its disk free"}
+
+      - alert: DaybookCertificateExpiring
+        expr: daybook_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} needs `daybook renew` within 30 days"}
