@@ -33,6 +33,9 @@ pub enum StoreError {
     #[error("store format version {found} is newer than this build; upgrade Daybook")]
     NewerFormat { found: u8 },
 
+    #[error("the store cannot work with these options: {0}")]
+    BadOptions(&'static str),
+
     /// What a peer sent or asked for is wrong. Nothing of it was kept.
     #[error("the transfer of {file} failed ({problem}); try again, or from another peer")]
     BadTransfer { file: String, problem: String },

@@ -1,11 +1,47 @@
 //! A projection's versions: a memory tail over immutable runs on disk.
+//!
+//! A version is what one entry did to one key. [`Store::apply`] appends versions to the **tail**.
+//! A flush sorts the tail into a **run**, which covers a range of positions and is cut by key
+//! into **tables**, one to a file. Neighbouring runs merge, dropping what the horizon no longer
+//! retains. The **manifest** names the runs, and the position that they amount to.
+//!
+//! The store has no write-ahead log: after a crash its caller applies again from
+//! [`Store::durable`]. It has no threads or clock either. `docs/store.md` gives the byte formats.
 
-mod api;
+mod cursors;
 mod error;
+mod flush;
+mod folder;
+mod keys;
+mod layout;
+mod memory;
+mod merge;
 mod options;
+mod policy;
 mod reader;
+mod run;
+mod run_cursor;
+mod scrub;
+mod snapshot;
+mod source;
+mod stamps;
+mod state_digest;
+mod store;
+mod table;
+mod tail;
+mod tally;
+mod transfer;
+mod view;
 
-pub use api::*;
 pub use error::{Result, StoreError};
+pub use folder::FileId;
 pub use options::Options;
 pub use reader::{Cursor, Reader, Stamp, Version, VersionRef};
+pub use snapshot::Snapshot;
+pub use state_digest::StateDigest;
+pub use store::{Progress, Stats, Store};
+pub use transfer::{Chunk, Export, Importer};
+pub use view::View;
+
+/// The version of the manifest and of every file that it names.
+const FORMAT_VERSION: u8 = 1;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::{Result, StoreError};
+
 const MIB: usize = 1 << 20;
 
 /// The defaults keep a store within 1.5 GiB of memory.
@@ -34,7 +36,7 @@ pub struct Options {
     pub step_versions: usize,
     /// Bytes in one chunk of a transfer, or checked by one step of a scrub or an import.
     pub chunk_bytes: usize,
-    /// The least time between the horizon moving and a cleanup that would free little.
+    /// The least time between the horizon moving and the cleanup that follows.
     pub cleanup_delay: Duration,
 }
 
@@ -80,5 +82,20 @@ impl Options {
             chunk_bytes: 400,
             cleanup_delay: Duration::from_millis(300),
         }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let sizes = [self.tail_bytes, self.block_bytes, self.file_bytes, self.chunk_bytes];
+        let counts = [self.max_open_files, self.blocks_per_page, self.step_versions];
+        let problem = if !sizes.iter().all(|size| (1..=1024 * MIB).contains(size)) {
+            "tails, blocks, files and chunks take from 1 byte to 1 GiB"
+        } else if counts.contains(&0) {
+            "max_open_files, blocks_per_page and step_versions must not be zero"
+        } else if self.fan_in < 2 || self.max_runs < self.fan_in {
+            "fan_in must be from 2 to max_runs"
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::BadOptions(problem))
     }
 }

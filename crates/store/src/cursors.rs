@@ -1,0 +1,146 @@
+//! The three ways to read a range: live rows, history and differences.
+
+use daybook_format::{Op, Position};
+
+use crate::source::{Heap, Held, Source, Window};
+use crate::{Cursor, Result, VersionRef, View};
+
+/// Each key's last version in a window, deletes included.
+pub struct Latest {
+    /// Newest source first.
+    heap: Heap<dyn Source>,
+    end: Vec<u8>,
+    window: Window,
+    /// The key last returned. Empty at first, which no key is.
+    done: Vec<u8>,
+}
+
+impl Latest {
+    /// Takes sources oldest first.
+    pub fn new(mut sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
+        sources.reverse();
+        Self { heap: Heap::new(sources), end: end.to_vec(), window, done: Vec::new() }
+    }
+
+    /// Moves to the next such version that `wanted` accepts, without decoding the others.
+    pub fn next(
+        &mut self,
+        wanted: impl Fn(Op) -> bool,
+    ) -> Result<Option<&mut (dyn Source + 'static)>> {
+        loop {
+            let Some(top) = self.heap.top() else { return Ok(None) };
+            if top.position() <= self.window.through && top.key() != self.done {
+                if *top.key() >= *self.end {
+                    return Ok(None);
+                }
+                top.settle(self.window.through)?;
+                top.key().clone_into(&mut self.done);
+                if top.position() > self.window.after && wanted(top.op()) {
+                    return Ok(self.heap.top());
+                }
+            } else if *top.key() >= *self.end {
+                return Ok(None);
+            }
+            self.heap.move_top(Source::skip_key)?;
+        }
+    }
+}
+
+pub struct Live(pub Latest);
+
+impl Cursor for Live {
+    fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
+        self.0.next(|op| op != Op::Delete)?.map(Source::version).transpose()
+    }
+}
+
+pub struct Diff {
+    /// The keys written after the earlier position, up to the later one.
+    changes: Latest,
+    view: View,
+    found: Held,
+}
+
+impl Diff {
+    pub fn new(changes: Latest, view: View) -> Self {
+        Self { changes, view, found: Held::default() }
+    }
+}
+
+impl Cursor for Diff {
+    fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
+        let from = self.changes.window.after;
+        while let Some(source) = self.changes.next(|_| true)? {
+            let new = source.version()?;
+            let old = self.view.live(new.key, from)?;
+            let (op, value) = match (&old, new.op) {
+                (None, Op::Delete) => continue,
+                (None, _) => (Op::Insert, new.value),
+                (Some(old), Op::Delete) => (Op::Delete, &*old.value),
+                (Some(old), _) if old.value == new.value => continue,
+                (Some(_), _) => (Op::Update, new.value),
+            };
+            self.found.set(VersionRef { op, value, ..new });
+            return Ok(Some(self.found.get()));
+        }
+        Ok(None)
+    }
+}
+
+/// What a horizon retains. It hides whatever cleanup may drop, so it never shows cleanup's progress.
+pub struct History {
+    /// Oldest source first.
+    heap: Heap<dyn Source>,
+    end: Vec<u8>,
+    /// From the horizon to the position read.
+    window: Window,
+    /// Whether the top source's version was returned by the last call.
+    top_is_spent: bool,
+    at_horizon: Held,
+}
+
+impl History {
+    /// Takes sources oldest first.
+    pub fn new(sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
+        let (heap, end) = (Heap::new(sources), end.to_vec());
+        Self { heap, end, window, top_is_spent: false, at_horizon: Held::default() }
+    }
+
+    /// Passes the top key's versions up to the horizon, and keeps the last.
+    fn pass_horizon(&mut self, horizon: Position) -> Result<()> {
+        while let Some(top) = self.heap.top() {
+            top.settle(horizon)?;
+            self.at_horizon.set(top.version()?);
+            self.heap.move_top(Source::advance)?;
+            let key = &self.at_horizon.key;
+            if !self.heap.top().is_some_and(|top| top.position() <= horizon && top.key() == key) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Cursor for History {
+    fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
+        if std::mem::take(&mut self.top_is_spent) {
+            self.heap.move_top(Source::advance)?;
+        }
+        loop {
+            let Some(top) = self.heap.top().filter(|top| *top.key() < *self.end) else {
+                return Ok(None);
+            };
+            if top.position() > self.window.through {
+                self.heap.move_top(Source::skip_key)?;
+            } else if top.position() > self.window.after {
+                self.top_is_spent = true;
+                return self.heap.top().map(Source::version).transpose();
+            } else {
+                self.pass_horizon(self.window.after)?;
+                if self.at_horizon.op != Op::Delete {
+                    return Ok(Some(self.at_horizon.get()));
+                }
+            }
+        }
+    }
+}

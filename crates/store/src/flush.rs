@@ -1,0 +1,220 @@
+//! Turns the tail into a run, and the run into a manifest.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use daybook_format::{KeyHash, Op, Position, Time};
+
+use crate::run::{Run, RunMeta, Span};
+use crate::store::Shared;
+use crate::table::{FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trainer};
+use crate::tail::{Sealed, Segment};
+use crate::tally::Tally;
+use crate::{Progress, Result, VersionRef, keys, stamps};
+
+/// A dictionary serves until this many times the rows that it was trained on have been flushed.
+const DICTIONARY_LIFE: u64 = 32;
+
+#[derive(Default)]
+pub struct Flusher {
+    /// Taken from the tail and not yet in a manifest. It outlives a failed attempt.
+    sealed: Option<Sealed>,
+    job: Option<Job>,
+    /// When the next flush starts, unless the tail fills first.
+    due: Time,
+    /// Whether the last attempt failed, so that even a full tail waits until `due`.
+    failed: bool,
+    lexicon: Arc<Lexicon>,
+    /// Versions to flush before training a new dictionary.
+    lexicon_life: u64,
+}
+
+impl Flusher {
+    pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
+        store.folder.check_writable()?;
+        if self.job.is_none() {
+            let pressed = !self.failed && store.tail_bytes() >= store.options.tail_bytes / 2;
+            if !(pressed || now >= self.due) || !self.seal(store) {
+                return Ok(Progress::Idle);
+            }
+            self.due = now + store.options.flush_interval;
+        }
+        self.work(store).map(|()| Progress::Worked)
+    }
+
+    /// Flushes everything applied before this call.
+    pub fn finish(&mut self, store: &Shared) -> Result<()> {
+        store.folder.check_writable()?;
+        // First what was sealed earlier, if anything, and then the rest.
+        for _ in 0..2 {
+            self.seal(store);
+            while self.sealed.is_some() {
+                self.work(store)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn seal(&mut self, store: &Shared) -> bool {
+        self.sealed = self.sealed.take().or_else(|| store.applier.lock().seal());
+        self.sealed.is_some()
+    }
+
+    fn work(&mut self, store: &Shared) -> Result<()> {
+        let result = self.try_work(store);
+        self.failed = result.is_err();
+        result
+    }
+
+    fn try_work(&mut self, store: &Shared) -> Result<()> {
+        let sealed = self.sealed.clone().expect("there is something to flush");
+        let Some(mut job) = self.job.take() else {
+            let versions = Versions::new(sealed.segments);
+            self.train(store, &versions)?;
+            self.job = Some(Job::new(store, versions, self.lexicon.clone()));
+            return Ok(());
+        };
+        if job.write_some(store.options.step_versions)? {
+            self.job = Some(job);
+            return Ok(());
+        }
+        let run = Run::new(RunMeta::whole(job.span), job.writer.cut()?);
+        assert_eq!(run.tally, sealed.tally + job.stamps, "{:?} differs from its entries", job.span);
+        let bytes = run.tables.iter().map(|table| table.meta.file.bytes).sum();
+        store.commit(|layout| {
+            assert_eq!(layout.head.tip.position.next(), job.span.first, "runs must be adjacent");
+            layout.head = sealed.head;
+            layout.runs.push(Arc::new(run));
+        })?;
+        store.counters.flushed_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.sealed = None;
+        Ok(())
+    }
+
+    /// Flushes share a dictionary, because training costs about as much as writing.
+    fn train(&mut self, store: &Shared, versions: &Versions) -> Result<()> {
+        let count = u64::from(versions.count);
+        if let Some(life) = self.lexicon_life.checked_sub(count) {
+            self.lexicon_life = life;
+            return Ok(());
+        }
+        let mut trainer = Trainer::default();
+        let rows = (0..versions.count).map(|id| versions.find(id));
+        for (segment, id) in rows.step_by((count / FULL_SAMPLE_ROWS) as usize | 1) {
+            // Later versions are stored as changes, and would make one row's cells look common.
+            if segment.is_first_of_key(id) {
+                trainer.add(segment.version(id).value);
+            }
+        }
+        self.lexicon = Arc::new(trainer.finish(&store.folder)?);
+        self.lexicon_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
+        Ok(())
+    }
+}
+
+/// Several segments' versions under one numbering.
+struct Versions {
+    /// Each with the number of its first version.
+    segments: Vec<(u32, Arc<Segment>)>,
+    count: u32,
+}
+
+impl Versions {
+    fn new(segments: Vec<Arc<Segment>>) -> Self {
+        let mut count = 0;
+        let number = |segment: Arc<Segment>| {
+            count += segment.versions();
+            (count - segment.versions(), segment)
+        };
+        Self { segments: segments.into_iter().map(number).collect(), count }
+    }
+
+    #[inline]
+    fn find(&self, number: u32) -> (&Segment, u32) {
+        let index = self.segments.partition_point(|(first, _)| *first <= number) - 1;
+        let (first, segment) = &self.segments[index];
+        (segment, number - first)
+    }
+
+    fn segment_at(&self, position: Position) -> &Segment {
+        &self.segments[self.segments.partition_point(|(_, segment)| segment.first <= position) - 1]
+            .1
+    }
+}
+
+struct Job {
+    versions: Versions,
+    span: Span,
+    /// Numbers of versions in key order, and how many of them have been written.
+    order: Vec<u32>,
+    written: usize,
+    /// The first entry whose stamp has not been written, and the tally of the packs that have.
+    unstamped: Position,
+    stamps: Tally,
+    writer: RunWriter,
+}
+
+impl Job {
+    fn new(store: &Shared, versions: Versions, lexicon: Arc<Lexicon>) -> Self {
+        let first = versions.segments[0].1.first;
+        let span = Span { first, last: versions.segment_at(Position::UNCOMMITTED).last() };
+        let order = keys::sort_ids(0..versions.count, |number| {
+            let (segment, id) = versions.find(number);
+            segment.key(id)
+        });
+        let writer = RunWriter::new(
+            store.folder.clone(),
+            &store.options,
+            lexicon,
+            first,
+            order.len() as u64,
+        );
+        Self {
+            versions,
+            span,
+            order,
+            written: 0,
+            unstamped: first,
+            stamps: Tally::default(),
+            writer,
+        }
+    }
+
+    /// Returns whether anything is left.
+    fn write_some(&mut self, budget: usize) -> Result<bool> {
+        // Sorted order is random order in memory, so fetch slots early and then their data.
+        const SLOTS_AHEAD: usize = 16;
+        const DATA_AHEAD: usize = 8;
+
+        let end = self.order.len().min(self.written + budget);
+        for index in self.written..end {
+            let ahead =
+                |distance| self.order.get(index + distance).map(|&n: &u32| self.versions.find(n));
+            ahead(SLOTS_AHEAD).inspect(|(segment, id)| segment.prefetch_slot(*id));
+            ahead(DATA_AHEAD).inspect(|(segment, id)| segment.prefetch_data(*id));
+            let (segment, id) = self.versions.find(self.order[index]);
+            let version = segment.version(id);
+            let hash = KeyHash::of(version.key);
+            self.writer.add(hash, version, Tally::of(hash, version))?;
+        }
+        self.written = end;
+        let stop = self.unstamped.plus(16 * budget as u64).min(self.span.last);
+        while end == self.order.len() && self.unstamped <= stop {
+            self.write_stamps()?;
+        }
+        Ok(self.unstamped <= self.span.last)
+    }
+
+    fn write_stamps(&mut self) -> Result<()> {
+        let (first, last) = (self.unstamped, stamps::pack_end(self.unstamped).min(self.span.last));
+        let positions = (first.get()..=last.get()).map(Position::new);
+        let value = stamps::encode(positions.map(|at| self.versions.segment_at(at).stamp(at)));
+        let key = stamps::key(first);
+        let version = VersionRef { key: &key, position: first, op: Op::Insert, value: &value };
+        let hash = KeyHash::of(&key);
+        let tally = Tally::of(hash, version);
+        self.stamps += tally;
+        self.unstamped = last.next();
+        self.writer.add(hash, version, tally)
+    }
+}

@@ -1,0 +1,371 @@
+//! The store's files: their names, lifetimes, handles and faults.
+//!
+//! A finished file is named by the hash of its contents, and lives while anything holds its
+//! [`StoredFile`]: the durable manifest, a view, an export, a merge or an import. Letting go does
+//! no I/O. It only queues the file for [`Folder::sweep`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{fmt, io};
+
+use daybook_disk::{Disk, File};
+use daybook_format::probe;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::table::{Page, PageWeight};
+use crate::{Options, Result, StoreError};
+
+const FINISHED: &str = ".run";
+const UNFINISHED: &str = ".part";
+
+/// A file's name: the XXH3-128 of its contents.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId([u8; 16]);
+
+impl FileId {
+    pub(crate) fn new(hash: u128) -> Self {
+        Self(hash.to_be_bytes())
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let id = Self::new(u128::from_str_radix(name.strip_suffix(FINISHED)?, 16).ok()?);
+        (id.to_string() == name).then_some(id)
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}{FINISHED}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRef {
+    pub id: FileId,
+    pub bytes: u64,
+}
+
+/// A part of a file. Whoever refers to it holds its checksum, so a stale or misplaced part fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub start: u32,
+    pub end: u32,
+    pub checksum: u64,
+}
+
+impl Extent {
+    pub fn len(self) -> usize {
+        (self.end - self.start) as usize
+    }
+}
+
+enum Litter {
+    Finished(FileId),
+    Unfinished(String),
+}
+
+pub struct Folder {
+    disk: Arc<dyn Disk>,
+    /// Locked while a file is removed, so that nobody starts to hold it meanwhile.
+    held: Mutex<BTreeMap<FileId, Weak<StoredFile>>>,
+    litter: Mutex<Vec<Litter>>,
+    handles: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
+    /// By file and offset. A name never changes its meaning, so nothing here goes stale.
+    pub pages: Cache<(FileId, u32), Page, PageWeight, FixedState>,
+    damage: Mutex<BTreeMap<FileId, StoreError>>,
+    fatal: OnceLock<StoreError>,
+    next_draft: AtomicU64,
+    pub reads: AtomicU64,
+}
+
+/// A cache that behaves alike on every machine.
+fn cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    items: usize,
+    weight: usize,
+    weighter: W,
+) -> Cache<K, V, W, FixedState> {
+    let mut options = OptionsBuilder::new();
+    options.shards(16).estimated_items_capacity(items).weight_capacity(weight as u64);
+    let options = options.build().expect("both capacities are set");
+    Cache::with_options(options, weighter, FixedState::default(), DefaultLifecycle::default())
+}
+
+pub fn io_error(file: impl fmt::Display, cause: io::Error) -> StoreError {
+    let file = file.to_string();
+    match cause.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            probe::reached("store-disk-full");
+            StoreError::DiskFull { file }
+        }
+        _ => StoreError::Io { file, cause: Arc::new(cause) },
+    }
+}
+
+/// Removes a file, unless it is gone already.
+pub fn remove(disk: &dyn Disk, name: &str) -> Result<()> {
+    match disk.remove(name) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(io_error(name, cause)),
+        _ => Ok(()),
+    }
+}
+
+impl Folder {
+    /// Every file starts as litter. Sweeping spares those that are held by then.
+    pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Arc<Self>> {
+        let (mut litter, mut next_draft) = (Vec::new(), 0);
+        for name in disk.list().map_err(|cause| io_error("the folder", cause))? {
+            let draft = name.strip_suffix(UNFINISHED).and_then(|stem| stem.parse::<u64>().ok());
+            if let Some(number) = draft {
+                next_draft = number.saturating_add(1).max(next_draft);
+                litter.push(Litter::Unfinished(name));
+            } else {
+                litter.extend(FileId::parse(&name).map(Litter::Finished));
+            }
+        }
+        let folder = Arc::new(Self {
+            disk,
+            held: Mutex::default(),
+            litter: Mutex::new(litter),
+            handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
+            pages: cache(options.cache_bytes / 4096 + 1, options.cache_bytes, PageWeight),
+            damage: Mutex::default(),
+            fatal: OnceLock::new(),
+            next_draft: AtomicU64::new(next_draft),
+            reads: AtomicU64::new(0),
+        });
+        // The last process may have died between renaming a manifest and syncing. Removing the
+        // files of the manifest before it is safe only once that rename is durable.
+        folder.sync()?;
+        Ok(folder)
+    }
+
+    /// The finished files on the disk.
+    pub fn present(&self) -> Result<BTreeSet<FileId>> {
+        let names = self.disk.list().map_err(|cause| io_error("the folder", cause))?;
+        Ok(names.iter().filter_map(|name| FileId::parse(name)).collect())
+    }
+
+    /// Keeps a file from being swept. It need not exist yet.
+    pub fn hold(self: &Arc<Self>, file: FileRef) -> Arc<StoredFile> {
+        let mut held = self.held.lock();
+        held.get(&file.id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let stored = Arc::new(StoredFile { folder: self.clone(), file });
+            held.insert(file.id, Arc::downgrade(&stored));
+            stored
+        })
+    }
+
+    /// Removes one file that nothing needs. Returns whether there was one.
+    pub fn sweep(&self) -> Result<bool> {
+        self.check_writable()?;
+        loop {
+            let Some(litter) = self.litter.lock().pop() else { return Ok(false) };
+            let mut held = self.held.lock();
+            let removed = match &litter {
+                Litter::Unfinished(name) => remove(&*self.disk, name),
+                Litter::Finished(id)
+                    if held.get(id).is_some_and(|file| file.strong_count() > 0) =>
+                {
+                    continue;
+                }
+                Litter::Finished(id) => {
+                    held.remove(id);
+                    self.remove_now(*id)
+                }
+            };
+            return removed.map(|()| true).inspect_err(|_| self.litter.lock().push(litter));
+        }
+    }
+
+    /// Closes and removes a file, whoever holds it.
+    pub fn remove_now(&self, id: FileId) -> Result<()> {
+        self.forget(id);
+        remove(&*self.disk, &id.to_string())
+    }
+
+    /// Drops what is known about a file's present copy.
+    fn forget(&self, id: FileId) {
+        self.handles.remove(&id);
+        self.damage.lock().remove(&id);
+    }
+
+    /// The damage found so far in files that `in_use` accepts.
+    pub fn damage(&self, in_use: impl Fn(FileId) -> bool) -> Option<StoreError> {
+        self.damage.lock().iter().find(|(id, _)| in_use(**id)).map(|(_, error)| error.clone())
+    }
+
+    pub fn check_writable(&self) -> Result<()> {
+        self.fatal.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn stop_writing(&self, file: &str, cause: io::Error) -> StoreError {
+        probe::reached("store-sync-failed");
+        let error = StoreError::Fatal { file: file.to_owned(), cause: Arc::new(cause) };
+        self.fatal.get_or_init(|| error).clone()
+    }
+
+    /// Makes the names of finished files durable.
+    pub fn sync(&self) -> Result<()> {
+        self.check_writable()?;
+        self.disk.sync().map_err(|cause| self.stop_writing("the folder", cause))
+    }
+
+    pub fn draft(self: &Arc<Self>) -> Result<Draft> {
+        self.check_writable()?;
+        let name = format!("{}{UNFINISHED}", self.next_draft.fetch_add(1, Ordering::Relaxed));
+        let file = self.disk.create(&name).map_err(|cause| io_error(&name, cause))?;
+        Ok(Draft { folder: self.clone(), name: Some(name), file })
+    }
+
+    pub fn read_small(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.disk.read(name).map_err(|cause| io_error(name, cause))
+    }
+
+    pub fn remove_small(&self, name: &str) -> Result<()> {
+        remove(&*self.disk, name)
+    }
+
+    /// Atomically and durably replaces a small file. Unless the error is fatal, a failure leaves
+    /// the old contents.
+    pub fn replace_small(self: &Arc<Self>, name: &str, bytes: &[u8]) -> Result<()> {
+        let draft = self.draft()?;
+        draft.write_at(0, bytes)?;
+        draft.sync()?;
+        draft.rename(name)?;
+        self.sync()
+    }
+}
+
+/// A file being written. Dropping it queues it for removal.
+pub struct Draft {
+    folder: Arc<Folder>,
+    /// `None` once it has been renamed.
+    name: Option<String>,
+    file: Arc<dyn File>,
+}
+
+impl Draft {
+    fn name(&self) -> &str {
+        self.name.as_deref().unwrap_or_default()
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file.write_at(offset, bytes).map_err(|cause| io_error(self.name(), cause))
+    }
+
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.file.read_at(offset, buffer).map_err(|cause| io_error(self.name(), cause))
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.file.sync().map_err(|cause| self.folder.stop_writing(self.name(), cause))
+    }
+
+    fn rename(mut self, to: &str) -> Result<()> {
+        self.folder.check_writable()?;
+        match self.folder.disk.rename(self.name(), to) {
+            Ok(()) => self.name = None,
+            Err(cause) if cause.kind() == io::ErrorKind::StorageFull => {
+                return Err(io_error(to, cause));
+            }
+            // It may have happened or not, and the store must know what each name holds.
+            Err(cause) => return Err(self.folder.stop_writing(to, cause)),
+        }
+        Ok(())
+    }
+
+    /// Syncs the contents and gives them their name, replacing any copy, which may be damaged.
+    /// The name is durable after [`Folder::sync`].
+    pub fn finish(self, file: FileRef) -> Result<Arc<StoredFile>> {
+        if !probe::planted("manifest-before-files") {
+            self.sync()?;
+        }
+        let stored = self.folder.hold(file);
+        self.rename(&file.id.to_string())?;
+        stored.folder.forget(file.id);
+        Ok(stored)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        self.folder.litter.lock().extend(self.name.take().map(Litter::Unfinished));
+    }
+}
+
+/// A finished file, which exists as long as this does.
+pub struct StoredFile {
+    pub folder: Arc<Folder>,
+    pub file: FileRef,
+}
+
+impl StoredFile {
+    /// Records and describes damage in this file.
+    #[cold]
+    pub fn damaged(&self, problem: impl fmt::Display) -> StoreError {
+        probe::reached("store-damage-found");
+        let error =
+            StoreError::Damaged { file: self.file.id.to_string(), problem: problem.to_string() };
+        self.folder.handles.remove(&self.file.id);
+        self.folder.damage.lock().insert(self.file.id, error.clone());
+        error
+    }
+
+    fn failed(&self, cause: io::Error) -> StoreError {
+        match cause.kind() {
+            io::ErrorKind::NotFound => self.damaged("it is missing"),
+            io::ErrorKind::UnexpectedEof => self.damaged("it is too short"),
+            _ if cause.raw_os_error() == Some(libc::EIO) => self.damaged(cause),
+            _ => io_error(self.file.id, cause),
+        }
+    }
+
+    /// Reads bytes that the caller must check.
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let (folder, id) = (&*self.folder, self.file.id);
+        let handle = match folder.handles.get(&id) {
+            Some(handle) => handle,
+            None => {
+                let handle =
+                    folder.disk.open(&id.to_string()).map_err(|cause| self.failed(cause))?;
+                folder.handles.insert(id, handle.clone());
+                handle
+            }
+        };
+        folder.reads.fetch_add(1, Ordering::Relaxed);
+        handle.read_at(offset, buffer).map_err(|cause| self.failed(cause))
+    }
+
+    pub fn check(&self, extent: Extent, bytes: &[u8]) -> Result<()> {
+        if xxh3_64(bytes) == extent.checksum {
+            return Ok(());
+        }
+        Err(self
+            .damaged(format_args!("wrong checksum for bytes {} to {}", extent.start, extent.end)))
+    }
+
+    pub fn read(&self, extent: Extent) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; extent.len()];
+        self.read_at(extent.start.into(), &mut bytes)?;
+        self.check(extent, &bytes)?;
+        Ok(bytes)
+    }
+}
+
+impl Drop for StoredFile {
+    fn drop(&mut self) {
+        self.folder.litter.lock().push(Litter::Finished(self.file.id));
+    }
+}

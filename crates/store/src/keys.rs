@@ -1,0 +1,118 @@
+//! Comparing and sorting keys a word at a time.
+
+/// The first `N` bytes, padded with zeros.
+#[inline]
+fn padded<const N: usize>(key: &[u8]) -> [u8; N] {
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut bytes = [0; N];
+        bytes[..key.len()].copy_from_slice(key);
+        bytes
+    })
+}
+
+/// A number that sorts as the key does, except that different keys may tie.
+#[inline]
+pub fn lead(key: &[u8]) -> u128 {
+    u128::from_be_bytes(padded(key))
+}
+
+/// As [`lead`], from fewer bytes.
+#[inline]
+pub fn short_lead(key: &[u8]) -> u64 {
+    u64::from_be_bytes(padded(key))
+}
+
+#[inline]
+pub fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    let mut length = 0;
+    for (x, y) in a.as_chunks().0.iter().zip(b.as_chunks().0) {
+        let difference = u64::from_le_bytes(*x) ^ u64::from_le_bytes(*y);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    length + a[length..].iter().zip(&b[length..]).take_while(|(x, y)| x == y).count()
+}
+
+#[inline]
+pub fn common_suffix(a: &[u8], b: &[u8]) -> usize {
+    let mut length = 0;
+    for (x, y) in a.as_rchunks().1.iter().rev().zip(b.as_rchunks().1.iter().rev()) {
+        let difference = u64::from_le_bytes(*x) ^ u64::from_le_bytes(*y);
+        if difference != 0 {
+            return length + difference.leading_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    let (a, b) = (&a[..a.len() - length], &b[..b.len() - length]);
+    length + a.iter().rev().zip(b.iter().rev()).take_while(|(x, y)| x == y).count()
+}
+
+/// Key bytes in a [`SortItem`]. One more byte says how many there were.
+const SORT_BYTES: usize = 19;
+
+/// Some bytes of a key, then its id, so that sorting seldom follows a pointer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SortItem([u64; 3]);
+
+impl SortItem {
+    #[inline]
+    fn new(rest: &[u8], id: u32) -> Self {
+        let mut bytes: [u8; 24] = padded(rest);
+        bytes[SORT_BYTES] = rest.len().min(SORT_BYTES + 1) as u8;
+        bytes[SORT_BYTES + 1..].copy_from_slice(&id.to_be_bytes());
+        Self(std::array::from_fn(|word| short_lead(&bytes[word * 8..])))
+    }
+
+    fn id(self) -> u32 {
+        self.0[2] as u32
+    }
+
+    /// Whether only later bytes can tell these two keys apart.
+    fn ties_with(&self, other: &Self) -> bool {
+        let goes_on = usize::from((self.0[2] >> 32) as u8) > SORT_BYTES;
+        goes_on && self.0[..2] == other.0[..2] && self.0[2] >> 32 == other.0[2] >> 32
+    }
+}
+
+/// Sorts ids by their keys, and then by themselves.
+pub fn sort_ids<'k>(ids: impl Iterator<Item = u32>, key: impl Fn(u32) -> &'k [u8]) -> Vec<u32> {
+    let mut items: Vec<_> = ids.map(|id| SortItem::new(key(id), id)).collect();
+    let mut unsorted = vec![(0..items.len(), 0)];
+    while let Some((range, depth)) = unsorted.pop() {
+        let mut start = range.start;
+        let items = &mut items[range];
+        items.sort_unstable();
+        for tied in items.chunk_by_mut(SortItem::ties_with) {
+            if tied.len() > 1 {
+                let depth = depth + SORT_BYTES;
+                for item in tied.iter_mut() {
+                    *item = SortItem::new(&key(item.id())[depth..], item.id());
+                }
+                unsorted.push((start..start + tied.len(), depth));
+            }
+            start += tied.len();
+        }
+    }
+    items.iter().map(|item| item.id()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn sorts_keys_that_share_long_prefixes_and_end_in_zeros() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut key = || -> Vec<u8> {
+            (0..random.random_range(0..70)).map(|_| u8::from(random.random_bool(0.03))).collect()
+        };
+        let keys: Vec<_> = (0..5000).map(|_| key()).collect();
+        let mut expected: Vec<u32> = (0..5000).collect();
+        expected.sort_by_key(|&id| &keys[id as usize]);
+        assert_eq!(sort_ids(0..5000, |id| &keys[id as usize]), expected);
+    }
+}

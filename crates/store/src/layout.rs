@@ -1,0 +1,108 @@
+//! The durable state: the manifest's bytes, and the runs that it names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use daybook_format::{Position, Timestamp, Tip};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder::{FileId, Folder, StoredFile};
+use crate::run::{Run, RunMeta};
+use crate::table::{DictionaryFile, Table, TableMeta};
+use crate::{FORMAT_VERSION, Result, StoreError};
+
+pub const MANIFEST: &str = "manifest";
+
+const MAGIC: &[u8] = b"daymani";
+
+/// What the entries up to some position amount to, apart from their versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub tip: Tip,
+    /// Invariant: at most `tip.position`.
+    pub horizon: Position,
+    pub time: Timestamp,
+    pub schema_changed: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    head: Head,
+    cleaned: Position,
+    runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
+}
+
+#[derive(Clone, Default)]
+pub struct Layout {
+    pub head: Head,
+    /// Nothing is left that a horizon here would drop. Invariant: at most `head.horizon`.
+    pub cleaned: Position,
+    /// Oldest first. Invariant: their spans cover the positions up to the head, once each, except
+    /// that an unfinished merge's output stands before its inputs and covers theirs.
+    pub runs: Vec<Arc<Run>>,
+}
+
+impl Layout {
+    pub fn encode(&self) -> Vec<u8> {
+        let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
+        let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
+        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs };
+        let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
+        let mut bytes = bytes.expect("a manifest can be encoded");
+        bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Reads a manifest and holds its files, which need not exist yet. It does no I/O.
+    pub fn decode(bytes: &[u8], folder: &Arc<Folder>) -> Result<Self> {
+        let damaged =
+            |problem: &str| StoreError::Damaged { file: MANIFEST.into(), problem: problem.into() };
+        let (content, checksum) =
+            bytes.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
+        if xxh3_64(content) != u64::from_le_bytes(*checksum) {
+            return Err(damaged("wrong checksum"));
+        }
+        let manifest: Manifest = match content.strip_prefix(MAGIC) {
+            Some([FORMAT_VERSION, body @ ..]) => {
+                postcard::from_bytes(body).map_err(|cause| damaged(&cause.to_string()))?
+            }
+            Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
+            _ => return Err(damaged("it is not a manifest")),
+        };
+        let mut dictionaries = BTreeMap::new();
+        let mut table = |meta: Arc<TableMeta>| {
+            let dictionary = meta.dictionary.map(|file| {
+                let open = || DictionaryFile::new(folder.hold(file));
+                dictionaries.entry(file.id).or_insert_with(open).clone()
+            });
+            Table { stored: folder.hold(meta.file), meta, dictionary, filter: None }
+        };
+        let runs = manifest.runs.into_iter().map(|(meta, tables)| {
+            Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))
+        });
+        Ok(Self { head: manifest.head, cleaned: manifest.cleaned, runs: runs.collect() })
+    }
+
+    pub fn files(&self) -> BTreeMap<FileId, Arc<StoredFile>> {
+        let tables = self.runs.iter().flat_map(|run| &run.tables);
+        let files = tables.flat_map(|table| {
+            table.dictionary.iter().map(|dictionary| &dictionary.stored).chain([&table.stored])
+        });
+        files.map(|stored| (stored.file.id, stored.clone())).collect()
+    }
+
+    /// Keeps whole filters in memory as far as `budget_bytes` goes, newest run first: every run is
+    /// asked about as often, and the newest are the smallest.
+    pub fn share_filter_memory(&mut self, mut budget_bytes: usize) {
+        for run in self.runs.iter_mut().rev() {
+            for index in (0..run.tables.len()).rev() {
+                let left = budget_bytes.checked_sub(run.tables[index].filter_bytes());
+                budget_bytes = left.unwrap_or(0);
+                if left.is_some() != run.tables[index].filter.is_some() {
+                    Arc::make_mut(run).tables[index].filter = left.map(|_| Arc::default());
+                }
+            }
+        }
+    }
+}

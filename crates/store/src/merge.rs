@@ -1,0 +1,347 @@
+//! Merges adjacent runs into one, leaving out what the horizon no longer retains.
+//!
+//! After each output file, a manifest hands the keys merged so far to the output and lets go of
+//! the inputs' files for them. So a merge of any size needs little spare disk, and a restart loses
+//! little of it. Several merges may be under way. The smallest goes first.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use daybook_format::{KeyHash, Op, Position, Space, Time, probe};
+
+use crate::layout::Layout;
+use crate::run::{Merging, Run, RunMeta, Span};
+use crate::run_cursor::RunCursor;
+use crate::source::{Heap, Held, Keyed, Source};
+use crate::store::Shared;
+use crate::table::{BlockReader, FULL_SAMPLE_ROWS, RunWriter, Table, Trainer};
+use crate::tally::Tally;
+use crate::{Progress, Result, policy, stamps};
+
+#[derive(Default)]
+pub struct Merger {
+    jobs: Vec<Job>,
+    /// No job starts before this, because one failed.
+    resume_at: Time,
+    /// Since when the horizon has been waiting for a cleanup to start.
+    dirty_since: Option<Time>,
+}
+
+impl Merger {
+    pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
+        if store.folder.sweep()? {
+            return Ok(Progress::Worked);
+        }
+        if now >= self.resume_at {
+            let plan = self.plan(store, now);
+            self.jobs
+                .extend(plan.map(|plan| Job { plan, phase: Phase::Sampling(Sampler::default()) }));
+        }
+        let size = |&index: &usize| self.jobs[index].plan.merging.inputs.versions;
+        let Some(index) = (0..self.jobs.len()).min_by_key(size) else { return Ok(Progress::Idle) };
+        let unfinished = self.jobs[index].step(store);
+        if !matches!(unfinished, Ok(true)) {
+            self.jobs.remove(index);
+        }
+        if unfinished.is_err() {
+            self.resume_at = now + store.options.flush_interval;
+        }
+        unfinished.map(|_| Progress::Worked)
+    }
+
+    fn plan(&mut self, store: &Shared, now: Time) -> Option<Plan> {
+        let (layout, jobs) = (store.layout(), &self.jobs);
+        let busy = |run: &Run| jobs.iter().any(|job| job.plan.span.contains(run.meta.span));
+        if let Some(plan) =
+            layout.runs.iter().filter(|run| !busy(run)).find_map(|run| Plan::resume(run))
+        {
+            probe::reached("store-merge-resumed");
+            return Some(plan);
+        }
+        let dirty = layout.head.horizon > layout.cleaned;
+        self.dirty_since = dirty.then(|| self.dirty_since.unwrap_or(now));
+        let waited = now.since(self.dirty_since.unwrap_or(now));
+        let cleanup = policy::cleanup(&layout, busy, waited, &store.options);
+        if cleanup.is_some() {
+            probe::reached("store-cleanup-started");
+            self.dirty_since = None;
+        }
+        let inputs = cleanup.or_else(|| policy::tiers(&layout, busy, &store.options))?;
+        Some(Plan::new(&layout, inputs))
+    }
+}
+
+/// What a merge is to do. It holds no files, so those that it has finished with can go.
+struct Plan {
+    span: Span,
+    merging: Merging,
+}
+
+impl Plan {
+    /// The horizon is the manifest's, so no view, even after a crash, has an earlier one.
+    fn new(layout: &Layout, inputs: &[Arc<Run>]) -> Self {
+        let span = Span {
+            first: inputs[0].meta.span.first,
+            last: inputs[inputs.len() - 1].meta.span.last,
+        };
+        let inputs = inputs.iter().map(|run| run.tally).sum();
+        Self {
+            span,
+            merging: Merging { horizon: layout.head.horizon, inputs, dropped: Tally::default() },
+        }
+    }
+
+    fn resume(output: &Run) -> Option<Self> {
+        output.meta.merging.map(|merging| Self { span: output.meta.span, merging })
+    }
+
+    /// Whether nothing older than the inputs exists.
+    fn reaches_origin(&self) -> bool {
+        self.span.first == Position::ORIGIN.next()
+    }
+
+    fn inputs<'l>(&self, layout: &'l Layout) -> impl Iterator<Item = &'l Arc<Run>> {
+        let runs = layout.runs.iter();
+        runs.filter(|run| self.span.contains(run.meta.span) && run.meta.merging.is_none())
+    }
+
+    /// Gives the output `tables`, and with them every key below `next_key`: all, if that is `None`.
+    fn hand_over(&self, layout: &mut Layout, tables: Vec<Table>, next_key: Option<&[u8]>) {
+        let start = layout.runs.partition_point(|run| run.meta.span.first < self.span.first);
+        let end = layout.runs.partition_point(|run| run.meta.span.first <= self.span.last);
+        let earlier = Some(&layout.runs[start]).filter(|run| run.meta.merging.is_some());
+        let tables = earlier.into_iter().flat_map(|run| run.tables.clone()).chain(tables).collect();
+        let meta = RunMeta { merging: next_key.map(|_| self.merging), ..RunMeta::whole(self.span) };
+        let mut runs = vec![Arc::new(Run::new(meta, tables))];
+        if let Some(from) = next_key {
+            runs.extend(self.inputs(layout).map(|input| {
+                let needed = input.tables.iter().filter(|table| *table.meta.last_key >= *from);
+                let meta = RunMeta { from: from.to_vec(), ..input.meta.clone() };
+                Arc::new(Run::new(meta, needed.cloned().collect()))
+            }));
+        } else {
+            let Merging { horizon, inputs, dropped } = self.merging;
+            assert_eq!(runs[0].tally + dropped, inputs, "the merge of {:?} lost count", self.span);
+            if self.reaches_origin() {
+                layout.cleaned = layout.cleaned.max(horizon.min(self.span.last));
+            }
+        }
+        layout.runs.splice(start..end, runs);
+    }
+}
+
+struct Job {
+    plan: Plan,
+    phase: Phase,
+}
+
+enum Phase {
+    Sampling(Sampler),
+    Writing(Box<Writing>),
+}
+
+impl Job {
+    /// Returns whether anything is left.
+    fn step(&mut self, store: &Shared) -> Result<bool> {
+        match &mut self.phase {
+            Phase::Writing(writing) => writing.step(store, &mut self.plan),
+            Phase::Sampling(sampler) => {
+                let layout = store.layout();
+                let tables: Vec<_> =
+                    self.plan.inputs(&layout).flat_map(|run| &run.tables).collect();
+                if !sampler.step(&tables, store.options.step_versions)? {
+                    let writing = Writing::new(store, &self.plan, &mut sampler.trainer)?;
+                    self.phase = Phase::Writing(Box::new(writing));
+                }
+                Ok(true)
+            }
+        }
+    }
+}
+
+/// Trains the output's dictionary on evenly spaced blocks of the inputs.
+#[derive(Default)]
+struct Sampler {
+    trainer: Trainer,
+    table: usize,
+    block: u64,
+}
+
+impl Sampler {
+    /// Returns whether anything is left.
+    fn step(&mut self, tables: &[&Table], budget: usize) -> Result<bool> {
+        let versions: u64 = tables.iter().map(|table| table.meta.tally.versions).sum();
+        let stride = (versions / (2 * FULL_SAMPLE_ROWS)).max(4);
+        let stop = self.trainer.rows + budget as u64;
+        let mut reader = BlockReader::default();
+        while let Some(table) = tables.get(self.table).filter(|_| self.trainer.rows < stop) {
+            if let Some(later) = self.block.checked_sub(table.meta.blocks.into()) {
+                (self.table, self.block) = (self.table + 1, later);
+                continue;
+            }
+            table.read_block(table.block(self.block as u32)?.extent(), &mut reader)?;
+            while reader.step().map_err(|cause| table.undecodable(cause))? {
+                self.trainer.add(table.version(&mut reader)?.value);
+                // Later versions are stored as changes.
+                reader.settle(Position::UNCOMMITTED).map_err(|cause| table.undecodable(cause))?;
+            }
+            self.block += stride;
+        }
+        Ok(self.table < tables.len())
+    }
+}
+
+/// One input of a merge. It checks each table against its tally before the table can be let go.
+struct Input {
+    /// Over the current table alone.
+    cursor: RunCursor,
+    seen: Tally,
+    /// The tables still to come, last first.
+    later: Vec<Table>,
+    /// Of the current version.
+    hash: KeyHash,
+    tally: Tally,
+}
+
+impl Input {
+    fn open(run: &Run) -> Result<Option<Self>> {
+        let mut later: Vec<_> = run.tables.iter().rev().map(Table::without_filter).collect();
+        let Some(table) = later.pop() else { return Ok(None) };
+        let (cursor, none) = (RunCursor::over(table)?, Tally::default());
+        let mut input = Self { cursor, seen: none, later, hash: KeyHash([0; 8]), tally: none };
+        input.count()?;
+        // These were merged before a restart, and count only toward their table's tally.
+        while *input.key() < *run.meta.from {
+            if !input.advance()? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(input))
+    }
+
+    #[inline]
+    fn count(&mut self) -> Result<()> {
+        let version = self.cursor.version()?;
+        self.hash = KeyHash::of(version.key);
+        self.tally = Tally::of(self.hash, version);
+        self.seen += self.tally;
+        Ok(())
+    }
+
+    #[inline]
+    fn advance(&mut self) -> Result<bool> {
+        if !self.cursor.advance()? {
+            let table = self.cursor.table();
+            if std::mem::take(&mut self.seen) != table.meta.tally {
+                return Err(table.stored.damaged("its versions do not match their digest"));
+            }
+            let Some(table) = self.later.pop() else { return Ok(false) };
+            self.cursor = RunCursor::over(table)?;
+        }
+        self.count().map(|()| true)
+    }
+}
+
+impl Keyed for Input {
+    #[inline]
+    fn key(&self) -> &[u8] {
+        self.cursor.key()
+    }
+}
+
+struct Writing {
+    /// Oldest first, so that a key's versions come in position order.
+    inputs: Heap<Input>,
+    writer: RunWriter,
+    /// The hash of the last key read. Another hash means another key.
+    hash: KeyHash,
+    /// The current key's latest version so far at or below the horizon, if `held_tally` is set.
+    held: Held,
+    held_tally: Option<Tally>,
+}
+
+impl Writing {
+    fn new(store: &Shared, plan: &Plan, trainer: &mut Trainer) -> Result<Self> {
+        let layout = store.layout();
+        let inputs = plan.inputs(&layout).filter_map(|run| Input::open(run).transpose());
+        let inputs = Heap::new(inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?);
+        let lexicon = Arc::new(trainer.finish(&store.folder)?);
+        let versions = plan.merging.inputs.versions;
+        let writer = RunWriter::new(
+            store.folder.clone(),
+            &store.options,
+            lexicon,
+            plan.span.first,
+            versions,
+        )
+        .cleaned_to(if plan.reaches_origin() {
+            plan.merging.horizon
+        } else {
+            layout.cleaned
+        });
+        Ok(Self { inputs, writer, hash: KeyHash([0; 8]), held: Held::default(), held_tally: None })
+    }
+
+    /// Returns whether anything is left.
+    fn step(&mut self, store: &Shared, plan: &mut Plan) -> Result<bool> {
+        let dropped = plan.merging.dropped.versions;
+        let at_cut = self.merge_some(plan, store.options.step_versions)?;
+        store
+            .counters
+            .dropped_versions
+            .fetch_add(plan.merging.dropped.versions - dropped, Ordering::Relaxed);
+        if !at_cut {
+            return Ok(true);
+        }
+        let tables = self.writer.cut()?;
+        let bytes = tables.iter().map(|table| table.meta.file.bytes).sum();
+        let next_key = self.inputs.top().map(|input| input.key());
+        store.commit(|layout| plan.hand_over(layout, tables, next_key))?;
+        store.counters.merged_bytes.fetch_add(bytes, Ordering::Relaxed);
+        probe::reached(if next_key.is_some() {
+            "store-merge-handed-over"
+        } else {
+            "store-merge-ended"
+        });
+        Ok(next_key.is_some())
+    }
+
+    /// Returns whether it stopped between keys with a table to hand over, or at the end.
+    fn merge_some(&mut self, plan: &mut Plan, budget: usize) -> Result<bool> {
+        let horizon = plan.merging.horizon;
+        for _ in 0..budget {
+            if self.held_tally.is_some() {
+                let shadows = |top: &mut Input| {
+                    top.cursor.position() <= horizon && top.key() == self.held.key
+                };
+                let shadowed = self.inputs.top().is_some_and(shadows);
+                self.release_held(plan, shadowed)?;
+            }
+            let Some(top) = self.inputs.top() else { return Ok(true) };
+            if top.hash != self.hash && self.writer.is_due_for_cut() {
+                return Ok(true);
+            }
+            self.hash = top.hash;
+            let version = top.cursor.version()?;
+            if version.position <= horizon && Space::of(version.key) != Some(stamps::SPACE) {
+                self.held.set(version);
+                self.held_tally = Some(top.tally);
+            } else {
+                self.writer.add(top.hash, version, top.tally)?;
+            }
+            self.inputs.move_top(Input::advance)?;
+        }
+        Ok(false)
+    }
+
+    /// Keeps the row that is live at the horizon. A delete goes only with everything under it.
+    fn release_held(&mut self, plan: &mut Plan, shadowed: bool) -> Result<()> {
+        let Some(tally) = self.held_tally.take() else { return Ok(()) };
+        let nothing_under = plan.reaches_origin() || probe::planted("dropped-delete");
+        if shadowed || (self.held.op == Op::Delete && nothing_under) {
+            plan.merging.dropped += tally;
+            return Ok(());
+        }
+        self.writer.add(self.hash, self.held.get(), tally)
+    }
+}

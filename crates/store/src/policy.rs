@@ -1,0 +1,89 @@
+//! Which runs to merge next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_format::{Position, probe};
+
+use crate::Options;
+use crate::layout::Layout;
+use crate::run::Run;
+
+const SMALL_FAN_IN: usize = 4;
+
+/// A cleanup that would free nothing waits this long for each version that it rewrites: about
+/// fifty times what the rewriting costs.
+const CLEANUP_WAIT_MICROS_PER_VERSION: f64 = 20.0;
+
+/// The share of garbage at which a cleanup stops waiting.
+const URGENT_GARBAGE: f64 = 0.5;
+
+/// A run's tier, and how many runs of that tier to merge.
+fn tier(versions: u64, options: &Options) -> (u32, usize) {
+    let small_fan_in = SMALL_FAN_IN.min(options.fan_in);
+    match versions / options.small_run_versions.max(1) {
+        0 => (versions.max(1).ilog(small_fan_in as u64), small_fan_in),
+        size => (u64::BITS + size.ilog(options.fan_in as u64), options.fan_in),
+    }
+}
+
+/// The youngest full tier among adjacent runs.
+///
+/// A run counts as being in the highest tier of any run after it. So small runs that a burst has
+/// left between large ones go with the next merge of those, and cannot pile up.
+fn full_tier<'r>(runs: &'r [Arc<Run>], options: &Options) -> Option<&'r [Arc<Run>]> {
+    let mut rest = runs;
+    while let Some(newest) = rest.last() {
+        let (level, fan_in) = tier(newest.tally.versions, options);
+        let higher = rest.iter().rposition(|run| tier(run.tally.versions, options).0 > level);
+        let (older, group) = rest.split_at(higher.map_or(0, |index| index + 1));
+        if group.len() >= fan_in {
+            return Some(&group[..group.len().min(2 * fan_in)]);
+        }
+        rest = older;
+    }
+    None
+}
+
+/// Roughly how many versions a horizon would remove because of this run's updates and deletes.
+fn garbage(run: &Run, cleaned: Position, horizon: Position) -> f64 {
+    let (start, last) = (run.meta.span.first.previous().max(cleaned), run.meta.span.last);
+    run.supersedes as f64 * horizon.min(last).since(start) as f64 / last.since(start).max(1) as f64
+}
+
+/// The oldest runs, if it is time to rewrite them without what the horizon has passed.
+/// `waited` is how long the horizon has been ahead of cleanup.
+pub fn cleanup<'l>(
+    layout: &'l Layout,
+    busy: impl Fn(&Run) -> bool,
+    waited: Duration,
+    options: &Options,
+) -> Option<&'l [Arc<Run>]> {
+    let (cleaned, horizon) = (layout.cleaned, layout.head.horizon);
+    let count = layout.runs.iter().take_while(|run| run.meta.span.first <= horizon && !busy(run));
+    let runs = &layout.runs[..count.count()];
+    if waited < options.cleanup_delay || runs.last()?.meta.span.last.min(horizon) <= cleaned {
+        return None;
+    }
+    let versions: f64 = runs.iter().map(|run| run.tally.versions as f64).sum();
+    let garbage: f64 = runs.iter().map(|run| garbage(run, cleaned, horizon)).sum();
+    let wait_micros = CLEANUP_WAIT_MICROS_PER_VERSION * (versions - garbage / URGENT_GARBAGE);
+    (waited.as_micros() as f64 >= wait_micros).then_some(runs)
+}
+
+/// Runs to merge so that reads have fewer to ask.
+pub fn tiers<'l>(
+    layout: &'l Layout,
+    busy: impl Fn(&Run) -> bool,
+    options: &Options,
+) -> Option<&'l [Arc<Run>]> {
+    let runs = &layout.runs;
+    runs.rsplit(|run| busy(run)).find_map(|free| full_tier(free, options)).or_else(|| {
+        // Applying has paused, so no tier will fill by itself.
+        let stuck = runs.len() >= options.max_runs && !runs.iter().any(|run| busy(run));
+        stuck.then(|| {
+            probe::reached("store-too-many-runs");
+            &runs[runs.len() - options.fan_in..]
+        })
+    })
+}

@@ -1,0 +1,135 @@
+//! Runs: all stored versions of a range of positions, as tables in key order.
+
+use daybook_format::{KeyRange, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::table::Table;
+use crate::tally::Tally;
+use crate::{Result, keys};
+
+/// The positions from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Position,
+    pub last: Position,
+}
+
+impl Span {
+    pub fn contains(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+}
+
+/// What an unfinished merge needs to go on, after a restart too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Merging {
+    pub horizon: Position,
+    /// Of all the inputs when the merge began. At its end, this is the output plus `dropped`.
+    pub inputs: Tally,
+    pub dropped: Tally,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunMeta {
+    pub span: Span,
+    /// Keys below this have moved to an unfinished merge's output, and must not be read here.
+    pub from: Vec<u8>,
+    /// Set in such an output, which holds exactly the keys below its inputs' `from`.
+    pub merging: Option<Merging>,
+}
+
+impl RunMeta {
+    pub fn whole(span: Span) -> Self {
+        Self { span, from: Vec::new(), merging: None }
+    }
+}
+
+#[derive(Clone)]
+pub struct Run {
+    pub meta: RunMeta,
+    pub tables: Vec<Table>,
+    pub tally: Tally,
+    pub supersedes: u64,
+    /// Each table's first key, as a [`keys::lead`].
+    leads: Vec<u128>,
+}
+
+impl Run {
+    pub fn new(meta: RunMeta, tables: Vec<Table>) -> Self {
+        let tally = tables.iter().map(|table| table.meta.tally).sum();
+        let supersedes = tables.iter().map(|table| table.meta.supersedes).sum();
+        let leads = tables.iter().map(|table| keys::lead(&table.meta.first_key)).collect();
+        Self { meta, tables, tally, supersedes, leads }
+    }
+
+    /// The last table that starts at or before the key and position. `lead` is the key's.
+    #[inline]
+    pub fn find_table(&self, key: &[u8], lead: u128, at: Position) -> Option<usize> {
+        let mut count = self.leads.partition_point(|&first| first <= lead);
+        if count > 0 && self.leads[count - 1] == lead {
+            let starts_before =
+                |table: &Table| (&*table.meta.first_key, table.meta.first_fence) <= (key, at);
+            count = self.tables[..count].partition_point(starts_before);
+        }
+        count.checked_sub(1)
+    }
+
+    /// The only table that can hold the key's last version up to `at`.
+    #[inline]
+    pub fn table_for(&self, key: &[u8], lead: u128, at: Position) -> Option<&Table> {
+        if !self.meta.from.is_empty() && *key < *self.meta.from {
+            return None;
+        }
+        self.find_table(key, lead, at).map(|index| &self.tables[index])
+    }
+
+    /// The tables that meet `range`, each with the numbers of the blocks that do.
+    fn blocks_in(&self, range: &KeyRange) -> Result<Vec<(&Table, std::ops::RangeInclusive<u32>)>> {
+        let start = range.start.as_slice().max(&self.meta.from);
+        let mut found = Vec::new();
+        for table in &self.tables {
+            let meta = &table.meta;
+            if *start < *range.end && *start <= *meta.last_key && meta.first_key < range.end {
+                let block = |key| table.find_block(key, Position::ORIGIN).map(|place| place.number);
+                let first = if *start <= *meta.first_key { 0 } else { block(start)? };
+                let last =
+                    if meta.last_key < range.end { meta.blocks - 1 } else { block(&range.end)? };
+                found.push((table, first..=last));
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn estimate(&self, range: &KeyRange) -> Result<u64> {
+        let versions = |(table, blocks): &(&Table, std::ops::RangeInclusive<u32>)| {
+            // On average half of each end block is outside the range.
+            let whole = u64::from(blocks.end() - blocks.start());
+            (whole * table.meta.tally.versions / u64::from(table.meta.blocks)).max(1)
+        };
+        Ok(self.blocks_in(range)?.iter().map(versions).sum())
+    }
+
+    /// Adds about `count` evenly spaced keys in `range`, each with the versions that it stands for.
+    pub fn sample(
+        &self,
+        range: &KeyRange,
+        count: usize,
+        out: &mut Vec<(Vec<u8>, u64)>,
+    ) -> Result<()> {
+        let tables = self.blocks_in(range)?;
+        let total: usize = tables.iter().map(|(_, blocks)| blocks.clone().count()).sum();
+        let stride = total.div_ceil(count).max(1);
+        let mut skip = stride / 2;
+        for (table, blocks) in tables {
+            let length = blocks.clone().count();
+            for number in blocks.skip(skip).step_by(stride) {
+                let place = table.block(number)?;
+                let versions =
+                    stride as u64 * table.meta.tally.versions / u64::from(table.meta.blocks);
+                out.push((place.page.fence_key(place.entry), versions));
+            }
+            skip = (skip + stride - length % stride) % stride;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! Walks a run's versions across its blocks and tables.
+
+use std::sync::Arc;
+
+use daybook_format::{DecodeError, Op, Position};
+
+use crate::run::{Run, RunMeta, Span};
+use crate::source::{Keyed, Source, Window};
+use crate::table::{BlockPlace, BlockReader, Table};
+use crate::{Result, VersionRef, keys};
+
+/// A cursor that keeps going reads ever more blocks at once, up to this.
+const MAX_READ_BYTES: usize = 128 << 10;
+
+pub struct RunCursor {
+    run: Arc<Run>,
+    /// Tables with nothing in this window may be passed over.
+    window: Window,
+    table: usize,
+    place: BlockPlace,
+    reader: BlockReader,
+    /// Unchecked bytes of the current table, from `ahead_start`.
+    ahead: Vec<u8>,
+    ahead_start: u32,
+}
+
+impl RunCursor {
+    /// Stands on the first version whose key is at least `start`. It does not heed the run's `from`.
+    pub fn open(run: &Arc<Run>, start: &[u8], window: Window) -> Result<Option<Self>> {
+        let Some(table) = Self::first_table(run, start, window) else { return Ok(None) };
+        let place = run.tables[table].find_block(start, Position::ORIGIN)?;
+        let (reader, ahead) = Default::default();
+        let mut cursor =
+            Self { run: run.clone(), window, table, place, reader, ahead, ahead_start: 0 };
+        Ok(cursor.read_from(start)?.then_some(cursor))
+    }
+
+    fn first_table(run: &Run, start: &[u8], window: Window) -> Option<usize> {
+        let first = run.tables.partition_point(|table| *table.meta.last_key < *start);
+        Self::next_table(run, first, window)
+    }
+
+    fn next_table(run: &Run, first: usize, window: Window) -> Option<usize> {
+        let meets = |table: &Table| window.meets(table.meta.oldest, table.meta.newest);
+        Some(first + run.tables[first..].iter().position(meets)?)
+    }
+
+    /// Stands on a table's first version, and holds no other table.
+    pub fn over(table: Table) -> Result<Self> {
+        let span = Span { first: table.meta.oldest, last: table.meta.newest };
+        let run = Arc::new(Run::new(RunMeta::whole(span), vec![table]));
+        Self::open(&run, &[], Window::ALL)?
+            .ok_or_else(|| run.tables[0].stored.damaged("it is empty"))
+    }
+
+    /// The table that it stands in.
+    pub fn table(&self) -> &Table {
+        &self.run.tables[self.table]
+    }
+
+    #[inline]
+    fn read<T>(
+        &mut self,
+        step: impl FnOnce(&mut BlockReader) -> Result<T, DecodeError>,
+    ) -> Result<T> {
+        step(&mut self.reader).map_err(|cause| self.run.tables[self.table].undecodable(cause))
+    }
+
+    /// Reads the block at `place`, and moves to the first key that is at least `start`.
+    fn read_from(&mut self, start: &[u8]) -> Result<bool> {
+        self.ahead.clear();
+        self.run.tables[self.table].read_block(self.place.extent(), &mut self.reader)?;
+        Ok(self.read(|reader| reader.seek(start))? || self.next_block()?)
+    }
+
+    fn next_block(&mut self) -> Result<bool> {
+        let (meta, number) = (&self.run.tables[self.table].meta, self.place.number + 1);
+        if number == meta.blocks {
+            let Some(table) = Self::next_table(&self.run, self.table + 1, self.window) else {
+                return Ok(false);
+            };
+            (self.table, self.place) = (table, self.run.tables[table].block(0)?);
+            self.ahead.clear();
+        } else if number.is_multiple_of(meta.blocks_per_page) {
+            self.place = self.run.tables[self.table].block(number)?;
+        } else {
+            (self.place.number, self.place.entry) = (number, self.place.entry + 1);
+        }
+        let (table, extent) = (&self.run.tables[self.table], self.place.extent());
+        if self.ahead.is_empty()
+            || extent.end as usize > self.ahead_start as usize + self.ahead.len()
+        {
+            let left = (self.place.page.end() - extent.start) as usize;
+            let length = (2 * self.ahead.len()).min(MAX_READ_BYTES).clamp(extent.len(), left);
+            self.ahead.resize(length, 0);
+            self.ahead_start = extent.start;
+            table.stored.read_at(extent.start.into(), &mut self.ahead)?;
+        }
+        let bytes = &self.ahead[(extent.start - self.ahead_start) as usize..][..extent.len()];
+        table.open_block(extent, &mut self.reader, |buffer| {
+            buffer.copy_from_slice(bytes);
+            Ok(())
+        })?;
+        self.read(BlockReader::step)
+    }
+
+    /// Whether the current key goes on past this block.
+    fn key_continues(&self) -> bool {
+        self.reader.key_continues && self.reader.at_end()
+    }
+}
+
+impl Keyed for RunCursor {
+    #[inline]
+    fn key(&self) -> &[u8] {
+        &self.reader.key
+    }
+}
+
+impl Source for RunCursor {
+    #[inline]
+    fn position(&self) -> Position {
+        self.reader.position
+    }
+
+    #[inline]
+    fn op(&self) -> Op {
+        self.reader.op
+    }
+
+    #[inline]
+    fn version(&mut self) -> Result<VersionRef<'_>> {
+        self.run.tables[self.table].version(&mut self.reader)
+    }
+
+    #[inline]
+    fn advance(&mut self) -> Result<bool> {
+        Ok(self.read(BlockReader::step)? || self.next_block()?)
+    }
+
+    fn skip_key(&mut self) -> Result<bool> {
+        self.read(|reader| reader.settle(Position::UNCOMMITTED))?;
+        if !self.key_continues() {
+            return self.advance();
+        }
+        let next = [self.key(), &[0]].concat();
+        let Some(table) = Self::first_table(&self.run, &next, self.window) else {
+            return Ok(false);
+        };
+        (self.table, self.place) =
+            (table, self.run.tables[table].find_block(&next, Position::ORIGIN)?);
+        self.read_from(&next)
+    }
+
+    fn settle(&mut self, at: Position) -> Result<()> {
+        self.read(|reader| reader.settle(at))?;
+        if !self.key_continues() {
+            return Ok(());
+        }
+        let key = self.key().to_vec();
+        let table = self.run.find_table(&key, keys::lead(&key), at).unwrap_or(self.table);
+        let place = self.run.tables[table].find_block(&key, at)?;
+        if (table, place.number) != (self.table, self.place.number) {
+            (self.table, self.place) = (table, place);
+            self.read_from(&key)?;
+            self.read(|reader| reader.settle(at))?;
+        }
+        Ok(())
+    }
+}

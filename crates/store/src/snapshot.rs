@@ -1,0 +1,113 @@
+//! A view, read at one position.
+
+use daybook_format::{KeyRange, Position};
+
+use crate::cursors::{Diff, History, Latest, Live};
+use crate::source::Window;
+use crate::view::end_of;
+use crate::{Cursor, Reader, Result, Stamp, StoreError, Version, View};
+
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    view: View,
+    /// Invariant: from the view's horizon to its tip.
+    position: Position,
+}
+
+impl Snapshot {
+    pub(crate) fn new(view: View, position: Position) -> Self {
+        Self { view, position }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    fn window(&self) -> Window {
+        Window::through(self.position)
+    }
+
+    fn latest(&self, range: &KeyRange, window: Window) -> Result<Latest> {
+        Ok(Latest::new(self.view.sources(range, window)?, end_of(range), window))
+    }
+
+    fn tail_sample(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> {
+        self.view.segments(self.window()).flat_map(|segment| segment.sample(range, self.position))
+    }
+}
+
+impl Reader for Snapshot {
+    fn position(&self) -> Position {
+        self.position
+    }
+
+    fn horizon(&self) -> Position {
+        self.view.horizon()
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Version>> {
+        self.view.live(key, self.position)
+    }
+
+    fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
+        Ok(Box::new(Live(self.latest(range, self.window())?)))
+    }
+
+    fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
+        let sources = self.view.sources(range, self.window())?;
+        let retained = Window { after: self.horizon(), through: self.position };
+        Ok(Box::new(History::new(sources, end_of(range), retained)))
+    }
+
+    fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {
+        self.view.check(from, self.position)?;
+        self.view.check(to, self.position)?;
+        if from > to {
+            return Err(StoreError::Backward { from, to });
+        }
+        let changes = self.latest(range, Window { after: from, through: to })?;
+        Ok(Box::new(Diff::new(changes, self.view.clone())))
+    }
+
+    fn stamp(&self, position: Position) -> Result<Stamp> {
+        if position > self.position {
+            Err(StoreError::BeyondTip { requested: position, tip: self.position })
+        } else if position == Position::ORIGIN {
+            Ok(Stamp::default())
+        } else {
+            self.view.with_stamps(position, |stamps| stamps[0].to_stamp())
+        }
+    }
+
+    fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>> {
+        const SAMPLES_PER_PART: usize = 4;
+        let parts = parts.clamp(1, 1 << 16);
+        let mut samples: Vec<_> =
+            self.tail_sample(range).map(|(key, versions)| (key.to_vec(), versions)).collect();
+        for run in self.view.runs(self.window()) {
+            run.sample(range, SAMPLES_PER_PART * parts, &mut samples)?;
+        }
+        samples.sort_unstable();
+        let total: u64 = samples.iter().map(|(_, versions)| versions).sum();
+        let (mut ranges, mut start, mut passed) = (Vec::new(), range.start.clone(), 0);
+        for (key, versions) in samples {
+            let cuts = ranges.len() + 1;
+            if cuts < parts
+                && passed * parts as u64 >= total * cuts as u64
+                && start < key
+                && key < range.end
+            {
+                ranges
+                    .push(KeyRange { start: std::mem::replace(&mut start, key.clone()), end: key });
+            }
+            passed += versions;
+        }
+        ranges.push(KeyRange { start, end: range.end.clone() });
+        Ok(ranges)
+    }
+
+    fn estimate(&self, range: &KeyRange) -> Result<u64> {
+        let tail = self.tail_sample(range).map(|(_, versions)| Ok(versions));
+        self.view.runs(self.window()).map(|run| run.estimate(range)).chain(tail).sum()
+    }
+}

@@ -1,0 +1,274 @@
+//! The store's public face, and the one place where its state changes.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use daybook_disk::Disk;
+use daybook_format::{Batch, Position, Time, Tip, probe};
+use parking_lot::Mutex;
+
+use crate::flush::Flusher;
+use crate::folder::{self, Folder};
+use crate::layout::{Layout, MANIFEST};
+use crate::merge::Merger;
+use crate::scrub::Scrubber;
+use crate::tail::Applier;
+use crate::transfer::{self, Export, Importer};
+use crate::view::Parts;
+use crate::{Options, Result, StoreError, View};
+
+/// What a step did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// There was nothing to do. Call again in a few milliseconds.
+    Idle,
+    /// It did some work. Call again at once.
+    Worked,
+}
+
+/// Figures for `status` and metrics. The last four count from when the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub tail_bytes: u64,
+    pub runs: u64,
+    pub files: u64,
+    pub disk_bytes: u64,
+    /// Includes one pack of stamps for about every hundred entries.
+    pub disk_versions: u64,
+    /// Merges that have put part of their output in the manifest.
+    pub merges: u64,
+    /// Cleanup has removed everything that this horizon allows.
+    pub cleaned: Position,
+    pub flushed_bytes: u64,
+    pub merged_bytes: u64,
+    pub dropped_versions: u64,
+    pub reads: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub flushed_bytes: AtomicU64,
+    pub merged_bytes: AtomicU64,
+    pub dropped_versions: AtomicU64,
+}
+
+/// Locks are taken in the order of these fields. Only `current` is on a reader's path, and nobody
+/// holds it during I/O.
+pub(crate) struct Shared {
+    flusher: Mutex<Flusher>,
+    merger: Mutex<Merger>,
+    scrubber: Mutex<Scrubber>,
+    pub applier: Mutex<Applier>,
+    /// Held from reading the layout until its successor is current.
+    committing: Mutex<()>,
+    current: Mutex<View>,
+    /// An unfinished import's layout, which holds the files received so far.
+    pub importing: Mutex<Option<Layout>>,
+    pub folder: Arc<Folder>,
+    pub options: Options,
+    pub counters: Counters,
+}
+
+impl Shared {
+    fn parts(&self) -> Arc<Parts> {
+        self.current.lock().parts.clone()
+    }
+
+    /// The layout of the manifest on disk.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.parts().layout.clone()
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.parts().segments.iter().map(|segment| segment.memory_bytes()).sum()
+    }
+
+    /// Makes a changed layout durable, and only then current. Its files must be synced.
+    pub fn commit(&self, change: impl FnOnce(&mut Layout)) -> Result<()> {
+        let _committing = self.committing.lock();
+        let before = self.layout();
+        let mut layout = Layout::clone(&before);
+        change(&mut layout);
+        let layout = self.write_manifest(layout)?;
+        if probe::planted("file-removed-under-reader") {
+            let kept = layout.files();
+            let mut unlisted = before.files().into_keys().filter(|id| !kept.contains_key(id));
+            unlisted.try_for_each(|id| self.folder.remove_now(id))?;
+        }
+        let mut current = self.current.lock();
+        let mut segments = current.parts.segments.clone();
+        segments.retain(|segment| segment.first > layout.head.tip.position);
+        let old = std::mem::replace(&mut current.parts, Arc::new(Parts { layout, segments }));
+        // Freeing segments takes time, so readers should not wait for it.
+        drop(current);
+        drop(old);
+        Ok(())
+    }
+
+    fn write_manifest(&self, mut layout: Layout) -> Result<Arc<Layout>> {
+        layout.share_filter_memory(self.options.filter_bytes);
+        self.folder.sync()?;
+        self.folder.replace_small(MANIFEST, &layout.encode())?;
+        Ok(Arc::new(layout))
+    }
+
+    /// Durably swaps the whole state for `layout`, dropping the tail and all work in hand.
+    pub fn replace(&self, layout: Layout) -> Result<()> {
+        let (mut flusher, mut merger) = (self.flusher.lock(), self.merger.lock());
+        let (mut applier, _committing) = (self.applier.lock(), self.committing.lock());
+        let layout = self.write_manifest(layout)?;
+        (*flusher, *merger) = Default::default();
+        *applier = Applier::new(layout.head, self.options.tail_bytes);
+        let _old = std::mem::replace(&mut *self.current.lock(), view_of(layout));
+        Ok(())
+    }
+}
+
+fn view_of(layout: Arc<Layout>) -> View {
+    View { head: layout.head, parts: Arc::new(Parts { layout, segments: Vec::new() }) }
+}
+
+/// Cloning shares the store.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+impl fmt::Debug for Store {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Store").field(&self.view().head).finish()
+    }
+}
+
+impl Store {
+    /// Opens the store at its last manifest, or empty if there is none.
+    ///
+    /// It reads only the manifest and the folder's list. A missing file does not stop it, and is
+    /// reported by [`Store::damage`]. It uses only the names `manifest`, `import`, `*.run` and
+    /// `*.part`, so the folder may hold other files.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        options.check()?;
+        let folder = Folder::open(disk, &options)?;
+        let manifest = folder.read_small(MANIFEST)?;
+        let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
+        let mut layout = layout.unwrap_or_default();
+        layout.share_filter_memory(options.filter_bytes);
+        let present = folder.present()?;
+        for (_, missing) in layout.files().iter().filter(|(id, _)| !present.contains(id)) {
+            missing.damaged("it is missing");
+        }
+        Ok(Self(Arc::new(Shared {
+            flusher: Mutex::default(),
+            merger: Mutex::default(),
+            scrubber: Mutex::default(),
+            applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
+            committing: Mutex::default(),
+            current: Mutex::new(view_of(Arc::new(layout))),
+            importing: Mutex::new(transfer::unfinished(&folder, manifest.as_deref())?),
+            folder,
+            options,
+            counters: Counters::default(),
+        })))
+    }
+
+    /// Empties a store that [`Store::open`] refused as damaged. Its files go once it is opened.
+    pub fn erase(disk: &dyn Disk) -> Result<()> {
+        folder::remove(disk, MANIFEST)
+    }
+
+    /// Applies committed entries, whose chain the caller has found to end at `after`.
+    ///
+    /// They become visible together, or on an error not at all. It does no I/O.
+    pub fn apply(&self, batch: &Batch, after: Tip) -> Result<()> {
+        let mut applier = self.0.applier.lock();
+        let (head, opened) = applier.apply(batch, after)?;
+        let mut current = self.0.current.lock();
+        if let Some(segment) = opened {
+            let segments = current.parts.segments.iter().cloned().chain([segment]).collect();
+            current.parts = Arc::new(Parts { layout: current.parts.layout.clone(), segments });
+        }
+        current.head = head;
+        Ok(())
+    }
+
+    pub fn view(&self) -> View {
+        self.0.current.lock().clone()
+    }
+
+    /// Where the store would reopen after a crash.
+    pub fn durable(&self) -> Tip {
+        self.0.layout().head.tip
+    }
+
+    /// Whether to pause applying until flushes and merges catch up.
+    pub fn is_full(&self) -> bool {
+        let options = &self.0.options;
+        self.0.tail_bytes() >= options.tail_bytes || self.0.layout().runs.len() >= options.max_runs
+    }
+
+    /// Does a bounded piece of turning the tail into a run and a manifest.
+    ///
+    /// After an error that is not [`StoreError::Fatal`], keep calling: it tries again after a pause.
+    pub fn flush_step(&self, now: Time) -> Result<Progress> {
+        self.0.flusher.lock().step(&self.0, now)
+    }
+
+    /// Makes everything applied so far durable: for a clean stop.
+    pub fn flush(&self) -> Result<()> {
+        self.0.flusher.lock().finish(&self.0)
+    }
+
+    /// Does a bounded piece of merging, of cleanup, or of removing files that nothing needs.
+    /// Errors are as for [`Store::flush_step`].
+    pub fn merge_step(&self, now: Time) -> Result<Progress> {
+        self.0.merger.lock().step(&self.0, now)
+    }
+
+    /// Checks one more chunk. `Idle` ends a pass over every file; the next call starts another.
+    pub fn scrub_step(&self) -> Result<Progress> {
+        self.0.scrubber.lock().step(&self.0)
+    }
+
+    /// Damage that a read or a step has found in a file that the store still uses.
+    pub fn damage(&self) -> Option<StoreError> {
+        let files = std::cell::LazyCell::new(|| self.0.layout().files());
+        self.0.folder.damage(|id| files.contains_key(&id))
+    }
+
+    /// Durably returns to the origin. Open views stay valid.
+    pub fn reset(&self) -> Result<()> {
+        self.0.replace(Layout::default())
+    }
+
+    /// Pins the durable state until the result is dropped.
+    pub fn export(&self) -> Export {
+        Export::new(&self.0.layout())
+    }
+
+    /// Starts or resumes copying a peer's [`Export::manifest`]. Use one importer at a time.
+    pub fn import(&self, manifest: &[u8]) -> Result<Importer> {
+        Importer::new(self.0.clone(), manifest)
+    }
+
+    /// Lets go of what unfinished imports have received.
+    pub fn abandon_import(&self) -> Result<()> {
+        transfer::end_import(&self.0)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (layout, counters) = (self.0.layout(), &self.0.counters);
+        let files = layout.files();
+        Stats {
+            tail_bytes: self.0.tail_bytes() as u64,
+            runs: layout.runs.len() as u64,
+            files: files.len() as u64,
+            disk_bytes: files.values().map(|stored| stored.file.bytes).sum(),
+            disk_versions: layout.runs.iter().map(|run| run.tally.versions).sum(),
+            merges: layout.runs.iter().filter(|run| run.meta.merging.is_some()).count() as u64,
+            cleaned: layout.cleaned,
+            flushed_bytes: counters.flushed_bytes.load(Ordering::Relaxed),
+            merged_bytes: counters.merged_bytes.load(Ordering::Relaxed),
+            dropped_versions: counters.dropped_versions.load(Ordering::Relaxed),
+            reads: self.0.folder.reads.load(Ordering::Relaxed),
+        }
+    }
+}

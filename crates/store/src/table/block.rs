@@ -1,0 +1,314 @@
+//! Blocks: a few dozen versions in key then position order, the unit of reading.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use daybook_format::codec::{Decoder, put_bytes, put_varint};
+use daybook_format::{DecodeError, Op, Position};
+use smallvec::SmallVec;
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::dictionary::{Dictionary, Lexicon};
+use super::value;
+use crate::VersionRef;
+use crate::keys::common_prefix;
+
+// The low bits of a version's first integer. The rest is the length of its stored value.
+const OP: u64 = 0b11;
+const SAME_KEY: u64 = 0b100;
+const CHANGE: u64 = 0b1000;
+const FLAG_BITS: u32 = 4;
+
+// The bits of a block's last byte.
+const COMPRESSED: u8 = 1;
+const KEY_CONTINUES: u8 = 2;
+
+/// The most changes that a read must apply to reach a value.
+const MAX_CHANGES: u32 = 24;
+
+/// Shorter values are always stored whole.
+const MIN_CHANGE_BYTES: usize = 8;
+
+/// After a block that did not shrink enough, this many are stored without trying.
+const COMPRESSION_PAUSE_BLOCKS: u32 = 63;
+
+/// Compresses the blocks that gain enough to be worth a slower read.
+pub struct Packer {
+    compressor: Option<Compressor<'static>>,
+    level: i32,
+    /// What a block must shrink to.
+    percent: usize,
+    pause: u32,
+}
+
+impl Packer {
+    pub fn new(old: bool) -> Self {
+        let (level, percent) = if old { (1, 70) } else { (-1, 50) };
+        Self { compressor: None, level, percent, pause: 0 }
+    }
+
+    fn compress(&mut self, block: &[u8]) -> Option<Vec<u8>> {
+        if self.pause > 0 {
+            self.pause -= 1;
+            return None;
+        }
+        if self.compressor.is_none() {
+            self.compressor = Compressor::new(self.level).ok();
+        }
+        let packed = self.compressor.as_mut()?.compress(block).ok();
+        let packed = packed.filter(|packed| packed.len() * 100 <= block.len() * self.percent);
+        self.pause = if packed.is_some() { 0 } else { COMPRESSION_PAUSE_BLOCKS };
+        packed
+    }
+}
+
+fn decompress(packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    thread_local!(static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default());
+    out.reserve(zstd::zstd_safe::get_frame_content_size(packed).ok()?? as usize);
+    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(packed, out)).ok().map(drop)
+}
+
+pub struct BlockWriter {
+    bytes: Vec<u8>,
+    /// Positions are stored as their distance from this one.
+    base: Position,
+    /// The last version added, kept from one block to the next.
+    pub key: Vec<u8>,
+    position: Position,
+    value: Vec<u8>,
+    changes: u32,
+    stored: Vec<u8>,
+}
+
+impl BlockWriter {
+    pub fn new(base: Position) -> Self {
+        let (bytes, key, value, stored) = Default::default();
+        Self { bytes, base, key, position: base, value, changes: 0, stored }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Adds a version whose key starts with `shared` bytes of the last one's.
+    #[inline]
+    pub fn add(&mut self, version: VersionRef<'_>, mut shared: usize, lexicon: &Lexicon) {
+        if self.bytes.is_empty() {
+            put_varint(&mut self.bytes, self.base.get());
+            shared = 0;
+        }
+        let same_key = shared == version.key.len();
+        let change =
+            same_key && self.changes < MAX_CHANGES && version.value.len() >= MIN_CHANGE_BYTES;
+        self.stored.clear();
+        if change {
+            value::encode_change(&self.value, version.value, lexicon, &mut self.stored);
+            self.changes += 1;
+        } else {
+            value::encode(version.value, lexicon, &mut self.stored);
+            self.changes = 0;
+        }
+        let flags =
+            version.op as u64 | (u64::from(same_key) * SAME_KEY) | (u64::from(change) * CHANGE);
+        put_varint(&mut self.bytes, (self.stored.len() as u64) << FLAG_BITS | flags);
+        if same_key {
+            assert!(
+                version.position > self.position,
+                "{} follows {}",
+                version.position,
+                self.position
+            );
+        } else {
+            put_varint(&mut self.bytes, shared as u64);
+            put_bytes(&mut self.bytes, &version.key[shared..]);
+            version.key.clone_into(&mut self.key);
+            self.position = self.base;
+        }
+        put_varint(&mut self.bytes, version.position.since(self.position));
+        self.bytes.extend_from_slice(&self.stored);
+        self.position = version.position;
+        version.value.clone_into(&mut self.value);
+    }
+
+    /// Appends the block to `out` and starts another.
+    pub fn finish(&mut self, key_continues: bool, packer: &mut Packer, out: &mut Vec<u8>) {
+        let packed = packer.compress(&self.bytes);
+        out.extend_from_slice(packed.as_ref().unwrap_or(&self.bytes));
+        out.push(
+            (u8::from(packed.is_some()) * COMPRESSED) | (u8::from(key_continues) * KEY_CONTINUES),
+        );
+        self.bytes.clear();
+    }
+}
+
+/// One version as stored.
+struct Record<'a> {
+    flags: u64,
+    /// Unless it has the same key: how much of the last key to keep, and what to add.
+    shared: usize,
+    suffix: &'a [u8],
+    distance: u64,
+    value: Range<usize>,
+}
+
+impl<'a> Record<'a> {
+    #[inline(always)]
+    fn at(block: &'a [u8], offset: usize) -> Result<Self, DecodeError> {
+        let mut input = Decoder(&block[offset..]);
+        let flags = input.varint()?;
+        let (shared, suffix) = match flags & SAME_KEY {
+            0 => (input.varint()? as usize, input.bytes()?),
+            _ => (usize::MAX, &[][..]),
+        };
+        let distance = input.varint()?;
+        let start = block.len() - input.0.len();
+        let end = start + input.take((flags >> FLAG_BITS) as usize)?.len();
+        Ok(Self { flags, shared, suffix, distance, value: start..end })
+    }
+}
+
+/// Walks one block. It stands on a version after a successful [`Self::step`] or [`Self::seek`].
+pub struct BlockReader {
+    bytes: Vec<u8>,
+    /// Where the next version starts.
+    offset: usize,
+    base: Position,
+    /// Whether the next block has more versions of this block's last key.
+    pub key_continues: bool,
+    pub key: Vec<u8>,
+    pub position: Position,
+    pub op: Op,
+    /// The stored values that turn `value` into the current one, and whether each is a change.
+    pending: SmallVec<[(Range<usize>, bool); 4]>,
+    value: Vec<u8>,
+    spare: Vec<u8>,
+}
+
+impl Default for BlockReader {
+    fn default() -> Self {
+        let (bytes, key, value, spare, pending) = Default::default();
+        let (base, position, op) = (Position::ORIGIN, Position::ORIGIN, Op::Insert);
+        Self {
+            bytes,
+            offset: 0,
+            base,
+            key_continues: false,
+            key,
+            position,
+            op,
+            pending,
+            value,
+            spare,
+        }
+    }
+}
+
+impl BlockReader {
+    /// Room for a stored block. Fill it, then call [`Self::open`].
+    pub fn buffer(&mut self, length: usize) -> &mut [u8] {
+        self.bytes.resize(length, 0);
+        &mut self.bytes
+    }
+
+    pub fn open(&mut self) -> Result<(), DecodeError> {
+        let flags = self.bytes.pop().ok_or(DecodeError::Truncated)?;
+        self.key_continues = flags & KEY_CONTINUES != 0;
+        if flags & COMPRESSED != 0 {
+            self.spare.clear();
+            decompress(&self.bytes, &mut self.spare).ok_or(DecodeError::Invalid("compression"))?;
+            std::mem::swap(&mut self.bytes, &mut self.spare);
+        }
+        let mut input = Decoder(&self.bytes);
+        self.base = Position::new(input.varint()?);
+        self.offset = self.bytes.len() - input.0.len();
+        Ok(())
+    }
+
+    #[inline]
+    pub fn at_end(&self) -> bool {
+        self.offset == self.bytes.len()
+    }
+
+    /// Moves to the next version, if the block has one.
+    #[inline]
+    pub fn step(&mut self) -> Result<bool, DecodeError> {
+        if self.at_end() {
+            return Ok(false);
+        }
+        let record = Record::at(&self.bytes, self.offset)?;
+        if record.flags & SAME_KEY == 0 {
+            self.key.truncate(record.shared);
+            self.key.extend_from_slice(record.suffix);
+            self.position = self.base;
+        }
+        self.position = self.position.plus(record.distance);
+        self.op = Op::try_from((record.flags & OP) as u8)?;
+        self.offset = record.value.end;
+        let change = record.flags & CHANGE != 0;
+        if !change {
+            self.pending.clear();
+        }
+        self.pending.push((record.value, change));
+        Ok(true)
+    }
+
+    /// Moves from the block's start to its first key that is at least `target`, if it has one.
+    pub fn seek(&mut self, target: &[u8]) -> Result<bool, DecodeError> {
+        // How much of `target` the last key matched. A key that keeps more of that one is also
+        // too small, so most are passed without being put together.
+        let mut matched = 0;
+        while !self.at_end() {
+            let record = Record::at(&self.bytes, self.offset)?;
+            if record.shared <= matched {
+                let rest = &target[record.shared..];
+                let common = common_prefix(record.suffix, rest);
+                if record.suffix.get(common) >= rest.get(common) {
+                    target.clone_into(&mut self.key);
+                    return self.step();
+                }
+                matched = record.shared + common;
+            }
+            self.offset = record.value.end;
+        }
+        Ok(false)
+    }
+
+    /// Moves to the current key's last version up to `at` in this block.
+    #[inline]
+    pub fn settle(&mut self, at: Position) -> Result<(), DecodeError> {
+        while self.bytes.get(self.offset).is_some_and(|&flags| u64::from(flags) & SAME_KEY != 0)
+            && Record::at(&self.bytes, self.offset)?.distance <= at.since(self.position)
+        {
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// Moves from the block's start to the key's last version up to `at`, if it has one.
+    pub fn find(&mut self, key: &[u8], at: Position) -> Result<bool, DecodeError> {
+        let found = self.seek(key)? && self.key == key && self.position <= at;
+        if found {
+            self.settle(at)?;
+        }
+        Ok(found)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        [&self.bytes, &self.key, &self.value, &self.spare].map(Vec::capacity).iter().sum()
+    }
+
+    #[inline]
+    pub fn version(&mut self, dictionary: &Dictionary) -> Result<VersionRef<'_>, DecodeError> {
+        for (range, change) in &self.pending {
+            let stored = &self.bytes[range.clone()];
+            if *change {
+                value::decode_change(&self.value, stored, dictionary, &mut self.spare)?;
+                std::mem::swap(&mut self.value, &mut self.spare);
+            } else {
+                value::decode(stored, dictionary, &mut self.value)?;
+            }
+        }
+        self.pending.clear();
+        Ok(VersionRef { key: &self.key, position: self.position, op: self.op, value: &self.value })
+    }
+}

@@ -1,0 +1,122 @@
+//! Index pages: lists of adjacent extents, searched where they lie, without being decoded.
+//!
+//! Each extent has a **fence**: a key and position that is above everything in the extents before
+//! it, and not above anything in its own.
+
+use bytes::Bytes;
+use daybook_format::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::Extent;
+use crate::keys::{common_prefix, short_lead};
+
+/// The count, the first extent's start, and the length of the prefix that all fences share.
+const HEADER_BYTES: usize = 12;
+const LEAD_BYTES: usize = 8;
+/// The end of the fence's key, the end of the extent, the fence's position, and the checksum.
+const ENTRY_BYTES: usize = 24;
+
+#[derive(Clone, Debug, Default)]
+pub struct Fence {
+    pub key: Vec<u8>,
+    pub position: Position,
+}
+
+/// The header and the shared prefix; then, for each fence, the eight bytes after that prefix; then
+/// the entries; then each fence's remaining bytes. Invariant: written by [`Index::new`], as its
+/// checksum shows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Index(pub Bytes);
+
+impl Index {
+    /// Takes one or more adjacent extents.
+    pub fn new(entries: &[(Fence, Extent)]) -> Self {
+        let (first, last) = (&entries[0], &entries[entries.len() - 1]);
+        let shared = common_prefix(&first.0.key, &last.0.key);
+        let mut page = Vec::new();
+        for number in [entries.len() as u32, first.1.start, shared as u32] {
+            page.extend_from_slice(&number.to_le_bytes());
+        }
+        page.extend_from_slice(&first.0.key[..shared]);
+        for (fence, _) in entries {
+            page.extend_from_slice(&short_lead(&fence.key[shared..]).to_be_bytes());
+        }
+        let mut keys = Vec::new();
+        for (fence, extent) in entries {
+            keys.extend_from_slice(&fence.key[shared..]);
+            page.extend_from_slice(&(keys.len() as u32).to_le_bytes());
+            page.extend_from_slice(&extent.end.to_le_bytes());
+            page.extend_from_slice(&fence.position.get().to_le_bytes());
+            page.extend_from_slice(&extent.checksum.to_le_bytes());
+        }
+        page.extend_from_slice(&keys);
+        Self(page.into())
+    }
+
+    #[inline]
+    fn field<const N: usize>(&self, offset: usize) -> [u8; N] {
+        *self.0[offset..].first_chunk().expect("an index page has all its fields")
+    }
+
+    #[inline]
+    fn number(&self, offset: usize) -> usize {
+        u32::from_le_bytes(self.field(offset)) as usize
+    }
+
+    fn len(&self) -> usize {
+        self.number(0)
+    }
+
+    fn prefix(&self) -> &[u8] {
+        &self.0[HEADER_BYTES..][..self.number(8)]
+    }
+
+    #[inline]
+    fn entry(&self, index: usize) -> usize {
+        HEADER_BYTES + self.number(8) + self.len() * LEAD_BYTES + index * ENTRY_BYTES
+    }
+
+    /// A fence without the shared prefix.
+    fn rest(&self, index: usize) -> (&[u8], Position) {
+        let entry = self.entry(index);
+        let start = if index == 0 { 0 } else { self.number(entry - ENTRY_BYTES) };
+        let key = &self.0[self.entry(self.len())..][start..self.number(entry)];
+        (key, Position::new(u64::from_le_bytes(self.field(entry + 8))))
+    }
+
+    pub fn fence_key(&self, index: usize) -> Vec<u8> {
+        [self.prefix(), self.rest(index).0].concat()
+    }
+
+    pub fn extent(&self, index: usize) -> Extent {
+        let entry = self.entry(index);
+        let start = self.number(if index == 0 { 4 } else { entry - ENTRY_BYTES + 4 }) as u32;
+        let checksum = u64::from_le_bytes(self.field(entry + 16));
+        Extent { start, end: self.number(entry + 4) as u32, checksum }
+    }
+
+    /// Where the last extent ends.
+    pub fn end(&self) -> u32 {
+        self.extent(self.len() - 1).end
+    }
+
+    /// The last extent whose fence is not above the key and position; the first if there is none.
+    pub fn find(&self, key: &[u8], position: Position) -> usize {
+        let Some(rest) = key.strip_prefix(self.prefix()) else {
+            return if key < self.prefix() { 0 } else { self.len() - 1 };
+        };
+        let leads = self.0[HEADER_BYTES + self.prefix().len()..].as_chunks::<LEAD_BYTES>().0;
+        let target = short_lead(rest);
+        let (mut low, mut high) = (0, self.len());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let order = u64::from_be_bytes(leads[middle]).cmp(&target);
+            if order.then_with(|| self.rest(middle).cmp(&(rest, position))).is_le() {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+}

@@ -1,0 +1,263 @@
+//! Tables: one file of a run, holding a range of its keys.
+//!
+//! The file has blocks, index pages that list the blocks, filter pages, and a root that lists the
+//! pages. The manifest has the root's checksum, the root the pages', and the pages the blocks'.
+
+mod block;
+mod dictionary;
+mod filter;
+mod index;
+mod value;
+mod writer;
+
+use std::cell::RefCell;
+use std::sync::{Arc, OnceLock};
+
+use daybook_format::{DecodeError, KeyHash, Position};
+use quick_cache::Weighter;
+use serde::{Deserialize, Serialize};
+
+pub use block::BlockReader;
+pub use dictionary::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, Trainer};
+pub use index::Index;
+pub use writer::RunWriter;
+
+use self::dictionary::Dictionary;
+use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
+use crate::folder::{Extent, FileId, FileRef, StoredFile};
+use crate::memory::prefetch;
+use crate::tally::Tally;
+use crate::{Result, StoreError, Version, VersionRef};
+
+/// What the manifest says about a table.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TableMeta {
+    pub file: FileRef,
+    pub dictionary: Option<FileRef>,
+    pub root: Extent,
+    pub blocks: u32,
+    pub blocks_per_page: u32,
+    pub filter_lines: u32,
+    pub first_key: Vec<u8>,
+    /// The first version's position if its key began in the table before; otherwise the origin.
+    pub first_fence: Position,
+    pub last_key: Vec<u8>,
+    pub oldest: Position,
+    pub newest: Position,
+    pub tally: Tally,
+    /// How many versions become garbage as the horizon passes those in this table.
+    pub supersedes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Root {
+    /// Lists the index pages. The filter starts where they end.
+    pages: Index,
+    filter_checksums: Vec<u64>,
+}
+
+/// A checked part of a table, in the cache.
+#[derive(Clone)]
+pub enum Page {
+    Root(Arc<Root>),
+    Index(Index),
+    Filter(Arc<[Line]>),
+}
+
+#[derive(Clone)]
+pub struct PageWeight;
+
+impl Weighter<(FileId, u32), Page> for PageWeight {
+    fn weight(&self, _: &(FileId, u32), page: &Page) -> u64 {
+        const OVERHEAD_BYTES: usize = 160;
+        let bytes = match page {
+            Page::Root(root) => root.pages.0.len() + size_of_val(&*root.filter_checksums),
+            Page::Index(index) => index.0.len(),
+            Page::Filter(lines) => size_of_val(&**lines),
+        };
+        (bytes + OVERHEAD_BYTES) as u64
+    }
+}
+
+#[derive(Clone)]
+pub struct Table {
+    pub meta: Arc<TableMeta>,
+    pub stored: Arc<StoredFile>,
+    pub dictionary: Option<Arc<DictionaryFile>>,
+    /// The whole filter, read when first needed. `None` if it is paged instead.
+    pub filter: Option<Arc<OnceLock<Box<[Line]>>>>,
+}
+
+impl Table {
+    /// A copy that keeps no filter in memory.
+    pub fn without_filter(&self) -> Self {
+        Self { filter: None, ..self.clone() }
+    }
+
+    pub fn filter_bytes(&self) -> usize {
+        self.meta.filter_lines as usize * LINE_BYTES
+    }
+
+    #[cold]
+    pub fn undecodable(&self, cause: DecodeError) -> StoreError {
+        self.stored.damaged(cause)
+    }
+
+    fn page(&self, extent: Extent, decode: impl FnOnce(Vec<u8>) -> Result<Page>) -> Result<Page> {
+        let (pages, key) = (&self.stored.folder.pages, (self.meta.file.id, extent.start));
+        if let Some(page) = pages.get(&key) {
+            return Ok(page);
+        }
+        let page = decode(self.stored.read(extent)?)?;
+        pages.insert(key, page.clone());
+        Ok(page)
+    }
+
+    fn root(&self) -> Result<Arc<Root>> {
+        let decode = |bytes: Vec<u8>| {
+            let root = postcard::from_bytes(&bytes).map_err(|cause| self.stored.damaged(cause))?;
+            Ok(Page::Root(Arc::new(root)))
+        };
+        match self.page(self.meta.root, decode)? {
+            Page::Root(root) => Ok(root),
+            _ => unreachable!("an offset holds one kind of page"),
+        }
+    }
+
+    fn index_page(&self, root: &Root, number: usize) -> Result<Index> {
+        match self.page(root.pages.extent(number), |bytes| Ok(Page::Index(Index(bytes.into()))))? {
+            Page::Index(index) => Ok(index),
+            _ => unreachable!("an offset holds one kind of page"),
+        }
+    }
+
+    fn filter_extent(&self, root: &Root, number: usize) -> Extent {
+        let offset = |page: usize| {
+            root.pages.end() + (page * LINES_PER_PAGE * LINE_BYTES).min(self.filter_bytes()) as u32
+        };
+        Extent {
+            start: offset(number),
+            end: offset(number + 1),
+            checksum: root.filter_checksums[number],
+        }
+    }
+
+    #[cold]
+    fn read_filter(&self) -> Result<Box<[Line]>> {
+        let root = self.root()?;
+        let mut bytes = vec![0; self.filter_bytes()];
+        self.stored.read_at(root.pages.end().into(), &mut bytes)?;
+        for (number, page) in bytes.chunks(LINES_PER_PAGE * LINE_BYTES).enumerate() {
+            self.stored.check(self.filter_extent(&root, number), page)?;
+        }
+        Ok(filter::decode(&bytes).collect())
+    }
+
+    #[inline]
+    fn line_in_memory(&self, hash: KeyHash) -> Option<&Line> {
+        let lines = self.filter.as_ref()?.get()?;
+        Some(&lines[filter::line_of(hash, lines.len())])
+    }
+
+    #[inline]
+    pub fn prefetch_filter(&self, hash: KeyHash) {
+        self.line_in_memory(hash).into_iter().for_each(prefetch);
+    }
+
+    /// False only if the table has no version of the key.
+    #[inline]
+    pub fn may_have(&self, key: &[u8], hash: KeyHash) -> Result<bool> {
+        match self.line_in_memory(hash) {
+            Some(line) => Ok(line.may_have(hash)),
+            None => Ok(*key <= *self.meta.last_key && self.read_line(hash)?.may_have(hash)),
+        }
+    }
+
+    fn read_line(&self, hash: KeyHash) -> Result<Line> {
+        let line = filter::line_of(hash, self.meta.filter_lines as usize);
+        if let Some(whole) = &self.filter {
+            let lines = self.read_filter()?;
+            return Ok(whole.get_or_init(|| lines)[line]);
+        }
+        let extent = self.filter_extent(&*self.root()?, line / LINES_PER_PAGE);
+        match self.page(extent, |bytes| Ok(Page::Filter(filter::decode(&bytes).collect())))? {
+            Page::Filter(lines) => Ok(lines[line % LINES_PER_PAGE]),
+            _ => unreachable!("an offset holds one kind of page"),
+        }
+    }
+
+    /// The block that holds the key's last version up to `at`, if any does.
+    pub fn find_block(&self, key: &[u8], at: Position) -> Result<BlockPlace> {
+        let root = self.root()?;
+        let number = root.pages.find(key, at);
+        let page = self.index_page(&root, number)?;
+        let entry = page.find(key, at);
+        Ok(BlockPlace {
+            number: number as u32 * self.meta.blocks_per_page + entry as u32,
+            page,
+            entry,
+        })
+    }
+
+    pub fn block(&self, number: u32) -> Result<BlockPlace> {
+        let page =
+            self.index_page(&*self.root()?, (number / self.meta.blocks_per_page) as usize)?;
+        Ok(BlockPlace { number, page, entry: (number % self.meta.blocks_per_page) as usize })
+    }
+
+    /// Opens a block whose bytes `fill` supplies.
+    pub fn open_block(
+        &self,
+        extent: Extent,
+        reader: &mut BlockReader,
+        fill: impl FnOnce(&mut [u8]) -> Result<()>,
+    ) -> Result<()> {
+        let buffer = reader.buffer(extent.len());
+        fill(buffer)?;
+        self.stored.check(extent, buffer)?;
+        reader.open().map_err(|cause| self.undecodable(cause))
+    }
+
+    pub fn read_block(&self, extent: Extent, reader: &mut BlockReader) -> Result<()> {
+        self.open_block(extent, reader, |buffer| self.stored.read_at(extent.start.into(), buffer))
+    }
+
+    /// The version that a reader of one of this table's blocks stands on.
+    #[inline]
+    pub fn version<'r>(&self, reader: &'r mut BlockReader) -> Result<VersionRef<'r>> {
+        let dictionary =
+            self.dictionary.as_ref().map_or(Ok(Dictionary::EMPTY), |file| file.load())?;
+        reader.version(dictionary).map_err(|cause| self.undecodable(cause))
+    }
+
+    /// The key's last version up to `at`.
+    pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>> {
+        /// Larger buffers are not kept for the thread's next lookup.
+        const KEPT_BYTES: usize = 64 << 10;
+        thread_local!(static READER: RefCell<BlockReader> = RefCell::default());
+
+        let extent = self.find_block(key, at)?.extent();
+        READER.with_borrow_mut(|reader| {
+            self.read_block(extent, reader)?;
+            let found = reader.find(key, at).map_err(|cause| self.undecodable(cause))?;
+            let version = found.then(|| self.version(reader).map(VersionRef::to_version));
+            if reader.memory_bytes() > KEPT_BYTES {
+                *reader = BlockReader::default();
+            }
+            version.transpose()
+        })
+    }
+}
+
+/// A block's number in its table, with the index page that lists it.
+pub struct BlockPlace {
+    pub number: u32,
+    pub page: Index,
+    pub entry: usize,
+}
+
+impl BlockPlace {
+    pub fn extent(&self) -> Extent {
+        self.page.extent(self.entry)
+    }
+}

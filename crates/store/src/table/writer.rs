@@ -1,0 +1,241 @@
+//! Writes sorted versions as the tables of one run.
+
+use std::sync::Arc;
+
+use daybook_format::{KeyHash, Op, Position};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::block::{BlockWriter, Packer};
+use super::filter::{self, LINES_PER_PAGE};
+use super::index::{Fence, Index};
+use super::{Lexicon, Root, Table, TableMeta};
+use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
+use crate::keys::common_prefix;
+use crate::tally::Tally;
+use crate::{FORMAT_VERSION, Options, Result, VersionRef};
+
+const MAGIC: [u8; 8] = [b'd', b'a', b'y', b't', b'a', b'b', b'l', FORMAT_VERSION];
+const WRITE_BYTES: usize = 512 << 10;
+
+/// A lookup asks every run, so false alarms must be rare: about 0.1% in young runs, which are many
+/// and small, and 0.4% in old ones.
+const YOUNG_FILTER_BITS: usize = 16;
+const OLD_FILTER_BITS: usize = 12;
+
+/// A file that is appended to, and hashed on the way.
+struct Output {
+    draft: Draft,
+    hasher: Box<Xxh3Default>,
+    written: usize,
+    buffer: Vec<u8>,
+}
+
+impl Output {
+    fn len(&self) -> usize {
+        self.written + self.buffer.len()
+    }
+
+    fn append(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> Result<Extent> {
+        let (start, buffered) = (self.len() as u32, self.buffer.len());
+        fill(&mut self.buffer);
+        let end = u32::try_from(self.len()).expect("a table is smaller than 4 GiB");
+        let extent = Extent { start, end, checksum: xxh3_64(&self.buffer[buffered..]) };
+        if self.buffer.len() >= WRITE_BYTES {
+            self.write()?;
+        }
+        Ok(extent)
+    }
+
+    fn write(&mut self) -> Result<()> {
+        self.draft.write_at(self.written as u64, &self.buffer)?;
+        self.hasher.update(&self.buffer);
+        self.written += self.buffer.len();
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+/// The table being written. Invariant: the block being written has a version.
+struct OpenTable {
+    output: Output,
+    blocks: Vec<(Fence, Extent)>,
+    /// Of the block being written.
+    fence: Fence,
+    hashes: Vec<KeyHash>,
+    oldest: Position,
+    newest: Position,
+    tally: Tally,
+    supersedes: u64,
+}
+
+pub struct RunWriter {
+    folder: Arc<Folder>,
+    options: Options,
+    lexicon: Arc<Lexicon>,
+    old: bool,
+    /// Versions up to here have already displaced what they supersede.
+    cleaned: Position,
+    packer: Packer,
+    block: BlockWriter,
+    table: Option<OpenTable>,
+    finished: Vec<Table>,
+}
+
+impl RunWriter {
+    /// For a run that starts at `first`, and will have about `versions`.
+    pub fn new(
+        folder: Arc<Folder>,
+        options: &Options,
+        lexicon: Arc<Lexicon>,
+        first: Position,
+        versions: u64,
+    ) -> Self {
+        let old = versions >= options.old_run_versions;
+        Self {
+            folder,
+            options: options.clone(),
+            lexicon,
+            old,
+            cleaned: Position::ORIGIN,
+            packer: Packer::new(old),
+            block: BlockWriter::new(first),
+            table: None,
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn cleaned_to(self, cleaned: Position) -> Self {
+        Self { cleaned, ..self }
+    }
+
+    /// Whether to call [`Self::cut`] before the next key.
+    #[inline]
+    pub fn is_due_for_cut(&self) -> bool {
+        !self.finished.is_empty() || self.table_bytes() >= self.options.file_bytes
+    }
+
+    #[inline]
+    fn table_bytes(&self) -> usize {
+        self.table.as_ref().map_or(0, |table| table.output.len())
+    }
+
+    /// Adds the next version in key then position order, with its key's hash and its tally.
+    #[inline]
+    pub fn add(&mut self, hash: KeyHash, version: VersionRef<'_>, tally: Tally) -> Result<()> {
+        let shared = common_prefix(&self.block.key, version.key);
+        let same_key = shared == version.key.len() && shared == self.block.key.len();
+        let ordered = same_key || self.block.key.get(shared) < version.key.get(shared);
+        assert!(ordered, "key {:x?} follows {:x?}", version.key, self.block.key);
+        if self.table.is_none() || self.block.len() >= self.options.block_bytes {
+            self.start_block(version, shared, same_key)?;
+        }
+        let table = self.table.as_mut().expect("a block was started");
+        if !same_key || table.hashes.is_empty() {
+            table.hashes.push(hash);
+        }
+        table.oldest = table.oldest.min(version.position);
+        table.newest = table.newest.max(version.position);
+        table.tally += tally;
+        if version.position > self.cleaned {
+            table.supersedes +=
+                u64::from(version.op != Op::Insert) + u64::from(version.op == Op::Delete);
+        }
+        self.block.add(version, shared, &self.lexicon);
+        Ok(())
+    }
+
+    fn start_block(
+        &mut self,
+        version: VersionRef<'_>,
+        shared: usize,
+        same_key: bool,
+    ) -> Result<()> {
+        // A table ends between keys unless one key has grown it to twice its size.
+        if self.table_bytes() >= self.options.file_bytes * (1 + usize::from(same_key)) {
+            self.finish_table(same_key)?;
+        }
+        let position = if same_key { version.position } else { Position::ORIGIN };
+        if let Some(table) = &mut self.table {
+            let extent =
+                table.output.append(|out| self.block.finish(same_key, &mut self.packer, out))?;
+            let key = version.key[..version.key.len().min(shared + 1)].to_vec();
+            table
+                .blocks
+                .push((std::mem::replace(&mut table.fence, Fence { key, position }), extent));
+            return Ok(());
+        }
+        let draft = self.folder.draft()?;
+        self.table = Some(OpenTable {
+            output: Output { draft, hasher: Box::default(), written: 0, buffer: MAGIC.to_vec() },
+            blocks: Vec::new(),
+            fence: Fence { key: version.key.to_vec(), position },
+            hashes: Vec::new(),
+            oldest: version.position,
+            newest: version.position,
+            tally: Tally::default(),
+            supersedes: 0,
+        });
+        Ok(())
+    }
+
+    fn finish_table(&mut self, key_continues: bool) -> Result<()> {
+        let Some(table) = self.table.take() else { return Ok(()) };
+        let OpenTable { mut output, mut blocks, .. } = table;
+        let extent =
+            output.append(|out| self.block.finish(key_continues, &mut self.packer, out))?;
+        blocks.push((table.fence, extent));
+
+        let mut pages = Vec::new();
+        for listed in blocks.chunks(self.options.blocks_per_page) {
+            let extent = output.append(|out| out.extend_from_slice(&Index::new(listed).0))?;
+            pages.push((listed[0].0.clone(), extent));
+        }
+        let lines = filter::build(
+            &table.hashes,
+            if self.old { OLD_FILTER_BITS } else { YOUNG_FILTER_BITS },
+        );
+        let filter_checksums = lines
+            .chunks(LINES_PER_PAGE)
+            .map(|page| Ok(output.append(|out| filter::encode(page, out))?.checksum))
+            .collect::<Result<_>>()?;
+        let root = Root { pages: Index::new(&pages), filter_checksums };
+        let root = postcard::to_stdvec(&root).expect("a root can be encoded");
+        let root = output.append(|out| out.extend_from_slice(&root))?;
+        output.write()?;
+
+        let file =
+            FileRef { id: FileId::new(output.hasher.digest128()), bytes: output.written as u64 };
+        let dictionary = self.lexicon.file.clone();
+        let first = std::mem::take(&mut blocks[0].0);
+        let meta = Arc::new(TableMeta {
+            file,
+            dictionary: dictionary.as_ref().map(|dictionary| dictionary.stored.file),
+            root,
+            blocks: blocks.len() as u32,
+            blocks_per_page: self.options.blocks_per_page as u32,
+            filter_lines: lines.len() as u32,
+            first_key: first.key,
+            first_fence: first.position,
+            last_key: self.block.key.clone(),
+            oldest: table.oldest,
+            newest: table.newest,
+            tally: table.tally,
+            supersedes: table.supersedes,
+        });
+        let stored = output.draft.finish(file)?;
+        self.finished.push(Table {
+            meta,
+            stored,
+            dictionary,
+            filter: Some(Arc::new(lines.into())),
+        });
+        Ok(())
+    }
+
+    /// Ends the open table, and returns those finished since the last cut, synced.
+    /// The next version must have a new key.
+    pub fn cut(&mut self) -> Result<Vec<Table>> {
+        self.finish_table(false)?;
+        Ok(std::mem::take(&mut self.finished))
+    }
+}

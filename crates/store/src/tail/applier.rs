@@ -1,0 +1,145 @@
+//! Turns batches of entries into versions in the tail.
+
+use std::sync::Arc;
+
+use daybook_format::{
+    Batch, DecodeError, Entry, KeyHash, Label, Position, Space, Timestamp, Tip, Write, key,
+};
+use smallvec::SmallVec;
+
+use super::segment::{Room, Segment, SegmentWriter};
+use crate::layout::Head;
+use crate::tally::Tally;
+use crate::{Result, StoreError, VersionRef, stamps};
+
+/// How many versions ahead to start loading hash buckets.
+const PREFETCH_DISTANCE: usize = 12;
+
+/// Offsets in a segment are 32 bits wide.
+const MAX_SEGMENT_BYTES: usize = u32::MAX as usize;
+
+/// The segments that one flush will write, which get no more entries.
+#[derive(Clone)]
+pub struct Sealed {
+    pub segments: Vec<Arc<Segment>>,
+    pub head: Head,
+    /// Of every version in them, computed from the entries.
+    pub tally: Tally,
+}
+
+pub struct Applier {
+    head: Head,
+    /// The segments not yet sealed, and their tally.
+    segments: Vec<Arc<Segment>>,
+    tally: Tally,
+    /// Writes the last of `segments`.
+    writer: Option<SegmentWriter>,
+    /// Follows the load, because a hash table costs its whole size however little it holds.
+    next_size: usize,
+    max_size: usize,
+}
+
+/// A batch that has been read to its end without error.
+struct Decoded<'a> {
+    head: Head,
+    room: Room,
+    stamps: SmallVec<[(Timestamp, Label<'a>); 16]>,
+    versions: SmallVec<[(KeyHash, VersionRef<'a>); 32]>,
+}
+
+impl<'a> Decoded<'a> {
+    fn new(batch: &'a Batch, head: Head) -> Result<Self> {
+        let (stamps, versions) = Default::default();
+        let mut decoded = Self { head, room: Room::default(), stamps, versions };
+        for entry in batch.entries() {
+            let position = decoded.head.tip.position.next();
+            let bad = |cause| StoreError::BadEntry { position, cause };
+            let Entry { header, body } = entry.and_then(Entry::decode).map_err(bad)?;
+            if header.position != position {
+                return Err(StoreError::OutOfOrder { expected: position, found: header.position });
+            }
+            body.writes().try_for_each(|write| decoded.add(position, write)).map_err(bad)?;
+            decoded.stamps.push((header.time, body.label));
+            decoded.room.data_bytes += body.label.actor.len() + body.label.reason.len();
+            decoded.room.slots = decoded.versions.len().max(decoded.stamps.len());
+            if decoded.room.size() > MAX_SEGMENT_BYTES {
+                return Err(bad(DecodeError::Invalid("batch size")));
+            }
+            (decoded.head.tip.position, decoded.head.time) = (position, header.time);
+        }
+        Ok(decoded)
+    }
+
+    #[inline]
+    fn add(&mut self, position: Position, write: Write<'a>) -> Result<(), DecodeError> {
+        let Write { op, key, value } = write;
+        match Space::of(key) {
+            Some(Space::CLUSTER) if key == key::SCHEMA => self.head.schema_changed = position,
+            Some(Space::CLUSTER) if key == key::HORIZON => {
+                let horizon = key::horizon_from(value).ok_or(DecodeError::Invalid("horizon"))?;
+                self.head.horizon = self.head.horizon.max(horizon.min(position));
+            }
+            Some(stamps::SPACE) => return Err(DecodeError::Invalid("key space")),
+            _ => {}
+        }
+        self.room.data_bytes += key.len() + value.len();
+        self.versions.push((KeyHash::of(key), VersionRef { key, position, op, value }));
+        Ok(())
+    }
+}
+
+impl Applier {
+    pub fn new(head: Head, tail_bytes: usize) -> Self {
+        let (segments, tally) = Default::default();
+        Self { head, segments, tally, writer: None, next_size: 0, max_size: tail_bytes / 2 }
+    }
+
+    /// Appends a batch. Returns the new head, and the new segment if it needed one.
+    pub fn apply(&mut self, batch: &Batch, after: Tip) -> Result<(Head, Option<Arc<Segment>>)> {
+        let decoded = Decoded::new(batch, self.head)?;
+        if decoded.head.tip.position != after.position {
+            let cause = DecodeError::Invalid("tip for the batch");
+            return Err(StoreError::BadEntry { position: decoded.head.tip.position, cause });
+        }
+        if decoded.stamps.is_empty() {
+            return Ok((self.head, None));
+        }
+        if let Some(full) = self.writer.take_if(|writer| !writer.has(decoded.room)) {
+            self.next_size = 4 * full.segment.used().size();
+        }
+        let mut opened = None;
+        let writer = self.writer.get_or_insert_with(|| {
+            let size = self.next_size.clamp(self.max_size / 256, self.max_size);
+            let writer =
+                SegmentWriter::new(self.head.tip.position.next(), size.max(decoded.room.size()));
+            opened = Some(writer.segment.clone());
+            writer
+        });
+        let mut hashes = decoded.versions.iter().map(|&(hash, _)| hash);
+        hashes
+            .by_ref()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|hash| writer.segment.prefetch_bucket(hash));
+        for &(time, label) in &decoded.stamps {
+            writer.push_stamp(time, label);
+        }
+        for &(hash, version) in &decoded.versions {
+            hashes.next().into_iter().for_each(|hash| writer.segment.prefetch_bucket(hash));
+            self.tally += Tally::of(hash, version);
+            writer.push_version(hash, version);
+        }
+        self.segments.extend(opened.clone());
+        self.head = Head { tip: after, ..decoded.head };
+        Ok((self.head, opened))
+    }
+
+    /// Hands over everything applied since the last call, if there is anything.
+    pub fn seal(&mut self) -> Option<Sealed> {
+        self.writer = None;
+        let segments = std::mem::take(&mut self.segments);
+        let used: usize = segments.iter().map(|segment| segment.used().size()).sum();
+        self.next_size = used + used / 2;
+        let tally = std::mem::take(&mut self.tally);
+        (!segments.is_empty()).then_some(Sealed { segments, head: self.head, tally })
+    }
+}

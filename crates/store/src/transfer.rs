@@ -1,0 +1,273 @@
+//! Copying one store's durable state to another, in chunks that the receiver asks for.
+//!
+//! Files are named by their contents, so whatever the receiver has under a wanted name, from its
+//! own past or from an earlier attempt, needs only to be checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use daybook_format::{Tip, probe};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{Draft, FileId, Folder, StoredFile};
+use crate::layout::{Layout, MANIFEST};
+use crate::scrub::FileCheck;
+use crate::store::Shared;
+use crate::{Progress, Result, StoreError};
+
+/// Holds the manifest being imported, so that a restart keeps the files received for it.
+const IMPORT: &str = "import";
+
+/// A piece of a file to transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    pub file: FileId,
+    pub offset: u64,
+    pub length: u32,
+}
+
+fn bad_transfer(file: impl fmt::Display, problem: impl fmt::Display) -> StoreError {
+    StoreError::BadTransfer { file: file.to_string(), problem: problem.to_string() }
+}
+
+/// A manifest and its files, which no merge or cleanup removes while this or a clone lives.
+#[derive(Clone)]
+pub struct Export {
+    tip: Tip,
+    manifest: Bytes,
+    files: Arc<BTreeMap<FileId, Arc<StoredFile>>>,
+}
+
+impl fmt::Debug for Export {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Export").field(&self.tip).finish()
+    }
+}
+
+impl Export {
+    pub(crate) fn new(layout: &Layout) -> Self {
+        Self {
+            tip: layout.head.tip,
+            manifest: layout.encode().into(),
+            files: Arc::new(layout.files()),
+        }
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    pub fn manifest(&self) -> Bytes {
+        self.manifest.clone()
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.files.values().map(|stored| stored.file.bytes).sum()
+    }
+
+    /// A chunk's bytes as they are on the disk. The importer checks them.
+    pub fn read(&self, chunk: Chunk) -> Result<Bytes> {
+        let end = chunk.offset.saturating_add(chunk.length.into());
+        let stored = self.files.get(&chunk.file).filter(|stored| end <= stored.file.bytes);
+        let stored =
+            stored.ok_or_else(|| bad_transfer(chunk.file, "the export has no such chunk"))?;
+        let mut bytes = vec![0; chunk.length as usize];
+        stored.read_at(chunk.offset, &mut bytes)?;
+        Ok(bytes.into())
+    }
+}
+
+/// The layout of an import that a restart cut short, if there is one.
+pub(crate) fn unfinished(folder: &Arc<Folder>, installed: Option<&[u8]>) -> Result<Option<Layout>> {
+    let Some(manifest) = folder.read_small(IMPORT)? else { return Ok(None) };
+    if installed == Some(&manifest) {
+        return folder.remove_small(IMPORT).map(|()| None);
+    }
+    // If it is damaged, its files are only fetched again.
+    Ok(Layout::decode(&manifest, folder).ok())
+}
+
+pub(crate) fn end_import(store: &Shared) -> Result<()> {
+    let mut importing = store.importing.lock();
+    *importing = None;
+    store.folder.remove_small(IMPORT)
+}
+
+enum State {
+    /// A file of this name is here already.
+    Present(FileCheck),
+    Absent,
+    /// With the offsets of the chunks still missing.
+    Arriving(Draft, BTreeSet<u64>),
+    Arrived(Draft, FileCheck),
+}
+
+/// Receives a peer's state. A crash loses only the files that were incomplete.
+pub struct Importer {
+    store: Arc<Shared>,
+    layout: Layout,
+    total_bytes: u64,
+    /// The files not yet known to be sound and synced.
+    wanted: BTreeMap<FileId, (Arc<StoredFile>, State)>,
+}
+
+impl fmt::Debug for Importer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Importer")
+            .field("tip", &self.tip())
+            .field("wanted", &self.wanted.len())
+            .finish()
+    }
+}
+
+impl Importer {
+    pub(crate) fn new(store: Arc<Shared>, manifest: &[u8]) -> Result<Self> {
+        let layout = Layout::decode(manifest, &store.folder).map_err(|error| match error {
+            StoreError::Damaged { problem, .. } => bad_transfer(MANIFEST, problem),
+            other => other,
+        })?;
+        // Before writing, so that a disk filled by an earlier attempt can be swept.
+        *store.importing.lock() = Some(layout.clone());
+        store.folder.replace_small(IMPORT, manifest)?;
+        let (files, present) = (layout.files(), store.folder.present()?);
+        let total_bytes = files.values().map(|stored| stored.file.bytes).sum();
+        let state = |id| match present.contains(&id) {
+            true => State::Present(FileCheck::default()),
+            false => State::Absent,
+        };
+        let wanted = files.into_iter().map(|(id, stored)| (id, (stored, state(id)))).collect();
+        Ok(Self { store, layout, total_bytes, wanted })
+    }
+
+    /// Check this against the log before installing.
+    pub fn tip(&self) -> Tip {
+        self.layout.head.tip
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// What is still to be fetched. It rises if a file turns out to be damaged.
+    pub fn missing_bytes(&self) -> u64 {
+        let missing = |(stored, state): &(Arc<StoredFile>, State)| match state {
+            State::Absent => stored.file.bytes,
+            State::Arriving(_, offsets) => {
+                offsets.iter().map(|&offset| u64::from(self.chunk(stored, offset).length)).sum()
+            }
+            State::Present(_) | State::Arrived(..) => 0,
+        };
+        self.wanted.values().map(missing).sum()
+    }
+
+    fn chunk(&self, stored: &StoredFile, offset: u64) -> Chunk {
+        let length =
+            stored.file.bytes.saturating_sub(offset).min(self.store.options.chunk_bytes as u64);
+        Chunk { file: stored.file.id, offset, length: length as u32 }
+    }
+
+    fn missing_offsets(&self, stored: &StoredFile, state: &State) -> BTreeSet<u64> {
+        match state {
+            State::Absent => {
+                (0..stored.file.bytes).step_by(self.store.options.chunk_bytes).collect()
+            }
+            State::Arriving(_, offsets) => offsets.clone(),
+            State::Present(_) | State::Arrived(..) => BTreeSet::new(),
+        }
+    }
+
+    /// The first `limit` chunks not yet accepted, those in flight included.
+    pub fn missing(&self, limit: usize) -> Vec<Chunk> {
+        let chunks = self.wanted.values().flat_map(|(stored, state)| {
+            self.missing_offsets(stored, state).into_iter().map(|offset| self.chunk(stored, offset))
+        });
+        chunks.take(limit).collect()
+    }
+
+    /// Takes a chunk, in any order. A repeated or unwanted one is ignored.
+    /// After an error the chunk is still missing.
+    pub fn accept(&mut self, chunk: Chunk, bytes: &[u8]) -> Result<()> {
+        let Some((stored, state)) = self.wanted.get(&chunk.file) else { return Ok(()) };
+        let mut offsets = self.missing_offsets(stored, state);
+        if !offsets.remove(&chunk.offset) || chunk != self.chunk(stored, chunk.offset) {
+            return Ok(());
+        }
+        if bytes.len() != chunk.length as usize {
+            return Err(bad_transfer(chunk.file, "a chunk has the wrong length"));
+        }
+        let (_, state) = self.wanted.get_mut(&chunk.file).expect("it was just found");
+        let draft = match std::mem::replace(state, State::Absent) {
+            State::Arriving(draft, _) => draft,
+            _ => self.store.folder.draft()?,
+        };
+        draft.write_at(chunk.offset, bytes)?;
+        *state = match offsets.is_empty() {
+            true => State::Arrived(draft, FileCheck::default()),
+            false => State::Arriving(draft, offsets),
+        };
+        Ok(())
+    }
+
+    /// Checks a chunk of a file that is here, and syncs the file after its last. Call it until
+    /// `Idle` after starting and after accepting. A file that fails is missing again.
+    pub fn step(&mut self) -> Result<Progress> {
+        let is_here = |state: &State| matches!(state, State::Present(_) | State::Arrived(..));
+        let Some((&id, (stored, state))) =
+            self.wanted.iter_mut().find(|(_, (_, state))| is_here(state))
+        else {
+            return Ok(Progress::Idle);
+        };
+        match Self::check(
+            stored,
+            std::mem::replace(state, State::Absent),
+            self.store.options.chunk_bytes,
+        )? {
+            Some(next) => *state = next,
+            None => drop(self.wanted.remove(&id)),
+        }
+        Ok(Progress::Worked)
+    }
+
+    /// A file's next state; `None` once it is sound and synced.
+    fn check(stored: &StoredFile, state: State, chunk_bytes: usize) -> Result<Option<State>> {
+        Ok(match state {
+            State::Present(mut check) => match check.step_stored(stored, chunk_bytes) {
+                Ok(false) => Some(State::Present(check)),
+                Ok(true) => {
+                    probe::reached("store-import-reused-file");
+                    None
+                }
+                Err(_) => Some(State::Absent),
+            },
+            State::Arrived(draft, mut check) => {
+                match check
+                    .step(stored.file, chunk_bytes, |offset, chunk| draft.read_at(offset, chunk))?
+                {
+                    None => Some(State::Arrived(draft, check)),
+                    Some(true) => draft.finish(stored.file).map(|_| None)?,
+                    Some(false) => return Err(bad_transfer(stored.file.id, "wrong checksum")),
+                }
+            }
+            waiting => Some(waiting),
+        })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    /// Durably replaces the store's whole state, even by an earlier one. Open views stay valid.
+    /// Drop the importer afterwards: it keeps these files on the disk.
+    pub fn install(&mut self) -> Result<()> {
+        if let Some(file) = self.wanted.keys().next() {
+            return Err(bad_transfer(file, "it has not arrived yet"));
+        }
+        self.store.replace(self.layout.clone())?;
+        probe::reached("store-import-installed");
+        // The state has changed, so this must not report failure. A restart removes the file too.
+        let _ = end_import(&self.store);
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! One moment of the store: its files, its tail, its tip and its horizon, taken together.
+
+use std::fmt;
+use std::sync::Arc;
+
+use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
+use smallvec::SmallVec;
+
+use crate::cursors::Latest;
+use crate::layout::{Head, Layout};
+use crate::run::Run;
+use crate::run_cursor::RunCursor;
+use crate::source::{Keyed, Source, Window};
+use crate::stamps::{self, StampRef};
+use crate::table::Table;
+use crate::tail::Segment;
+use crate::{Result, Snapshot, StateDigest, StoreError, Version, keys};
+
+/// Where the versions are. Invariant: the first segment starts just after the layout's head.
+pub struct Parts {
+    /// Always that of the manifest on disk when these parts were made.
+    pub layout: Arc<Layout>,
+    pub segments: Vec<Arc<Segment>>,
+}
+
+/// Nothing that a view can read is changed or removed while it, or a cursor from it, lives.
+#[derive(Clone)]
+pub struct View {
+    pub(crate) parts: Arc<Parts>,
+    pub(crate) head: Head,
+}
+
+impl fmt::Debug for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("View").field(&self.head).finish()
+    }
+}
+
+impl View {
+    pub fn tip(&self) -> Tip {
+        self.head.tip
+    }
+
+    pub fn horizon(&self) -> Position {
+        self.head.horizon
+    }
+
+    /// The time of the last entry.
+    pub fn time(&self) -> Timestamp {
+        self.head.time
+    }
+
+    /// The position of the last write to [`daybook_format::key::SCHEMA`].
+    pub fn schema_changed(&self) -> Position {
+        self.head.schema_changed
+    }
+
+    /// The state after `position`. Refused outside `horizon..=tip`.
+    pub fn at(&self, position: Position) -> Result<Snapshot> {
+        // The planted bug trusts a check that the caller made on an earlier view.
+        if position > self.head.horizon || !probe::planted("horizon-checked-before-pin") {
+            self.check(position, self.head.tip.position)?;
+        }
+        Ok(Snapshot::new(self.clone(), position))
+    }
+
+    /// The state at the tip.
+    pub fn latest(&self) -> Snapshot {
+        Snapshot::new(self.clone(), self.head.tip.position)
+    }
+
+    /// The last position whose time is at most `time`, or the origin. It may be below the horizon.
+    pub fn position_at(&self, time: Timestamp) -> Result<Position> {
+        let (mut low, mut high) = (0, self.head.tip.position.get());
+        while low < high {
+            let middle = high - (high - low) / 2;
+            if self.with_stamps(Position::new(middle), |stamps| stamps[0].time)? <= time {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        Ok(Position::new(low))
+    }
+
+    /// The last write to `key`, if it is later than `after`.
+    /// Refused if `after` is below the horizon, because the evidence may be gone.
+    pub fn written_since(&self, after: Position, key: &[u8]) -> Result<Option<Position>> {
+        self.check(after, Position::UNCOMMITTED)?;
+        let window = Window { after, through: self.head.tip.position };
+        let found = if is_ordinary(key) { self.find(key, window)? } else { None };
+        Ok(found.map(|version| version.position))
+    }
+
+    /// Some write in `range` that is later than `after`. Refused like [`Self::written_since`].
+    pub fn range_written_since(
+        &self,
+        after: Position,
+        range: &KeyRange,
+    ) -> Result<Option<Position>> {
+        if let Some(key) = range.as_single() {
+            return self.written_since(after, key);
+        }
+        self.check(after, Position::UNCOMMITTED)?;
+        let window = Window { after, through: self.head.tip.position };
+        for segment in self.parts.segments.iter().rev() {
+            if let Some(id) = segment.ids(window).rfind(|&id| range.contains(segment.key(id))) {
+                return Ok(Some(segment.position(id)));
+            }
+        }
+        let mut changes = Latest::new(self.run_sources(range, window)?, end_of(range), window);
+        Ok(changes.next(|_| true)?.map(|source| source.position()))
+    }
+
+    /// Starts a digest of what `horizon` retains up to `position`.
+    /// Refused unless `self.horizon() <= horizon <= position <= tip`.
+    pub fn digest(&self, position: Position, horizon: Position) -> Result<StateDigest> {
+        self.check(position, self.head.tip.position)?;
+        self.check(horizon, position)?;
+        StateDigest::new(self.clone(), Window { after: horizon, through: position })
+    }
+
+    pub(crate) fn check(&self, requested: Position, tip: Position) -> Result<()> {
+        if requested < self.head.horizon {
+            Err(StoreError::BeforeHorizon { requested, horizon: self.head.horizon })
+        } else if requested > tip {
+            Err(StoreError::BeyondTip { requested, tip })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Oldest first.
+    pub(crate) fn runs(&self, window: Window) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        let runs = self.parts.layout.runs.iter();
+        runs.filter(move |run| window.meets(run.meta.span.first, run.meta.span.last))
+    }
+
+    /// Oldest first.
+    pub(crate) fn segments(
+        &self,
+        window: Window,
+    ) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
+        let segments = self.parts.segments.iter();
+        segments.filter(move |segment| window.meets(segment.first, segment.last()))
+    }
+
+    pub(crate) fn live(&self, key: &[u8], at: Position) -> Result<Option<Version>> {
+        let found = if is_ordinary(key) { self.find(key, Window::through(at))? } else { None };
+        Ok(found.filter(|version| version.op != Op::Delete))
+    }
+
+    /// The key's last version in a window.
+    fn find(&self, key: &[u8], window: Window) -> Result<Option<Version>> {
+        let (hash, lead, at) = (KeyHash::of(key), keys::lead(key), window.through);
+        let in_window = |version: Version| (version.position > window.after).then_some(version);
+        // Ask for every cache line first, so that the waits for them overlap.
+        self.segments(window).for_each(|segment| segment.prefetch_bucket(hash));
+        let mut tables = SmallVec::<[&Table; 64]>::new();
+        for table in self.runs(window).rev().filter_map(|run| run.table_for(key, lead, at)) {
+            table.prefetch_filter(hash);
+            tables.push(table);
+        }
+        for segment in self.segments(window).rev() {
+            if let Some(id) = segment.find(key, hash, at) {
+                return Ok(in_window(segment.version(id).to_version()));
+            }
+        }
+        for table in tables {
+            if table.may_have(key, hash)?
+                && let Some(version) = table.get(key, at)?
+            {
+                return Ok(in_window(version));
+            }
+        }
+        Ok(None)
+    }
+
+    fn run_sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
+        let mut sources: Vec<Box<dyn Source>> = Vec::new();
+        for run in self.runs(window) {
+            if let Some(key) = range.as_single() {
+                let table = run.table_for(key, keys::lead(key), window.through);
+                if !table.map_or(Ok(false), |table| table.may_have(key, KeyHash::of(key)))? {
+                    continue;
+                }
+            }
+            let start = range.start.as_slice().max(&run.meta.from);
+            if start < end_of(range)
+                && let Some(cursor) = RunCursor::open(run, start, window)?
+                && cursor.key() < end_of(range)
+            {
+                sources.push(Box::new(cursor));
+            }
+        }
+        Ok(sources)
+    }
+
+    /// Sources, oldest first, that start in `range` and hold at least its versions in `window`.
+    pub(crate) fn sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
+        let mut sources = self.run_sources(range, window)?;
+        for segment in self.segments(window) {
+            segment.add_sources(range, window.through, &mut sources);
+        }
+        Ok(sources)
+    }
+
+    /// Lends the stamp of entry `position`, and perhaps those of some entries after it.
+    pub(crate) fn with_stamps<T>(
+        &self,
+        position: Position,
+        read: impl FnOnce(&[StampRef<'_>]) -> T,
+    ) -> Result<T> {
+        if let Some(segment) = self.parts.segments.iter().rfind(|segment| segment.first <= position)
+        {
+            return Ok(read(&[segment.stamp(position)]));
+        }
+        let key = stamps::key(position);
+        let window = Window { after: position.previous(), through: position };
+        for run in self.runs(window) {
+            let Some(table) = run.table_for(&key, keys::lead(&key), position) else { continue };
+            let Some(pack) = table.get(&key, position)? else { continue };
+            let pack_stamps =
+                stamps::decode(&pack.value).map_err(|cause| table.undecodable(cause))?;
+            if let Some(found @ [_, ..]) = pack_stamps.get(position.since(pack.position) as usize..)
+            {
+                return Ok(read(found));
+            }
+        }
+        panic!("no run holds the stamp of entry {position}, in {self:?}")
+    }
+}
+
+const STAMPS_START: &[u8] = &stamps::SPACE.prefix();
+
+fn is_ordinary(key: &[u8]) -> bool {
+    !key.starts_with(STAMPS_START)
+}
+
+/// The end of a range, short of the stamps.
+pub(crate) fn end_of(range: &KeyRange) -> &[u8] {
+    range.end.as_slice().min(STAMPS_START)
+}
