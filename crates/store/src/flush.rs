@@ -1,19 +1,19 @@
 //! Turns the tail into a run, and the run into a manifest.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use daybook_format::{KeyHash, Op, Position, Time};
 
 use crate::run::{Run, RunMeta, Span};
 use crate::store::Shared;
-use crate::table::{FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trainer};
+use crate::table::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trained, Trainer};
 use crate::tail::{Sealed, Segment};
 use crate::tally::Tally;
 use crate::{Progress, Result, VersionRef, keys, stamps};
 
 /// A dictionary serves until this many times the rows that it was trained on have been flushed.
-const DICTIONARY_LIFE: u64 = 32;
+const DICTIONARY_LIFE: u64 = 64;
 
 #[derive(Default)]
 pub struct Flusher {
@@ -24,9 +24,10 @@ pub struct Flusher {
     due: Time,
     /// Whether the last attempt failed, so that even a full tail waits until `due`.
     failed: bool,
-    lexicon: Arc<Lexicon>,
-    /// Versions to flush before training a new dictionary.
-    lexicon_life: u64,
+    /// The last flush's dictionary, for as long as some run keeps its file.
+    dictionary: Option<(Arc<Lexicon>, Weak<DictionaryFile>)>,
+    /// Versions to flush before training a new one.
+    dictionary_life: u64,
 }
 
 impl Flusher {
@@ -70,8 +71,8 @@ impl Flusher {
         let sealed = self.sealed.clone().expect("there is something to flush");
         let Some(mut job) = self.job.take() else {
             let versions = Versions::new(sealed.segments);
-            self.train(store, &versions)?;
-            self.job = Some(Job::new(store, versions, self.lexicon.clone()));
+            let dictionary = self.dictionary(store, &versions)?;
+            self.job = Some(Job::new(store, versions, dictionary));
             return Ok(());
         };
         if job.write_some(store.options.step_versions)? {
@@ -92,23 +93,28 @@ impl Flusher {
     }
 
     /// Flushes share a dictionary, because training costs about as much as writing.
-    fn train(&mut self, store: &Shared, versions: &Versions) -> Result<()> {
+    fn dictionary(&mut self, store: &Shared, versions: &Versions) -> Result<Trained> {
         let count = u64::from(versions.count);
-        if let Some(life) = self.lexicon_life.checked_sub(count) {
-            self.lexicon_life = life;
-            return Ok(());
+        if let Some((lexicon, file)) = &self.dictionary
+            && let Some(file) = file.upgrade()
+            && count <= self.dictionary_life
+        {
+            self.dictionary_life -= count;
+            return Ok(Trained { lexicon: lexicon.clone(), file: Some(file) });
         }
         let mut trainer = Trainer::default();
         let rows = (0..versions.count).map(|id| versions.find(id));
         for (segment, id) in rows.step_by((count / FULL_SAMPLE_ROWS) as usize | 1) {
-            // Later versions are stored as changes, and would make one row's cells look common.
+            // Later versions are stored as changes, and would make one row's words look common.
             if segment.is_first_of_key(id) {
                 trainer.add(segment.version(id).value);
             }
         }
-        self.lexicon = Arc::new(trainer.finish(&store.folder)?);
-        self.lexicon_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
-        Ok(())
+        let trained = trainer.finish(&store.folder)?;
+        self.dictionary =
+            trained.file.as_ref().map(|file| (trained.lexicon.clone(), Arc::downgrade(file)));
+        self.dictionary_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
+        Ok(trained)
     }
 }
 
@@ -155,7 +161,7 @@ struct Job {
 }
 
 impl Job {
-    fn new(store: &Shared, versions: Versions, lexicon: Arc<Lexicon>) -> Self {
+    fn new(store: &Shared, versions: Versions, dictionary: Trained) -> Self {
         let first = versions.segments[0].1.first;
         let span = Span { first, last: versions.segment_at(Position::UNCOMMITTED).last() };
         let order = keys::sort_ids(0..versions.count, |number| {
@@ -165,7 +171,7 @@ impl Job {
         let writer = RunWriter::new(
             store.folder.clone(),
             &store.options,
-            lexicon,
+            dictionary,
             first,
             order.len() as u64,
         );

@@ -150,7 +150,7 @@ impl Job {
                 let tables: Vec<_> =
                     self.plan.inputs(&layout).flat_map(|run| &run.tables).collect();
                 if !sampler.step(&tables, store.options.step_versions)? {
-                    let writing = Writing::new(store, &self.plan, &mut sampler.trainer)?;
+                    let writing = Writing::new(store, &self.plan, &sampler.trainer)?;
                     self.phase = Phase::Writing(Box::new(writing));
                 }
                 Ok(true)
@@ -261,16 +261,16 @@ struct Writing {
 }
 
 impl Writing {
-    fn new(store: &Shared, plan: &Plan, trainer: &mut Trainer) -> Result<Self> {
+    fn new(store: &Shared, plan: &Plan, trainer: &Trainer) -> Result<Self> {
         let layout = store.layout();
         let inputs = plan.inputs(&layout).filter_map(|run| Input::open(run).transpose());
         let inputs = Heap::new(inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?);
-        let lexicon = Arc::new(trainer.finish(&store.folder)?);
+        let dictionary = trainer.finish(&store.folder)?;
         let versions = plan.merging.inputs.versions;
         let writer = RunWriter::new(
             store.folder.clone(),
             &store.options,
-            lexicon,
+            dictionary,
             plan.span.first,
             versions,
         )

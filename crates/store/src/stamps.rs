@@ -39,7 +39,7 @@ pub fn pack_end(position: Position) -> Position {
     Position::new(position.get() | (PACK_ENTRIES - 1))
 }
 
-/// A pack is a row, so that the cell dictionary shortens its labels. The first cell has each
+/// A pack is a row, so that the dictionary shortens its labels. The first cell has each
 /// entry's time step, and the counts of entries that share a label; the labels follow.
 pub fn encode<'a>(stamps: impl Iterator<Item = StampRef<'a>>) -> Vec<u8> {
     let (mut steps, mut labels) = (Vec::new(), Vec::new());

@@ -8,7 +8,7 @@ use daybook_format::{DecodeError, Op, Position};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::dictionary::{Dictionary, Lexicon};
+use super::dictionary::{Lexicon, Word};
 use super::value;
 use crate::VersionRef;
 use crate::keys::common_prefix;
@@ -298,14 +298,14 @@ impl BlockReader {
     }
 
     #[inline]
-    pub fn version(&mut self, dictionary: &Dictionary) -> Result<VersionRef<'_>, DecodeError> {
+    pub fn version(&mut self, words: &[Word]) -> Result<VersionRef<'_>, DecodeError> {
         for (range, change) in &self.pending {
             let stored = &self.bytes[range.clone()];
             if *change {
-                value::decode_change(&self.value, stored, dictionary, &mut self.spare)?;
+                value::decode_change(&self.value, stored, words, &mut self.spare)?;
                 std::mem::swap(&mut self.value, &mut self.spare);
             } else {
-                value::decode(stored, dictionary, &mut self.value)?;
+                value::decode(stored, words, &mut self.value)?;
             }
         }
         self.pending.clear();

@@ -1,186 +1,210 @@
-//! Cell dictionaries: the common cells of a run's rows, stored once and named by number.
+//! Dictionaries: the common words of a run's rows, stored once and named by number.
 //!
-//! Records repeat whole column values far more than they repeat other strings. Looking cells up
-//! costs a fraction of general compression, and one row can be read without its neighbours.
+//! Records are made of names, codes and stock phrases. Looking words up costs a fraction of general
+//! compression, and one row can be read without its neighbours.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use daybook_format::DecodeError;
-use daybook_format::codec::{Decoder, put_bytes};
+use daybook_format::codec::Decoder;
 use foldhash::fast::FixedState;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::folder::{FileId, FileRef, Folder, StoredFile};
 use crate::{FORMAT_VERSION, Result};
 
 const MAGIC: [u8; 8] = [b'd', b'a', b'y', b'd', b'i', b'c', b't', FORMAT_VERSION];
 const MAX_WORDS: usize = 32 << 10;
-const MAX_BYTES: usize = 1 << 20;
+const MIN_WORD_BYTES: usize = 4;
+const MAX_WORD_BYTES: usize = 15;
 
-/// Lengths, with the length prefix, of the cells worth looking up.
-const WORD_BYTES: std::ops::RangeInclusive<usize> = 5..=1024;
-
-/// A cell is common if a sample has it this often.
+/// A word is common if a sample has it this often.
 const MIN_SIGHTINGS: u32 = 3;
 
 /// The most rows worth sampling.
-pub const FULL_SAMPLE_ROWS: u64 = 128 << 10;
+pub const FULL_SAMPLE_ROWS: u64 = 96 << 10;
 
-/// The first cell of `row` with its length prefix. Bytes that are no cell count as one.
-#[inline]
-pub fn first_cell(row: &[u8]) -> &[u8] {
-    let mut input = Decoder(row);
-    let length = input.varint().map_or(u64::MAX, |length| length.saturating_sub(1));
-    &row[..row.len() - input.0.len() + length.min(input.0.len() as u64) as usize]
-}
+/// Bytes padded with zeros, then their count: so a word is hashed, compared and copied in one piece.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Word(u128);
 
-/// Words by number, the most common first.
-#[derive(Default)]
-pub struct Dictionary {
-    bytes: Vec<u8>,
-    /// Each word's start and end in `bytes`.
-    words: Vec<(u32, u32)>,
-}
-
-impl Dictionary {
-    pub const EMPTY: &Self = &Self { bytes: Vec::new(), words: Vec::new() };
-
-    fn decode(bytes: Vec<u8>) -> Result<Self, DecodeError> {
-        let mut input =
-            Decoder(bytes.strip_prefix(&MAGIC).ok_or(DecodeError::Invalid("dictionary"))?);
-        let mut words = Vec::new();
-        while !input.is_empty() {
-            let length = input.bytes()?.len() as u32;
-            let end = (bytes.len() - input.0.len()) as u32;
-            words.push((end - length, end));
-        }
-        Ok(Self { bytes, words })
+impl Word {
+    /// The word at `start`, in a cell that ends at `end`. It runs through the first space that
+    /// leaves it long enough.
+    #[inline(always)]
+    fn at(row: &[u8], start: usize, end: usize) -> Self {
+        const ONES: u128 = u128::MAX / 0xff;
+        let window = match (row[start..].first_chunk(), row.last_chunk()) {
+            (Some(bytes), _) => u128::from_le_bytes(*bytes),
+            (None, Some(bytes)) => u128::from_le_bytes(*bytes) >> (8 * (start + 16 - row.len())),
+            (None, None) => {
+                row[start..].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte))
+            }
+        };
+        let zero_if_space =
+            (window ^ (ONES * u128::from(b' '))) | ((1 << (8 * (MIN_WORD_BYTES - 1))) - 1);
+        let spaces = zero_if_space.wrapping_sub(ONES) & !zero_if_space & (ONES << 7);
+        let length =
+            (spaces.trailing_zeros() as usize / 8 + 1).min(MAX_WORD_BYTES).min(end - start);
+        Self(window & ((1 << (8 * length)) - 1) | (length as u128) << (8 * MAX_WORD_BYTES))
     }
 
     #[inline]
-    pub fn word(&self, number: usize) -> Option<&[u8]> {
-        let &(start, end) = self.words.get(number)?;
-        Some(&self.bytes[start as usize..end as usize])
+    pub fn len(self) -> usize {
+        (self.0 >> (8 * MAX_WORD_BYTES)) as usize
+    }
+
+    #[inline]
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        let length = out.len() + self.len();
+        out.extend_from_slice(&self.0.to_le_bytes());
+        out.truncate(length);
+    }
+
+    #[inline]
+    fn mix(self) -> u32 {
+        let low = (self.0 as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+        ((low ^ (self.0 >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32) as u32
+    }
+}
+
+/// Where the contents of the cell at `start` begin and end. Bytes that are no cell count as one.
+#[inline(always)]
+pub fn cell_at(row: &[u8], start: usize) -> (usize, usize) {
+    let mut input = Decoder(&row[start..]);
+    let length = input.varint().map_or(u64::MAX, |length| length.saturating_sub(1));
+    let contents = row.len() - input.0.len();
+    (contents, contents + length.min(input.0.len() as u64) as usize)
+}
+
+/// Visits each word of `row` that starts before `stop`, with its offset.
+#[inline(always)]
+pub fn for_each_word(row: &[u8], stop: usize, mut visit: impl FnMut(usize, Word)) {
+    let mut cell_end = 0;
+    while cell_end < stop {
+        let mut start;
+        (start, cell_end) = cell_at(row, cell_end);
+        while start + MIN_WORD_BYTES <= cell_end && start < stop {
+            let word = Word::at(row, start, cell_end);
+            visit(start, word);
+            start += word.len();
+        }
     }
 }
 
 /// A dictionary's file, read when it is first needed.
 pub struct DictionaryFile {
     pub stored: Arc<StoredFile>,
-    loaded: OnceLock<Dictionary>,
+    /// By number, the most common first.
+    words: OnceLock<Arc<[Word]>>,
 }
 
 impl DictionaryFile {
     pub fn new(stored: Arc<StoredFile>) -> Arc<Self> {
-        Arc::new(Self { stored, loaded: OnceLock::new() })
+        Arc::new(Self { stored, words: OnceLock::new() })
     }
 
     #[inline]
-    pub fn load(&self) -> Result<&Dictionary> {
-        match self.loaded.get() {
-            Some(dictionary) => Ok(dictionary),
-            None => self.read().map(|dictionary| self.loaded.get_or_init(|| dictionary)),
+    pub fn words(&self) -> Result<&[Word]> {
+        match self.words.get() {
+            Some(words) => Ok(words),
+            None => self.read().map(|words| &**self.words.get_or_init(|| words)),
         }
     }
 
     #[cold]
-    fn read(&self) -> Result<Dictionary> {
+    fn read(&self) -> Result<Arc<[Word]>> {
         let mut bytes = vec![0; self.stored.file.bytes as usize];
         self.stored.read_at(0, &mut bytes)?;
-        if FileId::new(xxh3_128(&bytes)) != self.stored.file.id {
-            return Err(self.stored.damaged("wrong checksum"));
-        }
-        Dictionary::decode(bytes).map_err(|cause| self.stored.damaged(cause))
+        let sound = FileId::new(xxh3_128(&bytes)) == self.stored.file.id;
+        let words = bytes.strip_prefix(&MAGIC).filter(|_| sound);
+        let words = words.ok_or_else(|| self.stored.damaged("wrong checksum"))?;
+        Ok(words.as_chunks().0.iter().map(|&word| Word(u128::from_le_bytes(word))).collect())
     }
 }
 
-/// A dictionary with the means to find a cell in it: what a writer needs.
-#[derive(Default)]
+/// Finds words' numbers: what a writer needs of a dictionary.
 pub struct Lexicon {
-    pub file: Option<Arc<DictionaryFile>>,
+    words: Arc<[Word]>,
     /// Open addressing, at most a quarter full, with a length that is a power of two. A used bucket
     /// has 16 bits of a word's hash above its number plus one.
     buckets: Vec<u32>,
 }
 
 impl Lexicon {
-    fn new(stored: Arc<StoredFile>, dictionary: Dictionary) -> Self {
-        let mut buckets = vec![0; (4 * dictionary.words.len()).next_power_of_two()];
+    fn new(words: Arc<[Word]>) -> Self {
+        let mut buckets = vec![0; (4 * words.len()).next_power_of_two()];
         let mask = buckets.len() - 1;
-        for (word, number) in (0..).map_while(|number| dictionary.word(number)).zip(1..) {
-            let hash = xxh3_64(word);
-            let mut index = hash as usize & mask;
+        for (word, number) in words.iter().zip(1..) {
+            let mut index = word.mix() as usize & mask;
             while buckets[index] != 0 {
                 index = (index + 1) & mask;
             }
-            buckets[index] = ((hash >> 48) as u32) << 16 | number;
+            buckets[index] = word.mix() & 0xffff_0000 | number;
         }
-        Self { file: Some(Arc::new(DictionaryFile { stored, loaded: dictionary.into() })), buckets }
+        Self { words, buckets }
     }
 
-    #[inline]
-    pub fn find(&self, cell: &[u8]) -> Option<usize> {
-        if !WORD_BYTES.contains(&cell.len()) {
-            return None;
-        }
-        let dictionary = self.file.as_ref()?.loaded.get()?;
-        let (hash, mask) = (xxh3_64(cell), self.buckets.len() - 1);
+    #[inline(always)]
+    pub fn find(&self, word: Word) -> Option<usize> {
+        let (hash, mask) = (word.mix(), self.buckets.len() - 1);
         let mut index = hash as usize;
         loop {
             let bucket = self.buckets[index & mask];
             let number = usize::from(bucket as u16).checked_sub(1)?;
-            if u64::from(bucket >> 16) == hash >> 48 && dictionary.word(number) == Some(cell) {
+            if bucket >> 16 == hash >> 16 && self.words[number] == word {
                 return Some(number);
             }
-            index = index.wrapping_add(1);
+            index += 1;
         }
     }
 }
 
-/// Counts the cells in a sample of rows.
+/// A dictionary ready for writing with. It has no file if it has no words.
+#[derive(Clone)]
+pub struct Trained {
+    pub lexicon: Arc<Lexicon>,
+    pub file: Option<Arc<DictionaryFile>>,
+}
+
+/// Counts the words in a sample of rows.
 #[derive(Default)]
 pub struct Trainer {
     pub rows: u64,
-    /// By hash, and never iterated. A collision only makes a rare cell look common.
-    sightings: HashMap<u64, u32, FixedState>,
-    common: Vec<Vec<u8>>,
-    common_bytes: usize,
+    sightings: HashMap<Word, u32, FixedState>,
 }
 
 impl Trainer {
-    pub fn add(&mut self, mut row: &[u8]) {
+    pub fn add(&mut self, row: &[u8]) {
+        const MAX_COUNTED_WORDS: usize = 12 * MAX_WORDS;
+        const MAX_ROW_BYTES: usize = 4096;
         self.rows += 1;
-        while !row.is_empty() && self.sightings.len() < 16 * MAX_WORDS {
-            let cell = first_cell(row);
-            row = &row[cell.len()..];
-            if WORD_BYTES.contains(&cell.len()) {
-                let sightings = self.sightings.entry(xxh3_64(cell)).or_default();
-                *sightings += 1;
-                if *sightings == MIN_SIGHTINGS && self.common_bytes < 8 * MAX_BYTES {
-                    self.common_bytes += cell.len();
-                    self.common.push(cell.to_vec());
-                }
-            }
+        if self.sightings.len() < MAX_COUNTED_WORDS {
+            let count = |_, word| *self.sightings.entry(word).or_default() += 1;
+            for_each_word(row, row.len().min(MAX_ROW_BYTES), count);
         }
     }
 
-    /// Writes the most common cells to a file, unless there are none.
-    pub fn finish(&mut self, folder: &Arc<Folder>) -> Result<Lexicon> {
-        if self.common.is_empty() {
-            return Ok(Lexicon::default());
+    /// Writes the most common words to a file.
+    pub fn finish(&self, folder: &Arc<Folder>) -> Result<Trained> {
+        let common = self.sightings.iter().filter(|(_, sightings)| **sightings >= MIN_SIGHTINGS);
+        let mut common: Vec<_> = common.map(|(&word, &sightings)| (sightings, word)).collect();
+        common.sort_unstable();
+        let words: Arc<[Word]> =
+            common.iter().rev().take(MAX_WORDS).map(|&(_, word)| word).collect();
+        let lexicon = Arc::new(Lexicon::new(words.clone()));
+        if words.is_empty() {
+            return Ok(Trained { lexicon, file: None });
         }
-        self.common.sort_by_cached_key(|cell| std::cmp::Reverse(self.sightings[&xxh3_64(cell)]));
         let mut bytes = MAGIC.to_vec();
-        for cell in self.common.iter().take(MAX_WORDS) {
-            if bytes.len() < MAX_BYTES {
-                put_bytes(&mut bytes, cell);
-            }
-        }
+        bytes.extend(words.iter().flat_map(|word| word.0.to_le_bytes()));
         let draft = folder.draft()?;
         draft.write_at(0, &bytes)?;
-        let file = FileRef { id: FileId::new(xxh3_128(&bytes)), bytes: bytes.len() as u64 };
-        let dictionary = Dictionary::decode(bytes).expect("it was just encoded");
-        Ok(Lexicon::new(draft.finish(file)?, dictionary))
+        let stored = draft
+            .finish(FileRef { id: FileId::new(xxh3_128(&bytes)), bytes: bytes.len() as u64 })?;
+        Ok(Trained {
+            lexicon,
+            file: Some(Arc::new(DictionaryFile { stored, words: words.into() })),
+        })
     }
 }

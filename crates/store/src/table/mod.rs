@@ -18,11 +18,10 @@ use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
 
 pub use block::BlockReader;
-pub use dictionary::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, Trainer};
+pub use dictionary::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, Trained, Trainer};
 pub use index::Index;
 pub use writer::RunWriter;
 
-use self::dictionary::Dictionary;
 use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
 use crate::folder::{Extent, FileId, FileRef, StoredFile};
 use crate::memory::prefetch;
@@ -225,9 +224,8 @@ impl Table {
     /// The version that a reader of one of this table's blocks stands on.
     #[inline]
     pub fn version<'r>(&self, reader: &'r mut BlockReader) -> Result<VersionRef<'r>> {
-        let dictionary =
-            self.dictionary.as_ref().map_or(Ok(Dictionary::EMPTY), |file| file.load())?;
-        reader.version(dictionary).map_err(|cause| self.undecodable(cause))
+        let words = self.dictionary.as_ref().map_or(Ok(&[][..]), |file| file.words())?;
+        reader.version(words).map_err(|cause| self.undecodable(cause))
     }
 
     /// The key's last version up to `at`.

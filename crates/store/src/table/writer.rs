@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 use super::block::{BlockWriter, Packer};
 use super::filter::{self, LINES_PER_PAGE};
 use super::index::{Fence, Index};
-use super::{Lexicon, Root, Table, TableMeta};
+use super::{Root, Table, TableMeta, Trained};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
 use crate::keys::common_prefix;
 use crate::tally::Tally;
@@ -71,7 +71,7 @@ struct OpenTable {
 pub struct RunWriter {
     folder: Arc<Folder>,
     options: Options,
-    lexicon: Arc<Lexicon>,
+    dictionary: Trained,
     old: bool,
     /// Versions up to here have already displaced what they supersede.
     cleaned: Position,
@@ -86,7 +86,7 @@ impl RunWriter {
     pub fn new(
         folder: Arc<Folder>,
         options: &Options,
-        lexicon: Arc<Lexicon>,
+        dictionary: Trained,
         first: Position,
         versions: u64,
     ) -> Self {
@@ -94,7 +94,7 @@ impl RunWriter {
         Self {
             folder,
             options: options.clone(),
-            lexicon,
+            dictionary,
             old,
             cleaned: Position::ORIGIN,
             packer: Packer::new(old),
@@ -140,7 +140,7 @@ impl RunWriter {
             table.supersedes +=
                 u64::from(version.op != Op::Insert) + u64::from(version.op == Op::Delete);
         }
-        self.block.add(version, shared, &self.lexicon);
+        self.block.add(version, shared, &self.dictionary.lexicon);
         Ok(())
     }
 
@@ -205,7 +205,7 @@ impl RunWriter {
 
         let file =
             FileRef { id: FileId::new(output.hasher.digest128()), bytes: output.written as u64 };
-        let dictionary = self.lexicon.file.clone();
+        let dictionary = self.dictionary.file.clone();
         let first = std::mem::take(&mut blocks[0].0);
         let meta = Arc::new(TableMeta {
             file,

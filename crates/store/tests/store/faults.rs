@@ -1,0 +1,122 @@
+//! Damaged files, full disks and failed syncs.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::Tip;
+use daybook_store::{Options, Progress, Store, StoreError};
+use rand::Rng;
+
+use crate::harness::{Node, check_all, check_some};
+use crate::model::Model;
+
+fn filled(seed: u64, entries: usize) -> (Node, Model) {
+    let (mut node, mut model) = (Node::new(seed), Model::new(seed));
+    model.append_random(entries);
+    node.settle(&mut model);
+    (node, model)
+}
+
+fn names(error: &StoreError, name: &str) -> bool {
+    matches!(error, StoreError::Damaged { file, .. } if file == name)
+}
+
+#[test]
+fn a_flipped_bit_is_never_served_and_the_scrub_names_its_file() {
+    for seed in 0..60 {
+        let (mut node, mut model) = filled(seed, 150);
+        let files = node.run_files();
+        let name = &files[model.random.random_range(0..files.len())];
+        let size = node.disk.open(name).unwrap().size().unwrap();
+        assert!(node.disk.flip_bit(name, model.random.random_range(0..size), seed as u8 % 8));
+        node.reopen();
+        let view = node.store.view();
+        let reads = (0..20).map(|_| check_some(&view, &mut model)).collect::<Vec<_>>();
+        for error in reads.into_iter().chain([check_all(&view, &model)]).filter_map(Result::err) {
+            assert!(names(&error, name), "{error}");
+        }
+        let steps = std::iter::repeat_with(|| node.store.scrub_step());
+        let pass = steps.take_while(|step| !matches!(step, Ok(Progress::Idle)));
+        let found: Vec<_> = pass.filter_map(Result::err).collect();
+        assert!(found.len() == 1 && names(&found[0], name), "{found:?}");
+        assert!(names(&node.store.damage().unwrap(), name));
+    }
+}
+
+#[test]
+fn a_missing_file_is_reported_at_once_and_a_reset_recovers() {
+    let (mut node, mut model) = filled(1, 200);
+    let name = node.run_files().remove(0);
+    node.disk.remove(&name).unwrap();
+    node.reopen();
+    assert!(names(&node.store.damage().unwrap(), &name));
+    node.store.reset().unwrap();
+    assert_eq!(node.store.view().tip(), Tip::ORIGIN);
+    node.settle(&mut model);
+    assert!(node.store.damage().is_none());
+    check_all(&node.store.view(), &model).unwrap();
+    node.assert_tidy();
+}
+
+#[test]
+fn a_damaged_manifest_is_refused_until_erased() {
+    let (mut node, mut model) = filled(1, 200);
+    node.disk.flip_bit("manifest", 30, 0);
+    let error = Store::open(Arc::new(node.disk.clone()), Options::tiny()).unwrap_err();
+    assert!(names(&error, "manifest"));
+    Store::erase(&node.disk).unwrap();
+    node.reopen();
+    node.settle(&mut model);
+    check_all(&node.store.view(), &model).unwrap();
+    node.assert_tidy();
+}
+
+#[test]
+fn a_full_disk_stops_writing_and_freeing_space_is_enough() {
+    for seed in 0..30 {
+        let (mut node, mut model) = (Node::new(seed), Model::new(seed));
+        model.horizon_moves = 0.002;
+        model.append_random(500);
+        node.disk.set_capacity(Some(200 + seed * 300));
+        let mut refusals = 0;
+        for _ in 0..3000 {
+            if let Err(error) = node.step(&mut model) {
+                assert!(matches!(error, StoreError::DiskFull { .. }), "{error}");
+                check_some(&node.store.view(), &mut model).unwrap();
+                refusals += 1;
+            }
+        }
+        assert!(refusals > 0);
+        assert!(node.store.stats().tail_bytes < 2 * node.options.tail_bytes as u64);
+        node.disk.set_capacity(None);
+        node.settle(&mut model);
+        node.disk.lose_power();
+        node.reopen();
+        assert_eq!(node.store.durable(), model.last().tip);
+        check_all(&node.store.view(), &model).unwrap();
+    }
+}
+
+#[test]
+fn after_a_failed_sync_nothing_more_is_written() {
+    for seed in 0..40 {
+        let (mut node, mut model) = (Node::new(seed), Model::new(seed));
+        model.append_random(300);
+        (0..seed * 5).for_each(|_| node.step(&mut model).unwrap());
+        node.disk.fail_next_sync();
+        assert!(matches!(node.catch_up(&mut model), Err(StoreError::Fatal { .. })));
+        let changes = node.disk.changes();
+        assert!(matches!(node.store.flush(), Err(StoreError::Fatal { .. })));
+        assert!(matches!(node.store.merge_step(node.now), Err(StoreError::Fatal { .. })));
+        assert!(matches!(node.store.reset(), Err(StoreError::Fatal { .. })));
+        assert_eq!(node.disk.changes(), changes);
+
+        node.disk.restart();
+        node.reopen();
+        node.settle(&mut model);
+        node.disk.lose_power();
+        node.reopen();
+        assert_eq!(node.store.durable(), model.last().tip);
+        check_all(&node.store.view(), &model).unwrap();
+    }
+}

@@ -1,0 +1,9 @@
+//! The store against a simple model, on a simulated disk.
+
+mod answers;
+mod cleanup;
+mod crashes;
+mod faults;
+mod harness;
+mod model;
+mod transfer;
