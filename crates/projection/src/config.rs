@@ -20,6 +20,11 @@ pub struct Config {
     /// The same on every projection.
     pub freshness: Duration,
     pub feed_from: FeedFrom,
+    /// Progress is reported to the source after this many bytes. Keep it well below the
+    /// log's feed window.
+    pub report_bytes: usize,
+    /// How long a damaged projection waits for a donor before it replays the whole log.
+    pub donor_wait: Duration,
     /// The least backlog, in entries, at which copying a peer is weighed against replaying.
     pub rebuild_backlog: u64,
     /// The most that this projection sends to rebuilding peers, in bytes a second.
@@ -35,6 +40,8 @@ impl Config {
             process,
             freshness: Duration::from_secs(10),
             feed_from: FeedFrom::Followers,
+            report_bytes: 256 << 10,
+            donor_wait: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
             donor_bytes_per_second: 1 << 30,
         }

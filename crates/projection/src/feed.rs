@@ -11,7 +11,6 @@ use crate::source::Source;
 use crate::{Config, Effect, Failure};
 
 const REPORT_EVERY: Duration = Duration::from_millis(50);
-const REPORT_BYTES: usize = 256 << 10;
 
 pub(crate) struct Feed {
     pub source: Source,
@@ -126,7 +125,7 @@ impl Feed {
         if is_current {
             self.source.heard(now, commit, known);
         }
-        if self.unreported_bytes >= REPORT_BYTES {
+        if self.unreported_bytes >= shared.config.report_bytes {
             self.report(shared, now, effects);
         }
         Ok(())

@@ -17,6 +17,8 @@ mod error;
 mod feed;
 mod peers;
 mod source;
+#[cfg(feature = "standalone")]
+pub mod standalone;
 mod status;
 
 pub use client::{Attempts, Finish, ReadAt, Savepoint, Transaction};

@@ -59,6 +59,13 @@ pub enum PeerMessage {
     },
 }
 
+impl PeerMessage {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Chunk { .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub applied: Position,

@@ -18,8 +18,6 @@ use crate::{Effect, PeerMessage, RebuildProgress};
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's answer is believed.
 const STANDING_LIFE: Duration = Duration::from_millis(500);
-/// A damaged projection waits this long for a donor before it replays the whole log.
-const DONOR_WAIT: Duration = Duration::from_secs(10);
 /// What a copy and a replay are assumed to achieve, at best, over an ordinary link.
 const COPY_BYTES_PER_SECOND: f64 = 100e6;
 const REPLAY_ENTRIES_PER_SECOND: u64 = 300_000;
@@ -80,7 +78,7 @@ impl Rebuild {
         }
         match &mut self.damaged {
             Some(since) if !self.standings.is_empty() => *since = now,
-            Some(since) if peers.is_empty() || now.since(*since) >= DONOR_WAIT => {
+            Some(since) if peers.is_empty() || now.since(*since) >= shared.config.donor_wait => {
                 reached("replay-from-origin");
                 return self.replace_store(shared, || shared.store.reset());
             }
