@@ -95,6 +95,12 @@ impl SimDisk {
         self.0.lock().next_write_fault = Some(fault);
     }
 
+    /// Cancels the crash, failed sync and spoiled write that have not happened yet.
+    pub fn disarm(&self) {
+        let mut state = self.0.lock();
+        (state.crash_at, state.fail_next_sync, state.next_write_fault) = (None, false, None);
+    }
+
     /// Files may grow only while their total size stays within this.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;

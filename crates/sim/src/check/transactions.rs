@@ -1,0 +1,132 @@
+//! Transactions are strictly serializable, commit at most once, and end as their client is told.
+//!
+//! Each entry must hold exactly what its program writes when run alone on the state before it.
+
+use std::collections::BTreeMap;
+
+use daybook_format::{Entry, KeyRange, Op, Position};
+use daybook_store::StoreError;
+
+use super::Model;
+use crate::workload::{Outputs, Program, Tables};
+
+struct Record {
+    program: Program,
+    /// The commit point when the client began.
+    began: Position,
+    committed: Option<(Position, Outputs)>,
+    told_not_written: bool,
+}
+
+#[derive(Default)]
+pub struct Transactions {
+    records: Vec<Record>,
+    pub acknowledged: u64,
+    pub unknown: u64,
+    pub refused: u64,
+}
+
+impl Transactions {
+    /// Returns the transaction's number, which its entry must carry as its request id.
+    pub fn begin(&mut self, program: Program, began: Position) -> usize {
+        self.records.push(Record { program, began, committed: None, told_not_written: false });
+        self.records.len() - 1
+    }
+
+    pub(super) fn committed(&mut self, entry: &Entry<'_>, model: &Model) {
+        let position = entry.header.position;
+        let number: usize = entry.body.label.request_id.parse().expect("a transaction's number");
+        let record = &mut self.records[number];
+        if let Some((first, _)) = record.committed {
+            panic!("transaction {number} committed twice, at {first} and {position}");
+        }
+        assert!(!record.told_not_written, "transaction {number} was refused, then committed");
+        let (outputs, expected) = run_alone(&record.program, model, position.previous());
+        let writes = entry.body.writes().map(|w| (w.key.to_vec(), w.op, w.value.to_vec()));
+        let writes: Vec<_> = writes.collect();
+        assert!(
+            writes == expected,
+            "entry {position} is not serializable: {:?} wrote {writes:?}, not {expected:?}",
+            record.program
+        );
+        record.committed = Some((position, outputs));
+    }
+
+    pub fn told_committed(&mut self, number: usize, position: Position, outputs: &Outputs) {
+        self.acknowledged += 1;
+        let Some((truly, expected)) = &self.records[number].committed else {
+            panic!("transaction {number} was acknowledged at {position}, but has not committed")
+        };
+        assert_eq!(*truly, position, "transaction {number} was acknowledged at the wrong position");
+        assert_eq!(expected, outputs, "transaction {number} at {position} was given wrong results");
+    }
+
+    pub fn told_held(&mut self, number: usize, at: Position, outputs: &Outputs, model: &Model) {
+        self.told_not_written(number);
+        let Record { program, began, .. } = &self.records[number];
+        assert!(at >= *began, "transaction {number} began after {began}, but was answered at {at}");
+        let (expected, writes) = run_alone(program, model, at);
+        assert!(writes.is_empty(), "transaction {number} should have written at {at}");
+        assert_eq!(&expected, outputs, "transaction {number} was given wrong results at {at}");
+    }
+
+    pub fn told_not_written(&mut self, number: usize) {
+        let record = &mut self.records[number];
+        assert!(record.committed.is_none(), "transaction {number} committed, then was refused");
+        record.told_not_written = true;
+    }
+}
+
+type Writes = Vec<(Vec<u8>, Op, Vec<u8>)>;
+
+fn run_alone(program: &Program, model: &Model, at: Position) -> (Outputs, Writes) {
+    let mut alone = Alone { model, at, changed: BTreeMap::new() };
+    let outputs = program.run(&mut alone).expect("the model does not fail");
+    let writes = alone.changed.into_iter().filter_map(|(key, new)| {
+        let (op, value) = match (model.get(&key, at), new) {
+            (None, Some(new)) => (Op::Insert, new),
+            (Some(_), Some(new)) => (Op::Update, new),
+            (Some(old), None) => (Op::Delete, old.value.clone()),
+            (None, None) => return None,
+        };
+        Some((key, op, value))
+    });
+    (outputs, writes.collect())
+}
+
+struct Alone<'a> {
+    model: &'a Model,
+    at: Position,
+    changed: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Tables for Alone<'_> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let stored = || self.model.get(key, self.at).map(|row| row.value.clone());
+        Ok(self.changed.get(key).cloned().unwrap_or_else(stored))
+    }
+
+    fn scan(&mut self, range: &KeyRange) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+        let stored = self.model.scan(range, self.at).into_iter();
+        let mut rows: BTreeMap<_, _> = stored.map(|row| (row.key, Some(row.value))).collect();
+        rows.extend(self.changed.clone().into_iter().filter(|(key, _)| range.contains(key)));
+        Ok(rows.into_iter().filter_map(|(key, value)| Some((key, value?))).collect())
+    }
+
+    fn write(
+        &mut self,
+        key: &[u8],
+        _: Option<&[u8]>,
+        new: Option<Vec<u8>>,
+    ) -> Result<(), StoreError> {
+        self.changed.insert(key.to_vec(), new);
+        Ok(())
+    }
+
+    fn undoing(&mut self, program: &Program) -> Result<Outputs, StoreError> {
+        let before = self.changed.clone();
+        let outputs = program.run(self);
+        self.changed = before;
+        outputs
+    }
+}

@@ -1,0 +1,23 @@
+//! The simulator: the production log, projection, transactions and store, over a simulated
+//! network, disks and clocks, on one thread, from one seed.
+//!
+//! - `world` runs the nodes, one event at a time.
+//! - `workload` is what clients do.
+//! - `faults` breaks things, in a mix that `profile` draws for each seed.
+//! - `check` knows the right answers, and shares no code with the store.
+//! - `heal` ends each run by requiring progress from a healed majority.
+//!
+//! A broken promise is a panic, like a failed assertion in the code under test. [`run`] turns
+//! either into a violation.
+
+mod campaign;
+mod check;
+mod faults;
+mod heal;
+mod profile;
+mod run;
+mod workload;
+mod world;
+
+pub use campaign::campaign;
+pub use run::{Report, Tally, run};

@@ -1,0 +1,200 @@
+//! Transactions as small programs, which run both on a projection and on the model.
+
+use daybook_format::{KeyRange, Position, Space, Step, key, row};
+use daybook_store::StoreError;
+use rand::Rng;
+
+pub const ROWS: Space = Space(10);
+/// Keyed by group and then by claimant, like an index.
+pub const CLAIMS: Space = Space(11);
+const MAX_COUNT: i64 = 40;
+
+/// What the client is shown.
+pub type Outputs = Vec<i64>;
+
+pub trait Tables {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+    fn scan(&mut self, range: &KeyRange) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError>;
+    /// `old` is what was just read there.
+    fn write(
+        &mut self,
+        key: &[u8],
+        old: Option<&[u8]>,
+        new: Option<Vec<u8>>,
+    ) -> Result<(), StoreError>;
+    /// Runs a program under a savepoint, and rolls back to it.
+    fn undoing(&mut self, program: &Program) -> Result<Outputs, StoreError>;
+
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.get(key)
+    }
+
+    fn rebase(&mut self, key: &[u8], new: Vec<u8>, _: Vec<Step>) -> Result<(), StoreError> {
+        self.write(key, None, Some(new))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Program(pub Vec<Statement>);
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    Get(u32),
+    /// Shows the old count, and writes a whole new row.
+    Put {
+        row: u32,
+        note: u32,
+        open: bool,
+    },
+    /// The main job's update: `SET count = count + 1, note = $1 WHERE open`. It is rebasable.
+    Bump {
+        row: u32,
+        note: u32,
+    },
+    /// Adds one row's count to another's.
+    Add {
+        from: u32,
+        to: u32,
+    },
+    Delete(u32),
+    /// Joins a group that has room, or else removes its first member. Phantoms would overfill it.
+    Claim {
+        group: u8,
+        claimant: u32,
+    },
+    AdvanceHorizon(Position),
+    ChangeSchema,
+    Undone(Program),
+}
+
+pub fn row_key(row: u32) -> Vec<u8> {
+    [ROWS.prefix(), row.to_be_bytes()].concat()
+}
+
+impl Program {
+    pub fn draw(rng: &mut impl Rng, keys: u32) -> Self {
+        let length = [1, 1, 1, 2, 2, 3, 8][rng.random_range(0..7)];
+        Self((0..length).map(|_| Statement::draw(rng, keys)).collect())
+    }
+
+    pub fn run(&self, tables: &mut impl Tables) -> Result<Outputs, StoreError> {
+        let mut outputs = Outputs::new();
+        self.0.iter().try_for_each(|statement| statement.run(tables, &mut outputs))?;
+        Ok(outputs)
+    }
+}
+
+impl Statement {
+    fn draw(rng: &mut impl Rng, keys: u32) -> Self {
+        let (row, other, note) =
+            (rng.random_range(0..keys), rng.random_range(0..keys), rng.random());
+        match rng.random_range(0..200) {
+            0..25 => Self::Get(row),
+            25..70 => Self::Put { row, note, open: rng.random_bool(0.8) },
+            70..130 => Self::Bump { row, note },
+            130..145 => Self::Add { from: row, to: other },
+            145..165 => Self::Delete(row),
+            165..190 => Self::Claim { group: (row % 4) as u8, claimant: note },
+            190..199 => Self::Undone(Program(vec![Self::draw(rng, keys)])),
+            _ => Self::ChangeSchema,
+        }
+    }
+
+    fn run(&self, tables: &mut impl Tables, outputs: &mut Outputs) -> Result<(), StoreError> {
+        let count =
+            |value: &Option<Vec<u8>>| value.as_deref().map_or(-1, |v| Record::from(v).count);
+        match *self {
+            Self::Get(row) => outputs.push(count(&tables.get(&row_key(row))?)),
+            Self::Put { row, note, open } => {
+                let (key, new) = (row_key(row), Record { count: 0, note: note.into(), open });
+                let old = tables.get(&key)?;
+                outputs.push(count(&old));
+                tables.write(&key, old.as_deref(), Some(new.encode()))?;
+            }
+            Self::Bump { row, note } => outputs.push(bump(tables, &row_key(row), note)?.into()),
+            Self::Add { from, to } => {
+                let amount = count(&tables.get(&row_key(from))?).max(0);
+                if let Some(old) = tables.get(&row_key(to))? {
+                    let mut new = Record::from(&old[..]);
+                    new.count = (new.count + amount) % MAX_COUNT;
+                    tables.write(&row_key(to), Some(&old), Some(new.encode()))?;
+                }
+            }
+            Self::Delete(row) => {
+                let old = tables.get(&row_key(row))?;
+                outputs.push(count(&old));
+                old.map_or(Ok(()), |old| tables.write(&row_key(row), Some(&old), None))?;
+            }
+            Self::Claim { group, claimant } => outputs.push(claim(tables, group, claimant)?),
+            Self::AdvanceHorizon(to) => {
+                let old = tables.get(key::HORIZON)?;
+                if old.as_deref().and_then(key::horizon_from) < Some(to) {
+                    tables.write(
+                        key::HORIZON,
+                        old.as_deref(),
+                        Some(key::horizon_value(to).into()),
+                    )?;
+                }
+            }
+            Self::ChangeSchema => {
+                let old = tables.get(key::SCHEMA)?;
+                tables.write(key::SCHEMA, old.as_deref(), Some(Vec::new()))?;
+            }
+            Self::Undone(ref program) => outputs.extend(tables.undoing(program)?),
+        }
+        Ok(())
+    }
+}
+
+fn bump(tables: &mut impl Tables, key: &[u8], note: u32) -> Result<bool, StoreError> {
+    let old = tables.peek(key)?.as_deref().map(Record::from);
+    let Some(old) = old.filter(|old| old.open && old.count < MAX_COUNT) else { return Ok(false) };
+    let steps = vec![
+        Step::Add { column: 0, delta: 1, min: 0, max: MAX_COUNT },
+        Step::Set { column: 1 },
+        Step::Expect { column: 2, cell: Some(vec![1]) },
+    ];
+    tables.rebase(
+        key,
+        Record { count: old.count + 1, note: note.into(), ..old }.encode(),
+        steps,
+    )?;
+    Ok(true)
+}
+
+fn claim(tables: &mut impl Tables, group: u8, claimant: u32) -> Result<i64, StoreError> {
+    let prefix = [&CLAIMS.prefix()[..], &[group]].concat();
+    let members = tables.scan(&KeyRange::prefixed(&prefix))?;
+    let key = [&prefix[..], &claimant.to_be_bytes()].concat();
+    if members.len() >= 3 || members.iter().any(|(member, _)| *member == key) {
+        tables.write(&members[0].0, Some(&members[0].1), None)?;
+    } else {
+        tables.write(&key, None, Some(Vec::new()))?;
+    }
+    Ok(members.len() as i64)
+}
+
+#[derive(Clone, Copy)]
+struct Record {
+    count: i64,
+    note: i64,
+    open: bool,
+}
+
+impl Record {
+    fn encode(self) -> Vec<u8> {
+        let mut value = Vec::new();
+        for cell in [self.count, self.note, self.open.into()] {
+            row::put_integer(&mut value, cell);
+        }
+        value
+    }
+}
+
+impl From<&[u8]> for Record {
+    fn from(value: &[u8]) -> Self {
+        let mut cells = row::cells(value).filter_map(|cell| row::integer(cell.ok()??).ok());
+        let mut next = || cells.next().expect("a record has three integers");
+        Self { count: next(), note: next(), open: next() != 0 }
+    }
+}

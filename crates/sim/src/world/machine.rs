@@ -1,0 +1,61 @@
+//! What every simulated node stands on: a disk, clocks, and a process that may be paused.
+
+use std::time::Duration;
+
+use daybook_disk::SimDisk;
+use daybook_format::{Now, Time, Timestamp};
+use rand::Rng;
+
+use super::Work;
+
+/// The simulation's wall clock at its start: 2026-01-01.
+pub const EPOCH: Timestamp = Timestamp(1_767_225_600_000_000);
+
+pub struct Machine {
+    pub disk: SimDisk,
+    /// Rises with each start and stop. Work that belongs to an earlier life is dropped.
+    pub life: u64,
+    /// While the process is paused, the work that has piled up.
+    pub held: Option<Vec<Work>>,
+    pub disk_time: Duration,
+    /// A fault has been aimed at this process's disk, so it may stop with an I/O error.
+    pub may_fail: bool,
+    /// The disk has been given wrong bytes at some time.
+    pub damaged: bool,
+    /// Whether the coming crash of the disk takes the power with it.
+    pub crash_cuts_power: bool,
+    /// Whether it stays down once stopped.
+    pub kept_down: bool,
+    pub wall_offset_micros: i64,
+    drift_per_million: i64,
+}
+
+impl Machine {
+    pub fn new(rng: &mut impl Rng, disk_time: Duration) -> Self {
+        Self {
+            disk: SimDisk::new(rng.random()),
+            life: 0,
+            held: None,
+            disk_time,
+            may_fail: false,
+            damaged: false,
+            crash_cuts_power: false,
+            kept_down: false,
+            wall_offset_micros: rng.random_range(-2000..=2000),
+            drift_per_million: rng.random_range(-5000..=5000),
+        }
+    }
+
+    /// What this machine's clocks show at a true time.
+    pub fn clocks(&self, now: Time) -> Now {
+        let elapsed = now.0 as i64 + now.0 as i64 * self.drift_per_million / 1_000_000;
+        let wall = Timestamp(EPOCH.0 + elapsed + self.wall_offset_micros);
+        Now { time: Time(elapsed as u64), wall }
+    }
+
+    pub fn end_life(&mut self, power_lost: bool) {
+        self.life += 1;
+        self.held = None;
+        if power_lost { self.disk.lose_power() } else { self.disk.restart() }
+    }
+}

@@ -1,0 +1,64 @@
+//! When, whether and how often a message arrives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use daybook_format::Time;
+use rand::Rng;
+
+use super::Node;
+use crate::profile::up_to;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// A message takes from half of this to one and a half times it.
+    pub latency: Duration,
+    pub loss: f64,
+    pub duplication: f64,
+    /// The share of messages that arrive up to two seconds late.
+    pub straggling: f64,
+    /// Whether the others keep their order, as over one connection.
+    pub in_order: bool,
+}
+
+impl Weather {
+    pub const CALM: Self = Self {
+        latency: Duration::from_micros(500),
+        loss: 0.0,
+        duplication: 0.0,
+        straggling: 0.0,
+        in_order: true,
+    };
+}
+
+pub struct Network {
+    pub weather: Weather,
+    /// Pairs of sender and receiver.
+    pub cut: BTreeSet<(Node, Node)>,
+    last_arrival: BTreeMap<(Node, Node), Time>,
+}
+
+impl Network {
+    pub fn new(weather: Weather) -> Self {
+        Self { weather, cut: BTreeSet::new(), last_arrival: BTreeMap::new() }
+    }
+
+    /// The times at which a message sent now arrives: usually one.
+    pub fn arrivals(&mut self, rng: &mut impl Rng, now: Time, route: (Node, Node)) -> Vec<Time> {
+        let weather = self.weather;
+        if self.cut.contains(&route) || rng.random_bool(weather.loss) {
+            return Vec::new();
+        }
+        let copies = 1 + usize::from(rng.random_bool(weather.duplication));
+        let arrival = |_| {
+            if rng.random_bool(weather.straggling) {
+                return now + up_to(rng, Duration::from_secs(2));
+            }
+            let arrival = now + weather.latency / 2 + up_to(rng, weather.latency);
+            let last = self.last_arrival.entry(route).or_default();
+            *last = arrival.max(*last);
+            if weather.in_order { *last } else { arrival }
+        };
+        (0..copies).map(arrival).collect()
+    }
+}
