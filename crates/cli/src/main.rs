@@ -12,6 +12,7 @@ mod local;
 mod member;
 mod node;
 mod renew;
+mod sim;
 mod sql;
 mod status;
 mod table;
@@ -38,6 +39,7 @@ enum Command {
     Status(status::Args),
     Sql(sql::Args),
     Member(member::Args),
+    Sim(sim::Args),
     Renew(renew::Args),
     Completions(completions::Args),
 }
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Sql(args) => sql::run(args),
         Command::Member(args) => member::run(args),
+        Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),
     };

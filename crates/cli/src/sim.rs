@@ -30,7 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         |seed, report| {
             println!("seed {seed} trace {:016x}", report.trace);
             if let Some(violation) = report.violation {
-                eprintln!("violation: {violation:.400}; replay: daybook sim --verbose --seed {seed}");
+                eprintln!(
+                    "violation: {violation:.400}; replay: daybook sim --verbose --seed {seed}"
+                );
                 violations += 1;
             }
             tally.add(&report.tally);
@@ -38,7 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     );
     eprintln!("simulated {:.2} hours", tally.simulated.as_secs_f64() / 3600.0);
-    for (title, counts) in [("work", tally.work), ("faults", tally.faults), ("rare paths", tally.rare_paths)] {
+    for (title, counts) in
+        [("work", tally.work), ("faults", tally.faults), ("rare paths", tally.rare_paths)]
+    {
         let counts: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
         eprintln!("{title}: {}", counts.join(", "));
     }

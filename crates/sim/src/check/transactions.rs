@@ -8,7 +8,7 @@ use daybook_format::{Entry, KeyRange, Op, Position};
 use daybook_store::StoreError;
 
 use super::Model;
-use crate::workload::{Outputs, Program, Tables};
+use crate::workload::{Outputs, Pairs, Program, Tables};
 
 struct Record {
     program: Program,
@@ -106,7 +106,7 @@ impl Tables for Alone<'_> {
         Ok(self.changed.get(key).cloned().unwrap_or_else(stored))
     }
 
-    fn scan(&mut self, range: &KeyRange) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+    fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
         let stored = self.model.scan(range, self.at).into_iter();
         let mut rows: BTreeMap<_, _> = stored.map(|row| (row.key, Some(row.value))).collect();
         rows.extend(self.changed.clone().into_iter().filter(|(key, _)| range.contains(key)));

@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::profile::up_to;
 use crate::world::{Event, World};
-pub use program::{Outputs, Program, Statement, Tables};
+pub use program::{Outputs, Pairs, Program, Statement, Tables};
 pub use reads::check_whole_state;
 
 /// A projection with this many requests under way gets no more.

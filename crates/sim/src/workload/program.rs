@@ -12,9 +12,12 @@ const MAX_COUNT: i64 = 40;
 /// What the client is shown.
 pub type Outputs = Vec<i64>;
 
+/// Keys with their values.
+pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
+
 pub trait Tables {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
-    fn scan(&mut self, range: &KeyRange) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError>;
+    fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError>;
     /// `old` is what was just read there.
     fn write(
         &mut self,

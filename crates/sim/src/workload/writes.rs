@@ -9,7 +9,7 @@ use daybook_store::{Reader, StoreError};
 use rand::Rng;
 
 use super::reads::excuse;
-use super::{Outputs, Program, Statement, Tables};
+use super::{Outputs, Pairs, Program, Statement, Tables};
 use crate::check::Checker;
 use crate::profile::up_to;
 use crate::world::{Pauser, World};
@@ -108,7 +108,7 @@ impl Tables for Transaction {
         Ok(Reader::get(self, key)?.map(|version| version.value.into()))
     }
 
-    fn scan(&mut self, range: &KeyRange) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+    fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
         let (mut cursor, mut rows) = (Reader::scan(self, range)?, Vec::new());
         while let Some(row) = cursor.next()? {
             rows.push((row.key.to_vec(), row.value.to_vec()));
