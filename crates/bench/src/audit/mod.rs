@@ -1,0 +1,16 @@
+//! Judging a round: a model built from acknowledgements, against which every answer is checked.
+
+mod doubts;
+mod judge;
+mod ledger;
+mod model;
+mod sweep;
+
+#[cfg(test)]
+mod tests;
+
+pub use doubts::resolve_doubts;
+pub use judge::{Horizon, Judge, shared_positions};
+pub use ledger::Ledger;
+pub use model::Model;
+pub use sweep::{await_catch_up, sweep};

@@ -1,0 +1,305 @@
+//! One request's conversation with the server, from first message to verdict.
+//!
+//! A write whose answer is lost is *in doubt*. The next connection looks for its traces, and sends
+//! it again only if there are none, as a careful client without request ids would. Primary keys stop
+//! a dispensing or a new prescription from landing twice; a change that does is found after the round.
+
+use std::io;
+
+use postgres_protocol::message::backend::Message;
+
+use super::record::{Ack, Class, Doubt, Outcome, Record, Sample, Seen};
+use crate::error::{ServerError, code};
+use crate::load::sql::{self, Dialect, Statement};
+use crate::load::{Micros, Position, Question, Requests, Rows, SECOND, Style, Write, WriteKind};
+use crate::pg::{Connection, affected_rows, first_cell, server_error};
+
+/// The horizon trails the auditors by longer than this, so only a slower lookup can be overtaken.
+const OVERTAKEN_AFTER: Micros = 2 * SECOND;
+
+#[derive(Clone, Copy)]
+pub enum Request {
+    Write(Write, Style),
+    Lookup(Question),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Waiting for the reply to this round trip of the request.
+    Trip(usize),
+    Tracing,
+    RollingBack,
+}
+
+pub struct Job {
+    request: Request,
+    class: Class,
+    due: Micros,
+    sent: Micros,
+    stage: Stage,
+    /// The latest position known before a write was first sent, or a lookup last sent.
+    floor: Position,
+    /// The position that a lookup asks for.
+    at: Position,
+    unanswered_sendings: u32,
+    /// The client saw an error, so the request failed even if the write turns out to be saved.
+    saw_error: bool,
+}
+
+/// What has arrived for the job in progress. Kept with the connection so that its memory is reused.
+#[derive(Default)]
+pub struct Inbox {
+    rows: Vec<Seen>,
+    affected: u64,
+    error: Option<ServerError>,
+    in_transaction: bool,
+}
+
+/// What a lane lends to its jobs.
+pub struct Context<'a> {
+    pub dialect: Dialect,
+    pub rows: &'a Rows,
+    pub requests: Requests<'a>,
+    pub record: Record,
+    /// The highest position that this machine has seen acknowledged.
+    pub latest: Position,
+    /// The SQL of [`Statement::WRITES`].
+    pub write_sql: [String; 6],
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Progress {
+    /// More messages are queued on the connection.
+    Continues,
+    Done,
+}
+
+impl Job {
+    pub fn new(request: Request, class: Class, due: Micros, floor: Position) -> Self {
+        let (stage, at) = (Stage::Trip(0), floor);
+        Self {
+            request,
+            class,
+            due,
+            sent: due,
+            stage,
+            floor,
+            at,
+            unanswered_sendings: 0,
+            saw_error: false,
+        }
+    }
+
+    /// Queues the messages of the current stage.
+    pub fn send(
+        &mut self,
+        connection: &mut Connection,
+        inbox: &mut Inbox,
+        context: &mut Context<'_>,
+        now: Micros,
+    ) {
+        self.sent = now;
+        if matches!(self.stage, Stage::Trip(0) | Stage::Tracing) {
+            inbox.rows.clear();
+            (inbox.affected, inbox.error) = (0, None);
+        }
+        match (self.stage, self.request) {
+            (Stage::RollingBack, _) => connection.queue_simple("ROLLBACK"),
+            (Stage::Trip(trip), Request::Write(write, style)) => {
+                queue_write(write, style, trip, connection, context);
+            }
+            (Stage::Tracing, Request::Write(write, _)) => {
+                let sql = write.trace_query(context.dialect, context.rows, self.floor);
+                connection.queue_parse("", &sql, []);
+                connection.queue_call("", &[]);
+                connection.queue_sync();
+            }
+            (_, Request::Lookup(question)) => {
+                (self.floor, self.at) = (context.latest, context.requests.position(context.latest));
+                question.bind(self.at, context.rows, |statement, cells| {
+                    connection.queue_call(statement.name(), cells);
+                });
+                connection.queue_sync();
+            }
+        }
+    }
+
+    /// Takes in the messages received so far. Returns whether the reply is complete.
+    pub fn receive(&self, connection: &mut Connection, inbox: &mut Inbox) -> io::Result<bool> {
+        let in_text = self.stage != Stage::Tracing
+            && matches!(self.request, Request::Write(_, Style::Unprepared));
+        while let Some(message) = connection.next_message()? {
+            match message {
+                Message::DataRow(row) if in_text => inbox.rows.push(text_position(row.buffer())),
+                Message::DataRow(row) => inbox.rows.push(Seen::from_row(row.buffer())),
+                Message::CommandComplete(tag) => inbox.affected += affected_rows(&tag),
+                Message::ErrorResponse(body) => inbox.error = Some(server_error(&body)),
+                Message::ReadyForQuery(ready) => {
+                    inbox.in_transaction = ready.status() != b'I';
+                    return Ok(true);
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Acts on a complete reply, after which the server last reported position `reported`.
+    pub fn advance(
+        &mut self,
+        inbox: &mut Inbox,
+        reported: Position,
+        context: &mut Context<'_>,
+        now: Micros,
+    ) -> Progress {
+        if inbox.error.is_some() && inbox.in_transaction && self.stage != Stage::RollingBack {
+            return self.go_to(Stage::RollingBack);
+        }
+        if let Some(error) = inbox.error.take() {
+            return self.refused(error, context, now);
+        }
+        let returned = inbox.rows.first().map(|row| row.position);
+        match (self.request, self.stage, returned) {
+            (Request::Lookup(question), ..) => self.answered(question, inbox, reported, context),
+            (Request::Write(..), Stage::Tracing, None) => return self.go_to(Stage::Trip(0)),
+            (Request::Write(write, _), Stage::Tracing, Some(position)) => {
+                self.unanswered_sendings -= 1;
+                self.acknowledged(write, position, context);
+            }
+            (Request::Write(write, Style::RoundTrips), Stage::Trip(trip), _)
+                if trip <= write.statements().len() =>
+            {
+                return self.go_to(Stage::Trip(trip + 1));
+            }
+            (Request::Write(write, _), ..) => {
+                if inbox.affected != write.statements().len() as u64 {
+                    context.record.wrong.add(format!("{write:?} touched {} rows", inbox.affected));
+                }
+                let position = match context.dialect {
+                    Dialect::Daybook => reported,
+                    Dialect::Postgres => returned.unwrap_or_default(),
+                };
+                self.acknowledged(write, position, context);
+            }
+        }
+        self.finish(if self.saw_error { Outcome::Failed } else { Outcome::Answered }, context, now)
+    }
+
+    /// Notes that no reply will come. The job continues on another connection, if it safely can.
+    pub fn interrupt(&mut self, context: &mut Context<'_>, now: Micros) -> Progress {
+        let Request::Write(write, _) = self.request else { return Progress::Continues };
+        self.unanswered_sendings += u32::from(self.stage != Stage::Tracing);
+        if write.kind == WriteKind::Bump {
+            return self.finish(Outcome::Failed, context, now);
+        }
+        self.go_to(Stage::Tracing)
+    }
+
+    /// Ends the job, leaving any doubt about it in the record.
+    pub fn finish(&self, outcome: Outcome, context: &mut Context<'_>, now: Micros) -> Progress {
+        if let (Request::Write(write, _), sendings @ 1..) = (self.request, self.unanswered_sendings)
+        {
+            context.record.doubts.push(Doubt { write, floor: self.floor, sendings });
+        }
+        let wait = now.saturating_sub(self.due);
+        context.record.samples.push(Sample { due: self.due, wait, class: self.class, outcome });
+        Progress::Done
+    }
+
+    fn go_to(&mut self, stage: Stage) -> Progress {
+        self.stage = stage;
+        Progress::Continues
+    }
+
+    fn refused(&mut self, error: ServerError, context: &mut Context<'_>, now: Micros) -> Progress {
+        let unknown = error.code == code::OUTCOME_UNKNOWN && self.stage != Stage::Tracing;
+        match error.code.as_str() {
+            // An earlier sending landed after all.
+            code::DUPLICATE_KEY if self.unanswered_sendings > 0 && now - self.due < 60 * SECOND => {
+                return self.go_to(Stage::Tracing);
+            }
+            code::BEFORE_HORIZON
+                if now - self.sent > OVERTAKEN_AFTER && self.class == Class::Lookup =>
+            {
+                return Progress::Continues;
+            }
+            _ => context.record.note_error(error),
+        }
+        self.saw_error = true;
+        if unknown {
+            self.interrupt(context, now)
+        } else {
+            self.finish(Outcome::Failed, context, now)
+        }
+    }
+
+    fn acknowledged(&self, write: Write, position: Position, context: &mut Context<'_>) {
+        if position <= self.floor {
+            let floor = self.floor;
+            context.record.wrong.add(format!(
+                "{write:?} was acknowledged at {position}, though {floor} was acknowledged before it began"
+            ));
+        }
+        context.record.acks.push(Ack { write, position });
+        context.latest = context.latest.max(position);
+    }
+
+    fn answered(
+        &self,
+        question: Question,
+        inbox: &Inbox,
+        reported: Position,
+        context: &mut Context<'_>,
+    ) {
+        let (at, reported_rightly) = match (question, context.dialect) {
+            (Question::History(_), Dialect::Daybook) => (reported, reported >= self.floor),
+            (Question::History(_), Dialect::Postgres) => (Position(u64::MAX), true),
+            (_, Dialect::Daybook) => (self.at, reported == self.at),
+            (_, Dialect::Postgres) => (self.at, true),
+        };
+        if !reported_rightly {
+            let (at, floor) = (self.at, self.floor);
+            context.record.wrong.add(format!(
+                "{question:?} (as of {at}, sent after {floor} was acknowledged) was read at {reported}"
+            ));
+        }
+        context.record.note_answer(question, at, &inbox.rows);
+    }
+}
+
+fn queue_write(
+    write: Write,
+    style: Style,
+    trip: usize,
+    connection: &mut Connection,
+    context: &Context<'_>,
+) {
+    let bare = write.statements().iter().copied();
+    if style == Style::Unprepared {
+        let mut text = String::new();
+        for statement in bare {
+            let template = &context.write_sql[statement as usize];
+            write.bind(statement, context.rows, |cells| {
+                text += &sql::with_literals(template, cells)
+            });
+            text.push(';');
+        }
+        return connection.queue_simple(&text);
+    }
+    let mut block = [Statement::Begin].into_iter().chain(bare.clone()).chain([Statement::Commit]);
+    let queue = |statement: Statement| {
+        write.bind(statement, context.rows, |cells| connection.queue_call(statement.name(), cells));
+    };
+    match style {
+        Style::Block => block.for_each(queue),
+        Style::RoundTrips => block.nth(trip).into_iter().for_each(queue),
+        Style::Pipelined | Style::Unprepared => bare.for_each(queue),
+    }
+    connection.queue_sync();
+}
+
+/// The row that `RETURNING _position` gives in a simple query.
+fn text_position(row: &[u8]) -> Seen {
+    let position = first_cell(row).and_then(|(cell, _)| str::from_utf8(cell).ok()?.parse().ok());
+    Seen::new(Position(position.unwrap_or(0)), &[])
+}

@@ -1,0 +1,171 @@
+//! The figures for a span of a round. A request belongs to the second in which it was due.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::bench::Round;
+use crate::engine::{Class, Outcome, Sample};
+use crate::load::{Micros, SECOND};
+
+const WRITE_LIMIT_MS: f64 = 25.0;
+const LOOKUP_LIMIT_MS: f64 = 10.0;
+const LAG_LIMIT_MS: f64 = 1000.0;
+
+/// Exact percentiles, not a histogram's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Waits {
+    pub count: u64,
+    pub median_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub longest_ms: f64,
+}
+
+impl Waits {
+    pub fn of(mut waits: Vec<Micros>) -> Self {
+        waits.par_sort_unstable();
+        let thousandth = |n: usize| {
+            let rank = (waits.len() * n).div_ceil(1000);
+            rank.checked_sub(1).map_or(0.0, |index| f64::from(waits[index]) / 1000.0)
+        };
+        Self {
+            count: waits.len() as u64,
+            median_ms: thousandth(500),
+            p99_ms: thousandth(990),
+            p999_ms: thousandth(999),
+            longest_ms: thousandth(1000),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    /// Counted from the start of the round, warm-up included.
+    pub from_second: u32,
+    pub seconds: f64,
+    /// Absent in a closed loop.
+    pub offered_a_second: Option<u64>,
+    /// These two count answers by when they arrived.
+    pub acknowledged_a_second: f64,
+    pub lookups_a_second: f64,
+    /// Waits include requests that failed or were never sent, up to when they were given up.
+    pub writes: Waits,
+    pub busy_row_writes: Waits,
+    pub lookups: Waits,
+    pub longest_lag_ms: f64,
+    pub failed: u64,
+    pub unsent: u64,
+}
+
+impl Figures {
+    pub fn over(round: &Round, seconds: Range<u32>) -> Self {
+        Self::of(round, seconds, &round.record.samples)
+    }
+
+    /// One item for each second of the round.
+    pub fn timeline(round: &Round) -> Vec<Self> {
+        let last = round.record.samples.iter().map(|sample| sample.due / SECOND).max();
+        let mut buckets = vec![Vec::new(); last.map_or(0, |last| last as usize + 1)];
+        for sample in &round.record.samples {
+            let (due, answered) = (sample.due / SECOND, (sample.due + sample.wait) / SECOND);
+            buckets[due as usize].push(*sample);
+            if let Some(bucket) = buckets.get_mut(answered as usize).filter(|_| answered != due) {
+                bucket.push(*sample);
+            }
+        }
+        let figures = |(second, samples): (usize, &Vec<_>)| {
+            Self::of(round, second as u32..second as u32 + 1, samples)
+        };
+        buckets.par_iter().enumerate().map(figures).collect()
+    }
+
+    fn of(round: &Round, seconds: Range<u32>, samples: &[Sample]) -> Self {
+        let load = &round.plan.load;
+        let span = seconds.start * SECOND..seconds.end * SECOND;
+        let due = || samples.iter().filter(|sample| span.contains(&sample.due));
+        let waits = |class| {
+            Waits::of(
+                due().filter(|sample| sample.class == class).map(|sample| sample.wait).collect(),
+            )
+        };
+        let count = |outcome| due().filter(|sample| sample.outcome == outcome).count() as u64;
+        let offered_a_second = load.writes.rate_at(seconds.start);
+        // A closed loop with a bound on its requests may end early.
+        let last_answer = samples.iter().map(|sample| sample.due + sample.wait + 1).max();
+        let ended_early =
+            last_answer.filter(|last| load.writes.is_bounded() && span.contains(last));
+        let length =
+            f64::from((ended_early.unwrap_or(span.end) - span.start).max(1)) / f64::from(SECOND);
+        let rate = |lookups: bool| {
+            let answered = samples.iter().filter(|sample| {
+                (sample.class == Class::Lookup) == lookups
+                    && sample.outcome == Outcome::Answered
+                    && span.contains(&(sample.due + sample.wait))
+            });
+            answered.count() as f64 / length
+        };
+        let lags = round.watched.lags.iter().filter(|sample| span.contains(&sample.at));
+        Self {
+            from_second: seconds.start,
+            seconds: length,
+            offered_a_second,
+            acknowledged_a_second: rate(false),
+            lookups_a_second: rate(true),
+            writes: waits(Class::Write),
+            busy_row_writes: waits(Class::BusyWrite),
+            lookups: waits(Class::Lookup),
+            longest_lag_ms: Waits::of(lags.map(|sample| sample.lag).collect()).longest_ms,
+            failed: count(Outcome::Failed),
+            unsent: count(Outcome::Unsent),
+        }
+    }
+
+    /// The busy row's writes if there were any, or else the ordinary ones.
+    pub fn chief_writes(&self) -> Waits {
+        if self.busy_row_writes.count > 0 { self.busy_row_writes } else { self.writes }
+    }
+
+    /// Which of the main job's limits were missed.
+    pub fn misses(&self) -> Vec<&'static str> {
+        let checks = [
+            (self.writes.p99_ms.max(self.busy_row_writes.p99_ms) > WRITE_LIMIT_MS, "writes"),
+            (self.lookups.p99_ms > LOOKUP_LIMIT_MS, "lookups"),
+            (self.longest_lag_ms > LAG_LIMIT_MS, "lag"),
+            (self.failed > 0, "failures"),
+            (self.unsent > 0, "backlog"),
+        ];
+        checks.into_iter().filter_map(|(missed, limit)| missed.then_some(limit)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::{Record, Watched};
+    use crate::load::{Flow, Plan};
+
+    #[test]
+    fn percentiles_are_by_nearest_rank() {
+        let waits = Waits::of((1..=200).rev().map(|ms| ms * 1000).collect());
+        assert_eq!((waits.median_ms, waits.p99_ms, waits.longest_ms), (100.0, 198.0, 200.0));
+        assert_eq!(Waits::of(Vec::new()), Waits::default());
+    }
+
+    #[test]
+    fn a_stall_counts_where_it_was_due_and_its_answer_where_it_arrived() {
+        let sample = |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome };
+        let samples =
+            vec![sample(10, SECOND, Outcome::Answered), sample(SECOND, 5, Outcome::Unsent)];
+        let round = Round {
+            plan: Plan::example(1, Flow::steady(Some(1), 2)),
+            record: Record { samples, ..Record::default() },
+            watched: Watched::default(),
+            started_at: std::time::UNIX_EPOCH,
+        };
+        let seconds = Figures::timeline(&round);
+        assert_eq!((seconds[0].acknowledged_a_second, seconds[0].misses()), (0.0, vec!["writes"]));
+        assert_eq!((seconds[1].acknowledged_a_second, seconds[1].misses()), (1.0, vec!["backlog"]));
+    }
+}

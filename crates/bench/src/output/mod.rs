@@ -1,0 +1,8 @@
+//! Turning rounds into figures, and figures into a table, JSON and plots.
+
+mod figures;
+mod plot;
+mod report;
+
+pub use figures::{Figures, Waits};
+pub use report::{Report, Timing, Window};

@@ -1,0 +1,284 @@
+//! The results of a sitting, printed as they come and saved at the end.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use serde::Serialize;
+
+use super::{Figures, Waits, plot};
+use crate::args::{Args, Mode};
+use crate::bench::{Bench, Round};
+use crate::cluster::{Cluster, Role};
+use crate::engine::{ErrorCount, Outcome, Wrong};
+use crate::error::{Error, Result};
+use crate::load::Load;
+use crate::load::sql::Dialect;
+
+const JSON_VERSION: u32 = 1;
+
+const HEADINGS: &str = "                                writes a second         write wait, ms   lookups      lookup wait, ms     lag
+                               offered    acked  median     p99 longest  a second  median     p99 longest      ms  limits";
+
+/// A named span of a round's seconds, which gets a line in the table.
+pub type Window<'a> = (&'a str, Range<u32>);
+
+#[derive(Serialize)]
+pub struct Line {
+    pub name: String,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub limits_missed: Vec<&'static str>,
+}
+
+/// Whether the tool itself kept up.
+#[derive(Serialize)]
+struct ToolCost {
+    machines: u32,
+    threads_a_machine: u32,
+    user_micros_a_request: f64,
+    system_micros_a_request: f64,
+    send_delay: Waits,
+}
+
+#[derive(Serialize)]
+pub struct RoundReport {
+    started_unix_ms: u64,
+    load: Load,
+    pub lines: Vec<Line>,
+    answers_checked: usize,
+    wrong: Wrong,
+    /// In the whole round, warm-up included.
+    pub failed: usize,
+    errors: BTreeMap<String, ErrorCount>,
+    connections_lost: u64,
+    hosts_down: Vec<String>,
+    horizon_moves: usize,
+    horizon_error: Option<String>,
+    tool: ToolCost,
+    pub timeline: Vec<Figures>,
+}
+
+/// A case timed one statement after another on a single connection.
+#[derive(Serialize)]
+pub struct Timing {
+    pub name: String,
+    #[serde(flatten)]
+    pub waits: Waits,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    version: u32,
+    mode: Mode,
+    server: Dialect,
+    tls: bool,
+    reading_hosts: usize,
+    seed: u64,
+    preloaded: u32,
+    /// What a search found.
+    pub number: Option<u64>,
+    rounds: Vec<RoundReport>,
+    timings: Vec<Timing>,
+    #[serde(skip)]
+    args: Args,
+}
+
+impl Report {
+    /// Fails now, not after the run, if the outputs cannot be written.
+    pub fn new(args: &Args, cluster: &Cluster) -> Result<Self> {
+        if let Some(folder) = &args.plots {
+            fs::create_dir_all(folder).map_err(|error| Error::file(folder, error))?;
+        }
+        if let Some(path) = &args.json {
+            fs::File::create(path).map_err(|error| Error::file(path, error))?;
+        }
+        Ok(Self {
+            version: JSON_VERSION,
+            mode: args.mode,
+            server: cluster.dialect,
+            tls: cluster.encrypted,
+            reading_hosts: cluster.hosts(Role::Auditor).len(),
+            seed: 0,
+            preloaded: 0,
+            number: None,
+            rounds: Vec::new(),
+            timings: Vec::new(),
+            args: args.clone(),
+        })
+    }
+
+    pub fn begin(&mut self, bench: &Bench) {
+        (self.seed, self.preloaded) = (bench.marks.seed, bench.marks.preloaded);
+        let Args { connections, auditors, zipf, .. } = self.args;
+        let (server, tls) = (self.server, if self.tls { "TLS" } else { "no TLS" });
+        println!(
+            "{server:?}, {} reading hosts, {tls}; {} prescriptions preloaded; \
+             {connections} writing connections, {auditors} auditors, exponent {zipf}\n\n{HEADINGS}",
+            self.reading_hosts, self.preloaded,
+        );
+    }
+
+    /// Prints and keeps a round. Fails if any of its answers was wrong.
+    pub fn add(&mut self, round: Round, windows: &[Window<'_>]) -> Result<&RoundReport> {
+        let report = RoundReport::new(round, windows, self.args.tolerate_down);
+        report.print(self.args.timeline);
+        let verdict = verdict(&report.wrong);
+        self.rounds.push(report);
+        verdict.map(|()| &self.rounds[self.rounds.len() - 1])
+    }
+
+    /// Prints and keeps a timing. Fails if any of its answers was wrong.
+    pub fn add_timing(&mut self, timing: Timing, wrong: &Wrong) -> Result<()> {
+        let Waits { count, median_ms, longest_ms, .. } = timing.waits;
+        println!(
+            "{:<46} median {median_ms:.2} ms, longest {longest_ms:.2} ms, of {count}",
+            timing.name
+        );
+        self.timings.push(timing);
+        verdict(wrong)
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        let checked: usize = self.rounds.iter().map(|round| round.answers_checked).sum();
+        let wrong: u64 = self.rounds.iter().map(|round| round.wrong.count).sum();
+        println!("\n{checked} answers checked, {wrong} wrong");
+        if let Some(last) = self.rounds.last() {
+            let ToolCost { machines, threads_a_machine, send_delay, .. } = last.tool;
+            println!(
+                "the tool, last round: {:.1} us user and {:.1} us system CPU a request on {} threads; \
+                 send delay p99 {:.2} ms, longest {:.2} ms",
+                last.tool.user_micros_a_request,
+                last.tool.system_micros_a_request,
+                machines * threads_a_machine,
+                send_delay.p99_ms,
+                send_delay.longest_ms,
+            );
+        }
+        if let Some(number) = self.number {
+            println!("the number: {number} transactions a second");
+        }
+        if let Some(path) = &self.args.json {
+            let json =
+                serde_json::to_string_pretty(self).map_err(|error| Error::file(path, error))?;
+            fs::write(path, json + "\n").map_err(|error| Error::file(path, error))?;
+        }
+        self.args.plots.as_ref().map_or(Ok(()), |folder| self.draw(folder))
+    }
+
+    fn draw(&self, folder: &Path) -> Result<()> {
+        if let Some(last) = self.rounds.last() {
+            plot::over_time(&folder.join("wait-over-time.svg"), &last.timeline)?;
+        }
+        if self.mode == Mode::Main && self.rounds.len() > 1 {
+            let lines = self.rounds.iter().flat_map(|round| &round.lines);
+            plot::against_load(
+                &folder.join("wait-against-load.svg"),
+                lines.map(|line| &line.figures).collect(),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl RoundReport {
+    fn new(round: Round, windows: &[Window<'_>], tolerate_down: usize) -> Self {
+        let failed =
+            round.record.samples.iter().filter(|sample| sample.outcome == Outcome::Failed).count();
+        let line = |(name, seconds): &Window<'_>| {
+            let figures = Figures::over(&round, seconds.clone());
+            let mut limits_missed = figures.misses();
+            limits_missed
+                .extend((round.watched.down.len() > tolerate_down).then_some("hosts down"));
+            limits_missed.extend(round.watched.horizon_error.is_some().then_some("horizon"));
+            limits_missed.extend((round.record.wrong.count > 0).then_some("WRONG ANSWERS"));
+            Line { name: (*name).into(), figures, limits_missed }
+        };
+        let (lines, timeline) = (windows.iter().map(line).collect(), Figures::timeline(&round));
+        let Round { plan, record, watched, started_at } = round;
+        let sent =
+            record.samples.iter().filter(|sample| sample.outcome != Outcome::Unsent).count().max(1);
+        Self {
+            started_unix_ms: started_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
+                as u64,
+            lines,
+            answers_checked: record.answers.len(),
+            wrong: record.wrong,
+            failed,
+            errors: record.errors,
+            connections_lost: record.connections_lost,
+            hosts_down: watched.down,
+            horizon_moves: watched.moves.len(),
+            horizon_error: watched.horizon_error,
+            tool: ToolCost {
+                machines: plan.machines,
+                threads_a_machine: plan.threads,
+                user_micros_a_request: record.user_cpu_micros as f64 / sent as f64,
+                system_micros_a_request: record.system_cpu_micros as f64 / sent as f64,
+                send_delay: Waits::of(record.send_delays),
+            },
+            load: plan.load,
+            timeline,
+        }
+    }
+
+    fn print(&self, timeline: bool) {
+        for second in self.timeline.iter().filter(|_| timeline) {
+            print_line(&format!("  second {}", second.from_second), second, &second.misses());
+        }
+        for Line { name, figures, limits_missed } in &self.lines {
+            print_line(name, figures, limits_missed);
+            if figures.busy_row_writes.count > 0 && figures.writes.count > 0 {
+                let Waits { median_ms, p99_ms, longest_ms, .. } = figures.writes;
+                println!(
+                    "{:<47}{median_ms:>8.2}{p99_ms:>8.2}{longest_ms:>8.1}",
+                    "  its other writes"
+                );
+            }
+        }
+        if self.failed > 0 {
+            println!("  {} requests failed", self.failed);
+        }
+        for (code, ErrorCount { count, example }) in &self.errors {
+            println!("  {count} errors with SQLSTATE {code}, such as: {example}");
+        }
+        if self.connections_lost > 0 {
+            println!("  {} connections were lost", self.connections_lost);
+        }
+        if !self.hosts_down.is_empty() {
+            println!("  down for some of the time: {}", self.hosts_down.join(", "));
+        }
+        if let Some(error) = &self.horizon_error {
+            println!("  the horizon did not move: {error}");
+        }
+        self.wrong.examples.iter().for_each(|example| println!("  WRONG: {example}"));
+    }
+}
+
+fn print_line(name: &str, figures: &Figures, missed: &[&str]) {
+    let waits = |waits: Waits| match waits {
+        Waits { count: 0, .. } => format!("{0:>8}{0:>8}{0:>8}", "-"),
+        Waits { median_ms, p99_ms, longest_ms, .. } => {
+            format!("{median_ms:>8.2}{p99_ms:>8.2}{longest_ms:>8.1}")
+        }
+    };
+    println!(
+        "{name:<30}{:>8}{:>9.0}{}{:>10.0}{}{:>8.0}  {}",
+        figures.offered_a_second.map_or("closed".into(), |rate| rate.to_string()),
+        figures.acknowledged_a_second,
+        waits(figures.chief_writes()),
+        figures.lookups_a_second,
+        waits(figures.lookups),
+        figures.longest_lag_ms,
+        if missed.is_empty() { "met".into() } else { format!("missed: {}", missed.join(", ")) },
+    );
+}
+
+fn verdict(wrong: &Wrong) -> Result<()> {
+    match wrong.examples.first() {
+        Some(first) => Err(Error::WrongAnswers { count: wrong.count, first: first.clone() }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,110 @@
+//! Creating the tables and filling them with multi-row `INSERT`s from many connections.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread;
+
+use crate::cluster::Cluster;
+use crate::engine::Ack;
+use crate::error::{Error, Result, code};
+use crate::load::sql::{self, Dialect, PRESCRIPTION_TYPES};
+use crate::load::{Position, Prescription, Rows, Rx, Serial, Write, WriteKind};
+use crate::pg::{Connection, Reply};
+
+const BATCH_ROWS: u32 = 500;
+const CONNECTIONS: usize = 24;
+const ATTEMPTS: u32 = 20;
+
+pub fn drop_tables(cluster: &Cluster) -> Result<()> {
+    let mut admin = cluster.admin(0)?;
+    let history = (cluster.dialect == Dialect::Postgres).then_some(sql::POSTGRES_DROP_HISTORY);
+    history.into_iter().chain(sql::DROP_TABLES).try_for_each(|sql| admin.execute(sql).map(drop))
+}
+
+/// Creates the tables, which must not exist, with prescriptions `0..count`.
+pub fn preload(cluster: &Cluster, rows: &Rows, count: u32) -> Result<Vec<Ack>> {
+    let mut admin = cluster.admin(0)?;
+    sql::TABLES.iter().try_for_each(|sql| admin.execute(sql).map(drop))?;
+    if cluster.dialect == Dialect::Postgres {
+        admin.execute(sql::POSTGRES_BEFORE_PRELOAD)?;
+    }
+    let next = &AtomicU32::new(0);
+    let loaded: Result<Vec<_>> = thread::scope(|scope| {
+        let load = |turn| {
+            // One failure stops the other connections too.
+            move || {
+                load_batches(cluster, rows, turn, next, count)
+                    .inspect_err(|_| next.store(count, Ordering::Relaxed))
+            }
+        };
+        let threads: Vec<_> = (0..CONNECTIONS).map(|turn| scope.spawn(load(turn))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a loader panicked")).collect()
+    });
+    let batches = loaded?.into_iter().flatten();
+    if cluster.dialect == Dialect::Postgres {
+        sql::POSTGRES_HISTORY.iter().try_for_each(|sql| admin.execute(sql).map(drop))?;
+    }
+    Ok(batches
+        .flat_map(|(batch, position)| batch.map(move |rx| prescribed(Rx(rx), position)))
+        .collect())
+}
+
+fn load_batches(
+    cluster: &Cluster,
+    rows: &Rows,
+    turn: usize,
+    next: &AtomicU32,
+    count: u32,
+) -> Result<Vec<(Range<u32>, Position)>> {
+    let mut connection = cluster.admin(turn)?;
+    let mut prepared = None;
+    let mut loaded = Vec::new();
+    loop {
+        let first = next.fetch_add(BATCH_ROWS, Ordering::Relaxed);
+        let batch = first..count.min(first + BATCH_ROWS);
+        if batch.is_empty() {
+            return Ok(loaded);
+        }
+        if prepared.replace(batch.len()) != Some(batch.len()) {
+            prepare_batch(&mut connection, batch.len(), "")?;
+        }
+        let mut attempts = 0..ATTEMPTS;
+        while let Err(error) = insert_batch(&mut connection, rows, batch.clone()) {
+            let wrote_nothing =
+                matches!(error.code(), Some(code::WAITED_TOO_LONG | code::CONFLICT));
+            if !wrote_nothing || attempts.next().is_none() {
+                return Err(error);
+            }
+        }
+        loaded.push(match cluster.dialect {
+            Dialect::Daybook => (batch, connection.position()),
+            Dialect::Postgres => (batch, Position(1)),
+        });
+    }
+}
+
+/// Prepares what [`insert_batch`] runs for batches of `length` rows.
+pub fn prepare_batch(connection: &mut Connection, length: usize, suffix: &str) -> Result<()> {
+    let sql = sql::insert("prescriptions", length, PRESCRIPTION_TYPES.len()) + suffix;
+    connection.prepare(&batch_name(length), &sql, &PRESCRIPTION_TYPES.repeat(length))
+}
+
+pub fn insert_batch(connection: &mut Connection, rows: &Rows, batch: Range<u32>) -> Result<Reply> {
+    let prescriptions: Vec<_> =
+        batch.map(|rx| rows.prescription(Rx(rx), 0, Serial::ORIGINAL)).collect();
+    let cells: Vec<_> = prescriptions.iter().flat_map(Prescription::cells).collect();
+    let reply = connection.call(&batch_name(prescriptions.len()), &cells)?;
+    if reply.affected != prescriptions.len() as u64 {
+        let (sent, affected) = (prescriptions.len(), reply.affected);
+        return Err(Error::Protocol(format!("an INSERT of {sent} rows reported {affected}")));
+    }
+    Ok(reply)
+}
+
+pub fn prescribed(rx: Rx, position: Position) -> Ack {
+    Ack { write: Write { serial: Serial::ORIGINAL, rx, kind: WriteKind::Prescribe }, position }
+}
+
+fn batch_name(length: usize) -> String {
+    format!("batch{length}")
+}
