@@ -231,3 +231,6 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
         .map(|(nodes, what, remedy)| advice(format!("{what} {}.", list(&nodes)), remedy))
         .collect()
 }
+
+#[cfg(test)]
+mod tests;

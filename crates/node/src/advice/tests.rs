@@ -1,0 +1,120 @@
+use super::*;
+use crate::report::{LogReport, ProjectionReport, Rebuild, RoleReport};
+
+/// Five log replicas led by `log1`, and `proj1` at index 5.
+fn healthy() -> Survey {
+    let process = Process {
+        generation: 1,
+        certificate_expires: 100 * DAY,
+        disk_free_bytes: 50 << 30,
+        disk_total_bytes: 100 << 30,
+        ..Process::default()
+    };
+    let report = |name: &str, role| Report {
+        name: name.parse().unwrap(),
+        state: NodeState::Serving,
+        problem: None,
+        role,
+        process: Some(process.clone()),
+    };
+    let log = |number| {
+        let (commit_position, last_position) = (Some(900), Some(900));
+        let (leader, term) = (number == 1, Some(1));
+        let log = LogReport {
+            leader,
+            commit_position,
+            last_position,
+            term,
+            confirmed: true,
+            keeps_marker: true,
+        };
+        report(&format!("log{number}"), RoleReport::Log(log))
+    };
+    let projection = report("proj1", RoleReport::Projection(ProjectionReport::default()));
+    Survey { nodes: (1..=5).map(log).chain([projection]).collect() }
+}
+
+fn stop(node: &mut Report) {
+    (node.state, node.process) = (NodeState::Down, None);
+    node.role = RoleReport::Log(LogReport::default());
+}
+
+fn unconfirm(node: &mut Report, last: u64) {
+    node.state = NodeState::Recovering;
+    node.role = RoleReport::Log(LogReport {
+        last_position: Some(last),
+        keeps_marker: true,
+        ..LogReport::default()
+    });
+}
+
+fn wrongs(survey: &Survey) -> Vec<String> {
+    advise(survey, 1).into_iter().map(|advice| advice.wrong).collect()
+}
+
+#[test]
+fn each_lost_log_replica_makes_the_advice_more_urgent() {
+    let mut survey = healthy();
+    assert_eq!(wrongs(&survey), [""; 0]);
+    stop(&mut survey.nodes[4]);
+    assert_eq!(wrongs(&survey), ["log5 is down."]);
+    stop(&mut survey.nodes[3]);
+    assert_eq!(
+        wrongs(&survey),
+        ["log4 and log5 are down. Writes stop if one more log replica does."]
+    );
+    stop(&mut survey.nodes[2]);
+    assert_eq!(wrongs(&survey)[0], "Writes are stopped: 2 of 5 log replicas run, and 3 must.");
+}
+
+#[test]
+fn after_reboots_it_asks_for_the_missing_replica_and_warns_against_a_blank() {
+    let mut survey = healthy();
+    survey.nodes[..4].iter_mut().for_each(|node| unconfirm(node, 900));
+    stop(&mut survey.nodes[4]);
+    let Advice { wrong, remedy } = advise(&survey, 1).remove(0);
+    assert!(wrong.contains("all 5 must take part"), "{wrong}");
+    assert!(remedy.starts_with("Start log5") && remedy.contains("really lost"), "{remedy}");
+}
+
+#[test]
+fn three_blank_disks_call_for_a_restore() {
+    let mut survey = healthy();
+    survey.nodes[..3].iter_mut().for_each(|node| unconfirm(node, 0));
+    assert!(advise(&survey, 1)[0].remedy.contains("daybook restore"));
+}
+
+#[test]
+fn a_rebuild_shows_its_progress() {
+    let mut survey = healthy();
+    let donor = "proj2".parse().unwrap();
+    let rebuild = Some(Rebuild {
+        donor,
+        copied_bytes: 5 << 20,
+        total_bytes: 80 << 20,
+        seconds_left: Some(9),
+    });
+    survey.nodes[5].state = NodeState::Recovering;
+    survey.nodes[5].role =
+        RoleReport::Projection(ProjectionReport { rebuild, ..Default::default() });
+    assert!(
+        wrongs(&survey)[0].starts_with("proj1 is copying proj2's files: 5 of 80 MiB, about 9 s")
+    );
+}
+
+#[test]
+fn trouble_that_is_still_to_come_is_named() {
+    let mut survey = healthy();
+    let mut processes = survey.nodes.iter_mut().flat_map(|node| &mut node.process);
+    processes.next().unwrap().disk_free_bytes = 1 << 20;
+    processes.next().unwrap().certificate_expires = 29 * DAY;
+    processes.next().unwrap().clock = 600;
+    processes.next().unwrap().unreachable = vec!["log1".parse().unwrap()];
+    let expected = [
+        "log4 runs, but cannot reach log1.",
+        "Little disk space is left on log1.",
+        "A certificate expires within 30 days on log2.",
+        "The clock is more than 30 s from the others' on log3.",
+    ];
+    assert_eq!(wrongs(&survey), expected);
+}
