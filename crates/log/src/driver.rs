@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use daybook_format::LogId;
-use daybook_format::protocol::{FromLog, ToLog};
+use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
 
+use crate::job::Work;
+use crate::message::{Found, Message};
+use crate::storage::Reader;
 use crate::{Done, Job, PeerMessage};
 
 /// The longest that a driver should leave between steps.
@@ -49,4 +52,37 @@ pub enum Effect {
     /// Call [`Job::run`] on any thread, and pass the result back as [`Input::Done`].
     /// Jobs may run in any order and at once, but none may be dropped.
     Run(Job),
+}
+
+/// The effects of the step in progress. None leaves before the marker is written.
+#[derive(Debug, Default)]
+pub(crate) struct Outbox(pub Vec<Effect>);
+
+impl Outbox {
+    pub fn peer(&mut self, to: LogId, message: Message) {
+        self.0.push(Effect::SendPeer { to, message: PeerMessage(message) });
+    }
+
+    pub fn client(&mut self, to: ClientId, message: FromLog) {
+        self.0.push(Effect::SendClient { to, message });
+    }
+
+    /// Answers a query or a fetch with its entries, or says that they cannot be read.
+    pub fn answer(&mut self, reader: Reader, stretch: Option<Stretch>) {
+        match reader {
+            Reader::Query { client, ask } => {
+                let answer = stretch.map_or(Answer::Unavailable, Answer::Entries);
+                self.client(client, FromLog::Answer { ask, answer });
+            }
+            Reader::Fetch { peer, ask } => {
+                let found = stretch.map_or(Found::Damaged, Found::Entries);
+                self.peer(peer, Message::Fetched { ask, found });
+            }
+            _ => unreachable!("{reader:?} asked no question"),
+        }
+    }
+
+    pub fn run(&mut self, work: Work) {
+        self.0.push(Effect::Run(Job(Box::new(work))));
+    }
 }

@@ -1,0 +1,90 @@
+//! What every role of a running replica shares, and the quorum rule.
+
+use daybook_format::probe::planted;
+use daybook_format::{Incarnation, LogId, Now, Position, Term};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Config;
+use crate::driver::Outbox;
+use crate::message::{Message, Says};
+use crate::standing::Standing;
+use crate::storage::Storage;
+
+#[derive(Debug)]
+pub struct Core {
+    pub config: Config,
+    pub rng: ChaCha8Rng,
+    pub now: Now,
+    pub storage: Storage,
+    pub me: Standing,
+    pub out: Outbox,
+}
+
+/// A replica, as it last described itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Member {
+    pub id: LogId,
+    pub incarnation: Incarnation,
+    pub confirmed: bool,
+}
+
+/// Whether a planted bug takes incarnations out of the protocol.
+pub fn ignores_incarnations() -> bool {
+    planted("plain-raft") || planted("catch-up-then-vote")
+}
+
+impl Core {
+    pub fn term(&self) -> Term {
+        self.me.vote.term
+    }
+
+    pub fn member(&self) -> Member {
+        Member {
+            id: self.config.id,
+            incarnation: self.me.incarnation,
+            confirmed: self.me.confirmed,
+        }
+    }
+
+    pub fn say(&mut self, to: LogId, says: Says) {
+        self.out
+            .peer(to, Message::Raft { term: self.term(), incarnation: self.me.incarnation, says });
+    }
+
+    /// How far this replica may claim to hold the log.
+    pub fn held(&self) -> Position {
+        if planted("ack-before-sync") { self.storage.last() } else { self.storage.durable() }
+            .position
+    }
+
+    /// Whether this log has named a later incarnation of that replica.
+    pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
+        self.storage.roster.has_retired(id, incarnation)
+            && !(ignores_incarnations() || planted("no-last-incarnation-check"))
+    }
+
+    /// A replica counts if it is confirmed, under the incarnation that this log named last.
+    pub fn counts(&self, member: Member) -> bool {
+        let is_current = self.storage.roster.current(member.id) == Some(member.incarnation);
+        member.confirmed
+            && (is_current || ignores_incarnations() || planted("no-last-incarnation-check"))
+    }
+
+    /// A majority that counts, or every replica. `members` has each at most once.
+    pub fn is_quorum(&self, members: impl Iterator<Item = Member>) -> bool {
+        let (mut present, mut counted) = (0, 0);
+        for member in members {
+            counted += usize::from(self.counts(member));
+            present += usize::from(!self.has_retired(member.id, member.incarnation));
+        }
+        counted >= self.config.majority() || present == self.config.replicas
+    }
+
+    /// Confirms this replica if it may be, given that its disk has the leader's log up to `held`.
+    pub fn confirm_if_ready(&mut self, held: Position) {
+        let (term, roster_at) = self.me.must_hold;
+        let named_at = self.storage.roster.named_at(self.config.id, self.me.incarnation);
+        let is_named = named_at.is_some_and(|at| at <= self.storage.commit().min(held));
+        self.me.confirmed |= is_named && term == self.term() && held >= roster_at;
+    }
+}

@@ -1,0 +1,216 @@
+//! Making and reading a replica's folder while no replica runs on it.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::protocol::Stretch;
+use daybook_format::{
+    Batch, BatchBuilder, Body, ClusterId, DecodeError, Entry, Header, Incarnation, Kind, Position,
+    Term, Timestamp, Tip,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::storage::Scan;
+use crate::storage::frame::{self, Slice, Stamp};
+use crate::storage::sealed::{Draft, Summary};
+use crate::storage::segment::Segment;
+use crate::storage::vote::{self, Vote};
+use crate::{LogError, MAX_REPLICAS, Sizes};
+
+/// The entry that starts a cluster. Give every replica's folder the same one.
+#[derive(Clone, Copy, Debug)]
+pub struct Genesis<'a> {
+    pub cluster: ClusterId,
+    pub replicas: usize,
+    pub time: Timestamp,
+    /// An encoded [`daybook_format::Body`].
+    pub body: &'a [u8],
+}
+
+/// Writes a new cluster's log into an empty folder, durably, and returns its tip.
+pub fn create(disk: Arc<dyn Disk>, genesis: Genesis<'_>, sizes: Sizes) -> Result<Tip, LogError> {
+    LogBuilder::new(disk, sizes)?.finish(genesis)
+}
+
+/// The name of one of a log replica's files, if the folder has any.
+fn any_log_file(disk: &dyn Disk) -> Result<Option<String>, LogError> {
+    let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
+    Ok(names.into_iter().find(|name| name == vote::FILE || Segment::from_name(name).is_some()))
+}
+
+/// Builds a restored cluster's log in an empty folder: old entries from position 1, then a genesis.
+/// After an error, empty the folder and start again.
+#[derive(Debug)]
+pub struct LogBuilder {
+    disk: Arc<dyn Disk>,
+    sizes: Sizes,
+    summary: Summary,
+    /// The entries after `block_before`.
+    block: BatchBuilder,
+    block_before: Tip,
+    /// With the size of its entries before compression.
+    draft: Option<(Draft, usize)>,
+}
+
+impl LogBuilder {
+    pub fn new(disk: Arc<dyn Disk>, sizes: Sizes) -> Result<Self, LogError> {
+        if let Some(file) = any_log_file(&*disk)? {
+            return Err(LogError::NotEmpty { file });
+        }
+        let (summary, block) = (Summary::default(), BatchBuilder::default());
+        Ok(Self { disk, sizes, summary, block, block_before: Tip::ORIGIN, draft: None })
+    }
+
+    /// Adds the next entries, and returns the tip after them.
+    pub fn append(&mut self, entries: &Batch) -> Result<Tip, LogError> {
+        for entry in entries.entries() {
+            let after = self.summary.tip.position;
+            let added = entry.and_then(|entry| self.add(entry));
+            added.map_err(|source| LogError::BadEntries { after, source })?;
+            if self.block.len_bytes() >= self.sizes.block_bytes {
+                self.write_block(self.sizes.segment_bytes)?;
+            }
+        }
+        Ok(self.summary.tip)
+    }
+
+    fn add(&mut self, entry: &[u8]) -> Result<(), DecodeError> {
+        let (header, summary) = (Entry::decode(entry)?.header, &mut self.summary);
+        if header.position != summary.tip.position.next() {
+            return Err(DecodeError::Invalid("entry position"));
+        }
+        summary.roster.record(header.position, &header.kind);
+        summary.tip = summary.tip.extend(entry);
+        (summary.term, summary.time) = (header.term, header.time);
+        self.block.push(entry);
+        Ok(())
+    }
+
+    fn take_block(&mut self) -> Stretch {
+        let before = std::mem::replace(&mut self.block_before, self.summary.tip);
+        Stretch { before, entries: self.block.finish(), after: self.summary.tip }
+    }
+
+    /// Writes the gathered entries, and seals the segment if it then has `seal_bytes` of them.
+    fn write_block(&mut self, seal_bytes: usize) -> Result<(), LogError> {
+        let block = self.take_block();
+        if !block.entries.is_empty() {
+            let (draft, bytes) = match &mut self.draft {
+                Some(draft) => draft,
+                none => none.insert((Draft::new(self.disk.clone(), block.before.position)?, 0)),
+            };
+            *bytes += block.entries.0.len();
+            draft.add(block)?;
+        }
+        match self.draft.take_if(|(_, bytes)| *bytes >= seal_bytes) {
+            Some((draft, _)) => draft.finish(self.summary.roster.clone()),
+            None => Ok(()),
+        }
+    }
+
+    /// Appends the genesis, makes everything durable and returns the tip.
+    pub fn finish(mut self, genesis: Genesis<'_>) -> Result<Tip, LogError> {
+        if !(1..=MAX_REPLICAS).contains(&genesis.replicas) {
+            return Err(LogError::BadShape { id: 1, replicas: genesis.replicas });
+        }
+        self.write_block(0)?;
+        let after = self.summary.tip.position;
+        let entry = Body::decode(genesis.body).map(|_| self.genesis_entry(&genesis));
+        let added = entry.and_then(|entry| self.add(&entry));
+        added.map_err(|source| LogError::BadEntries { after, source })?;
+
+        let segment = Segment::open(after, xxh3_64_with_seed(&genesis.cluster.0, u64::MAX) | 1);
+        let (name, block, term) = (segment.name(), self.take_block(), self.summary.term);
+        let stamp = Stamp { synced_bytes: 0, term, commit: block.after.position };
+        let mut bytes = Vec::new();
+        frame::encode(&mut bytes, segment.salt(), 0, stamp, Slice::of(&block));
+        bytes.resize(bytes.len().max(self.sizes.first_segment_bytes), 0);
+        self.disk.replace(&name, &bytes).map_err(LogError::io("write", &name))?;
+        vote::save(&*self.disk, genesis.cluster, Vote { term, choice: None })?;
+        Ok(block.after)
+    }
+
+    /// No process ever runs as the incarnations named here: each draws its own.
+    fn genesis_entry(&self, genesis: &Genesis<'_>) -> Vec<u8> {
+        let incarnation = |id| Incarnation(xxh3_64_with_seed(&genesis.cluster.0, id));
+        let roster = (0..genesis.replicas as u64).map(incarnation).collect();
+        let header = Header {
+            position: self.summary.tip.position.next(),
+            term: Term(self.summary.term.0 + 1),
+            time: genesis.time.max(self.summary.time),
+            kind: Kind::Genesis { cluster: genesis.cluster, roster },
+        };
+        let mut entry = Vec::new();
+        header.encode(&mut entry);
+        entry.extend_from_slice(genesis.body);
+        entry
+    }
+}
+
+/// Reads a stopped replica's folder, and changes nothing in it.
+#[derive(Debug)]
+pub struct LogReader {
+    scan: Scan,
+}
+
+impl LogReader {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
+        Ok(Self { scan: Scan::of(disk, &Sizes::default())? })
+    }
+
+    /// Whether a folder holds a log replica's files.
+    pub fn recognises(disk: &dyn Disk) -> Result<bool, LogError> {
+        Ok(any_log_file(disk)?.is_some())
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.scan.cluster
+    }
+
+    /// How far the log is known to be committed. Later entries may or may not be.
+    pub fn committed(&self) -> Position {
+        self.scan.commit
+    }
+
+    pub fn last(&self) -> Tip {
+        self.scan.last
+    }
+
+    /// About a megabyte from the start of `after + 1..=last`.
+    pub fn entries(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        if last > self.last().position {
+            return Err(LogError::PastEnd { requested: last, last: self.last().position });
+        }
+        self.scan.catalog.read(after, last, Sizes::default().message_bytes)
+    }
+
+    /// Decodes every entry and recomputes the chain. The error names the first damage.
+    ///
+    /// Damage to the very last write looks like a write that a power cut tore, and only ends the
+    /// log early. A clean stop, or half a second without writes, puts an empty frame after it.
+    pub fn verify(&self) -> Result<Tip, LogError> {
+        let (catalog, mut tip) = (&self.scan.catalog, Tip::ORIGIN);
+        while let Some(segment) = catalog.find(tip.position.next()) {
+            let stretch =
+                catalog.read(tip.position, segment.last, Sizes::default().message_bytes)?;
+            for entry in stretch.entries.entries() {
+                let position = tip.position.next();
+                let is_sound = |bytes: &&[u8]| {
+                    Entry::decode(bytes).is_ok_and(|it| it.header.position == position)
+                };
+                tip = tip
+                    .extend(entry.ok().filter(is_sound).ok_or_else(|| segment.damaged(position))?);
+            }
+            if tip != stretch.after {
+                return Err(segment.damaged(stretch.before.position.next()));
+            }
+        }
+        if self.cluster().is_none() {
+            return Err(LogError::Damaged { position: Position::ORIGIN, file: vote::FILE.into() });
+        }
+        match catalog.open.front().filter(|_| tip == Tip::ORIGIN) {
+            Some(segment) if segment.used_bytes() == 0 => Err(segment.damaged(tip.position.next())),
+            _ => Ok(tip),
+        }
+    }
+}

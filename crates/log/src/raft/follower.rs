@@ -1,0 +1,129 @@
+//! Following one term's leader: matching its log by position and hash, and acknowledging.
+
+use bytes::Bytes;
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::Stretch;
+use daybook_format::{Batch, Incarnation, LogId, Position, Tip};
+
+use crate::LogError;
+use crate::core::Core;
+use crate::message::{Ack, Append, Rewind, Says};
+
+/// Made anew for each term.
+#[derive(Debug, Default)]
+pub struct Follower {
+    leader: Option<(LogId, Incarnation)>,
+    /// This log is known to equal the leader's up to here. No commit point is taken past it,
+    /// because what lies beyond may be an old leader's.
+    matched: Position,
+    leader_commit: Position,
+    round: u64,
+    /// The pieces so far of the batch that ends at this tip.
+    pieces: Option<(Tip, Vec<u8>)>,
+    rewind: Option<Rewind>,
+    owes_ack: bool,
+    /// What the last acknowledgement said: durable, confirmed and stalled.
+    reported: (Position, bool, bool),
+}
+
+impl Follower {
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        leader: (LogId, Incarnation),
+        append: Append,
+    ) -> Result<(), LogError> {
+        self.leader = Some(leader);
+        self.owes_ack |= append.round > self.round;
+        self.round = self.round.max(append.round);
+        self.leader_commit = self.leader_commit.max(append.commit);
+        core.me.must_hold = core.me.must_hold.max((core.term(), append.roster_at));
+        let attempt = append.attempt;
+        if append.after.position > self.matched
+            && let Some(after) = self.join(core, append)?
+        {
+            self.rewind = Some(Rewind { attempt, after });
+        }
+        core.storage.commit_to(self.leader_commit.min(self.matched));
+        Ok(())
+    }
+
+    /// Takes an append's entries, or says from where the leader should send instead.
+    fn join(&mut self, core: &mut Core, append: Append) -> Result<Option<Position>, LogError> {
+        let Append { before, after, .. } = append;
+        let (commit, last) = (core.storage.commit(), core.storage.last().position);
+        match core.storage.tail.tip_at(before.position) {
+            Some(tip) if tip == before => {}
+            Some(_) if before.position <= commit => {
+                return Err(LogError::Forked { position: before.position });
+            }
+            None if before.position > last => return Ok(Some(last)),
+            _ => {
+                reached("log-append-mismatch");
+                return Ok(Some(commit.max(self.matched)));
+            }
+        }
+        self.matched = self.matched.max(before.position);
+        let (offset, expected) = (append.piece_offset, append.batch_bytes);
+        match self.assemble(append) {
+            Some(bytes)
+                if core.storage.accept(&Stretch {
+                    before,
+                    entries: Batch(bytes.clone()),
+                    after,
+                })? =>
+            {
+                self.matched = after.position;
+            }
+            None if self.pieces.as_ref().is_some_and(|(tip, bytes)| {
+                *tip == after && (offset..expected).contains(&bytes.len())
+            }) =>
+            {
+                self.owes_ack = true;
+            }
+            _ => return Ok(Some(before.position)),
+        }
+        Ok(None)
+    }
+
+    /// The whole batch, once its last piece has come.
+    fn assemble(&mut self, append: Append) -> Option<Bytes> {
+        if append.piece.len() == append.batch_bytes {
+            return Some(append.piece);
+        }
+        reached("log-append-in-pieces");
+        if append.piece_offset == 0 {
+            self.pieces = Some((append.after, Vec::new()));
+        }
+        let (tip, bytes) = self.pieces.as_mut()?;
+        if *tip == append.after && bytes.len() == append.piece_offset {
+            bytes.extend_from_slice(&append.piece);
+        }
+        let whole = self
+            .pieces
+            .take_if(|(tip, bytes)| *tip == append.after && bytes.len() == append.batch_bytes);
+        whole.map(|(_, bytes)| bytes.into())
+    }
+
+    /// Acknowledges, if there is news. Entries are acknowledged only once they are synced.
+    pub fn advance(&mut self, core: &mut Core) {
+        let Some((leader, to)) = self.leader else { return };
+        let durable = core.held().min(self.matched);
+        core.confirm_if_ready(durable);
+        core.me.confirmed |= planted("catch-up-then-vote")
+            && self.matched > Position::ORIGIN
+            && durable >= self.leader_commit;
+        let confirmed = core.me.confirmed;
+        // A refill must not outrun sealing, or it would need room for the log uncompressed.
+        let stalled = core.storage.is_stalled() || (!confirmed && core.storage.is_sealing_behind());
+        let (rewind, report) = (self.rewind.take(), (durable, confirmed, stalled));
+        if std::mem::take(&mut self.owes_ack) || rewind.is_some() || report != self.reported {
+            self.reported = report;
+            let (round, clock) = (self.round, core.now.wall);
+            core.say(
+                leader,
+                Says::Ack(Ack { to, round, durable, rewind, confirmed, stalled, clock }),
+            );
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Leading one term: committing, confirming reads, and knowing when to stop.
+
+use std::collections::VecDeque;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::{FromLog, Leadership, Stretch, ToLog};
+use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp};
+
+use super::clock::{Clock, Reading};
+use super::election::Voter;
+use super::progress::{Notice, Progress, Report};
+use crate::ClientId;
+use crate::core::{Core, Member};
+use crate::message::{Ack, Says};
+use crate::serve::{Desk, Pen};
+
+/// Asks beyond this many are dropped, as if lost.
+const MAX_WAITING_ASKS: usize = 1 << 16;
+
+#[derive(Debug)]
+pub struct Leader {
+    /// This term's first entry. No earlier one commits by being counted.
+    first: Position,
+    /// The last roster entry, and the first round to announce it.
+    roster_at: Position,
+    roster_round: u64,
+    /// What happens now is announced in this round or a later one.
+    round: u64,
+    /// Whether `round` has been sent, so that an answer to it may predate what happens now.
+    is_round_sent: bool,
+    heartbeat_at: Time,
+    followers: Vec<Progress>,
+    /// Asks for a fresh commit point, each with the round that must be answered first.
+    asks: VecDeque<(u64, ClientId, u64)>,
+    clock: Clock,
+    pen: Pen,
+    desk: Desk,
+    /// While handing over, when to give up.
+    handover_ends: Option<Time>,
+    next_handover: Time,
+    pub excused_until: Time,
+}
+
+impl Leader {
+    pub fn new(core: &mut Core, voters: &[Voter]) -> Self {
+        let (last, now) = (core.storage.last().position, core.now.time);
+        let mut clock = Clock::default();
+        let mut follow = |id| {
+            let voter = voters.iter().find(|voter| voter.member.id == id);
+            let voter = voter.filter(|it| !core.has_retired(id, it.member.incarnation))?;
+            clock.hear(id, voter.clock);
+            let (member, durable) = (voter.member, Position::ORIGIN);
+            Some(Report { member, round: 0, durable, stalled: false, heard_at: now })
+        };
+        let mut leader = Self {
+            first: last.next(),
+            roster_at: last.next(),
+            roster_round: 1,
+            round: 1,
+            is_round_sent: false,
+            heartbeat_at: now,
+            followers: core.config.peers().map(|id| Progress::new(id, follow(id), last)).collect(),
+            asks: VecDeque::new(),
+            clock,
+            pen: Pen::default(),
+            desk: Desk::new(last, &core.config.sizes),
+            handover_ends: None,
+            next_handover: now + core.config.timing.election,
+            excused_until: now,
+        };
+        leader.append_roster(core);
+        leader
+    }
+
+    /// Tells the projections that were writing here to look elsewhere.
+    pub fn end(self, core: &mut Core) {
+        core.storage.tail.close();
+        let mut clients: Vec<_> =
+            self.desk.clients().chain(self.asks.iter().map(|ask| ask.1)).collect();
+        clients.sort();
+        clients.dedup();
+        let leadership = Leadership { term: core.term(), leader: None };
+        clients
+            .into_iter()
+            .for_each(|client| core.out.client(client, FromLog::NotLeader(leadership)));
+    }
+
+    /// A round that has not been sent yet.
+    fn fresh_round(&mut self) -> u64 {
+        self.round += u64::from(std::mem::take(&mut self.is_round_sent));
+        self.round
+    }
+
+    fn time(&self, core: &Core) -> Timestamp {
+        self.clock.read(core.now).max(core.storage.last_time)
+    }
+
+    /// Names every replica: as it has answered in this term, or else as it was named before.
+    fn append_roster(&mut self, core: &mut Core) {
+        let name = |id| {
+            let answered = self.reports(core).find(|report| report.member.id == id);
+            answered.map(|report| report.member.incarnation).or(core.storage.roster.current(id))
+        };
+        let names = (0..core.config.replicas as u8).map(LogId).map(name).collect();
+        self.pen.time = self.time(core);
+        self.roster_at = self.pen.append(core, Kind::Roster(names), Body::EMPTY);
+        self.roster_round = self.fresh_round();
+        core.me.must_hold = (core.term(), self.roster_at);
+    }
+
+    /// The followers that have answered, and this replica.
+    fn reports<'a>(&'a self, core: &Core) -> impl Iterator<Item = Report> + Clone + use<'a> {
+        let own = Report {
+            member: core.member(),
+            round: self.round,
+            durable: core.held(),
+            stalled: core.storage.is_stalled(),
+            heard_at: core.now.time,
+        };
+        self.followers.iter().filter_map(|follower| follower.report).chain([own])
+    }
+
+    fn has_quorum(&self, core: &Core, test: impl Fn(&Report) -> bool) -> bool {
+        core.is_quorum(self.reports(core).filter(test).map(|report| report.member))
+    }
+
+    pub fn take_ack(&mut self, core: &mut Core, id: LogId, incarnation: Incarnation, ack: Ack) {
+        let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else {
+            return;
+        };
+        follower.take_ack(core, Member { id, incarnation, confirmed: ack.confirmed }, &ack);
+        self.clock.hear(id, Reading::new(core.now.time, ack.clock));
+        let answered = follower.report.map(|report| report.member.incarnation);
+        if answered != core.storage.roster.current(id) {
+            reached("log-incarnation-named");
+            self.append_roster(core);
+        }
+    }
+
+    pub fn finish_read(&mut self, core: &Core, id: LogId, stretch: Option<Stretch>) {
+        if let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) {
+            follower.window.finish_read(core, stretch);
+        }
+    }
+
+    /// Handles a message that only the leader can act on.
+    pub fn serve(&mut self, core: &mut Core, client: ClientId, message: ToLog) {
+        if let ToLog::AskCommit { ask } = message {
+            let round = if planted("stale-read-index") { 0 } else { self.fresh_round() };
+            if self.asks.len() < MAX_WAITING_ASKS {
+                self.asks.push_back((round, client, ask));
+            }
+            return;
+        }
+        let with_room = self.reports(core).filter(|report| !report.stalled).count();
+        let is_open = self.handover_ends.is_none() && with_room >= core.config.majority();
+        self.pen.time = self.time(core);
+        self.desk.serve(core, &mut self.pen, client, message, is_open);
+    }
+
+    /// Commits, answers and sends. Returns whether to go on leading.
+    pub fn advance(&mut self, core: &mut Core, is_retiring: bool) -> bool {
+        core.storage.tail.close();
+        self.advance_commit(core);
+        core.confirm_if_ready(core.held());
+        self.answer_asks(core);
+        self.desk.grant_turns(core);
+        let is_heartbeat = core.now.time >= self.heartbeat_at;
+        if is_heartbeat {
+            self.fresh_round();
+        }
+        if !std::mem::replace(&mut self.is_round_sent, true) {
+            self.heartbeat_at = core.now.time + core.config.timing.heartbeat;
+        }
+        let notice =
+            Notice { round: self.round, commit: core.storage.commit(), roster_at: self.roster_at };
+        self.followers.iter_mut().for_each(|follower| follower.send(core, notice));
+        self.hand_over_if_due(core, is_retiring) && self.is_in_touch(core)
+    }
+
+    fn advance_commit(&mut self, core: &mut Core) {
+        let first = if planted("commit-old-term") { Position::ORIGIN } else { self.first };
+        let least = first.max(core.storage.commit().next());
+        let held = self.reports(core).map(|report| report.durable).filter(|&it| it >= least);
+        let commit = held.filter(|&it| self.has_quorum(core, |report| report.durable >= it)).max();
+        core.storage.commit_to(commit.unwrap_or_default());
+        if core.storage.commit() < self.roster_at && self.is_roster_assured(core) {
+            reached("log-roster-committed-by-answers");
+            core.storage.commit_to(self.roster_at);
+        }
+    }
+
+    /// Lets the last roster commit while a blank disk is still filling: a majority holds it, and
+    /// every other replica has promised, by answering, not to count until it holds it too.
+    fn is_roster_assured(&self, core: &Core) -> bool {
+        let holds = |report: &Report| report.durable >= self.roster_at;
+        let promised =
+            |report: &Report| report.round >= self.roster_round && !report.member.confirmed;
+        self.reports(core).filter(holds).count() >= core.config.majority()
+            && self.reports(core).filter(|it| holds(it) || promised(it)).count()
+                == core.config.replicas
+    }
+
+    fn answer_asks(&mut self, core: &mut Core) {
+        if self.asks.is_empty() || core.storage.commit() < self.first {
+            return;
+        }
+        let rounds = self.reports(core).map(|report| report.round);
+        let answered =
+            rounds.filter(|&it| self.has_quorum(core, |report| report.round >= it)).max();
+        let (commit, clock) = (core.storage.commit_tip(), self.time(core));
+        let leader = Leadership { term: core.term(), leader: Some(core.config.id) };
+        while let Some((_, client, ask)) = self.asks.pop_front_if(|ask| Some(ask.0) <= answered) {
+            core.out.client(client, FromLog::Commit { ask, commit, clock, leader });
+        }
+    }
+
+    fn is_live(core: &Core, report: &Report) -> bool {
+        let timing = &core.config.timing;
+        core.now.time.since(report.heard_at) < timing.election + timing.heartbeat * 3
+    }
+
+    /// Whether a quorum still answers, counting those that will be confirmed once they catch up.
+    fn is_in_touch(&self, core: &Core) -> bool {
+        let hopeful = |Report { member, .. }| {
+            let named_at = core.storage.roster.named_at(member.id, member.incarnation);
+            let confirmed =
+                member.confirmed || named_at.is_some_and(|at| at <= core.storage.commit());
+            Member { confirmed, ..member }
+        };
+        let live = self.reports(core).filter(|report| Self::is_live(core, report));
+        let is_in_touch = core.now.time < self.excused_until || core.is_quorum(live.map(hopeful));
+        if !is_in_touch {
+            reached("log-leader-lost-quorum");
+        }
+        is_in_touch
+    }
+
+    /// Passes on the leadership when stopping, or when this disk cannot keep up and another can.
+    /// Returns false once a stopping leader has waited long enough.
+    fn hand_over_if_due(&mut self, core: &mut Core, is_retiring: bool) -> bool {
+        let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
+        let is_struggling =
+            storage.is_full() || storage.unwritten_bytes() >= core.config.sizes.unwritten_bytes / 2;
+        if !is_retiring && !is_struggling {
+            self.handover_ends = None;
+            return true;
+        }
+        let is_fit = |it: &Report| !it.stalled && core.counts(it.member) && Self::is_live(core, it);
+        let reports = self.followers.iter().filter_map(|follower| follower.report);
+        let heir = reports.filter(is_fit).max_by_key(|report| (report.durable, report.round));
+        let is_better = heir.is_some_and(|heir| heir.durable > storage.durable().position);
+        if self.handover_ends.is_none() && (is_retiring || (is_better && now >= self.next_handover))
+        {
+            reached("log-handover");
+            self.handover_ends = Some(now + timing.heartbeat * 4);
+            self.next_handover = now;
+        }
+        let Some(ends) = self.handover_ends else { return true };
+        let last = storage.last().position;
+        if now >= ends || (heir.is_none() && storage.commit() == last) {
+            (self.handover_ends, self.next_handover) = (None, now + timing.election * 2);
+            return !is_retiring;
+        }
+        if let Some(heir) = heir.filter(|it| {
+            it.durable == last && storage.commit() == last && now >= self.next_handover
+        }) {
+            self.next_handover = now + timing.heartbeat;
+            core.say(heir.member.id, Says::TakeOver);
+        }
+        true
+    }
+}

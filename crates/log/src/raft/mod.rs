@@ -1,0 +1,231 @@
+//! Consensus: Raft with pre-vote and check-quorum, and quorums that allow for old disks.
+//!
+//! This file routes messages and changes roles. `docs/log.md` gives the rules and why they hold.
+
+mod clock;
+mod election;
+mod follower;
+mod leader;
+mod progress;
+
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::Leadership;
+use daybook_format::{Incarnation, LogId, Term, Time};
+use rand::Rng;
+
+pub use leader::Leader;
+
+use crate::core::{Core, ignores_incarnations};
+use crate::message::Says;
+use crate::standing::Standing;
+use crate::storage::vote::Vote;
+use crate::{LogError, Role, Trouble};
+use election::Election;
+use follower::Follower;
+
+/// The least time between two new incarnations of one process.
+const REDRAW_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Raft {
+    pub leader: Option<Box<Leader>>,
+    follower: Follower,
+    election: Election,
+    /// Stopping: it will not lead again.
+    pub is_retiring: bool,
+    stepped_at: Time,
+    was_paused: bool,
+    redraw_after: Time,
+}
+
+impl Raft {
+    pub fn new(core: &mut Core) -> Self {
+        Self {
+            leader: None,
+            follower: Follower::default(),
+            election: Election::new(core),
+            is_retiring: false,
+            stepped_at: core.now.time,
+            was_paused: false,
+            redraw_after: core.now.time,
+        }
+    }
+
+    pub fn leadership(&self, core: &Core) -> Leadership {
+        let leader =
+            if self.leader.is_some() { Some(core.config.id) } else { self.election.leader() };
+        Leadership { term: core.term(), leader }
+    }
+
+    pub fn role(&self) -> Role {
+        match self.leader {
+            Some(_) => Role::Leader,
+            None if self.election.is_campaigning() => Role::Candidate,
+            None => Role::Follower,
+        }
+    }
+
+    pub fn trouble(&self, core: &Core) -> Option<Trouble> {
+        self.election.trouble(core)
+    }
+
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        from: LogId,
+        term: Term,
+        incarnation: Incarnation,
+        says: Says,
+    ) -> Result<(), LogError> {
+        if !self.is_heeded(core, from, incarnation, &says) {
+            return Ok(());
+        }
+        if term > core.term() {
+            self.enter_term(core, term);
+        }
+        let is_current = term == core.term();
+        match says {
+            Says::Canvass(canvass) => {
+                let is_leading = self.leader.is_some();
+                self.election.answer(core, (from, incarnation), term, canvass, is_leading);
+            }
+            Says::Ballot(ballot) => {
+                self.election.take_ballot(core, (from, incarnation), is_current, ballot)
+            }
+            Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
+            Says::Append(_) if !is_current => core.say(from, Says::Outdated),
+            _ if !is_current => {}
+            // Two leaders in one term mean that the old-disk rule's bound was passed.
+            Says::Append(append) if self.leader.is_some() => {
+                return Err(LogError::Forked { position: append.roster_at });
+            }
+            Says::Append(append) => {
+                self.election.hear_leader(core, from);
+                self.follower.receive(core, (from, incarnation), append)?;
+            }
+            Says::Ack(ack) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.take_ack(core, from, incarnation, ack);
+                }
+            }
+            Says::TakeOver if self.leader.is_none() && !self.is_retiring => {
+                reached("log-took-over");
+                self.stand(core);
+            }
+            Says::Resigned => self.suspect(core, from),
+            Says::TakeOver | Says::Retired(_) | Says::Outdated => {}
+        }
+        Ok(())
+    }
+
+    /// Votes and acknowledgements count only between the incarnations that they name.
+    fn is_heeded(
+        &self,
+        core: &mut Core,
+        from: LogId,
+        incarnation: Incarnation,
+        says: &Says,
+    ) -> bool {
+        let to = match says {
+            Says::Ballot(_) | Says::Canvass(_) if planted("no-incarnation-in-votes") => {
+                return true;
+            }
+            Says::Ballot(ballot) => Some(ballot.to),
+            Says::Ack(ack) => Some(ack.to),
+            Says::Canvass(_) => None,
+            _ => return true,
+        };
+        if core.has_retired(from, incarnation) {
+            reached("log-retired-incarnation-ignored");
+            if to.is_some() {
+                core.say(from, Says::Retired(incarnation));
+            }
+            return false;
+        }
+        to.is_none_or(|to| to == core.me.incarnation) || ignores_incarnations()
+    }
+
+    /// That peer, if it was the leader, has probably gone.
+    pub fn suspect(&mut self, core: &mut Core, peer: LogId) {
+        self.election.suspect(core, peer);
+    }
+
+    fn enter_term(&mut self, core: &mut Core, term: Term) {
+        core.me.vote = Vote { term, choice: None };
+        self.step_down(core);
+        self.follower = Follower::default();
+        self.election.enter_term(core);
+    }
+
+    fn step_down(&mut self, core: &mut Core) {
+        if let Some(leader) = self.leader.take() {
+            leader.end(core);
+            self.election.wait_for_leader(core);
+        }
+    }
+
+    fn resign(&mut self, core: &mut Core) {
+        if self.leader.is_some() {
+            self.step_down(core);
+            core.config.peers().for_each(|peer| core.say(peer, Says::Resigned));
+        }
+    }
+
+    /// A live process whose incarnation was replaced would be ignored for ever, so it takes another.
+    fn redraw(&mut self, core: &mut Core) {
+        if core.now.time >= self.redraw_after {
+            reached("log-incarnation-redrawn");
+            self.redraw_after = core.now.time + REDRAW_GAP;
+            self.resign(core);
+            core.me = Standing::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
+            self.follower = Follower::default();
+            self.election.enter_term(core);
+        }
+    }
+
+    fn stand(&mut self, core: &mut Core) {
+        self.enter_term(core, Term(core.term().0 + 1));
+        self.election.stand(core);
+    }
+
+    /// Runs the timers, and sends what this step's inputs have made due.
+    pub fn advance(&mut self, core: &mut Core) {
+        self.excuse_pause(core);
+        if core.has_retired(core.config.id, core.me.incarnation) {
+            self.redraw(core);
+        }
+        if self.leader.is_none() {
+            self.follower.advance(core);
+            self.campaign(core);
+        }
+        if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
+            self.resign(core);
+        }
+    }
+
+    /// Silence during this process's own pause says nothing about the others.
+    fn excuse_pause(&mut self, core: &Core) {
+        let gap = core.now.time.since(std::mem::replace(&mut self.stepped_at, core.now.time));
+        self.was_paused = !self.was_paused && gap > core.config.timing.election / 4;
+        if self.was_paused {
+            let until = core.now.time + core.config.timing.heartbeat * 3;
+            self.election.wait_until(until);
+            self.leader.iter_mut().for_each(|leader| leader.excused_until = until);
+        }
+    }
+
+    fn campaign(&mut self, core: &mut Core) {
+        self.election.send_owed_vote(core);
+        if self.is_retiring {
+            return;
+        }
+        self.election.canvass_if_due(core);
+        if let Some(voters) = self.election.take_victory(core) {
+            self.leader = Some(Box::new(Leader::new(core, &voters)));
+        } else if self.election.has_won_poll(core) {
+            self.stand(core);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The replica as its driver sees it.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::protocol::{Leadership, Stretch};
+use daybook_format::{Now, Position, Tip};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::driver::Outbox;
+use crate::mend::Mending;
+use crate::running::Running;
+use crate::standing::Marker;
+use crate::storage::{Scan, Storage};
+use crate::{Config, Counters, Effect, Input, LogError, MAX_REPLICAS, Role, Status, Trouble};
+
+/// One log replica. It is `Send`; one thread owns it.
+#[derive(Debug)]
+pub struct Replica {
+    config: Config,
+    phase: Phase,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Mending(Box<Mending>, Box<Marker>),
+    Running(Box<Running>),
+    /// A step has failed.
+    Stopped,
+}
+
+impl Replica {
+    /// Recovers from `data`, which may be empty.
+    ///
+    /// `marker` is this replica's own folder in memory-backed storage, outside the data folder.
+    /// It should outlive the process, and must never be copied or restored. A replica without
+    /// one starts unconfirmed, so a new cluster first elects once all its replicas run.
+    pub fn open(
+        config: Config,
+        data: Arc<dyn Disk>,
+        marker: Arc<dyn Disk>,
+        now: Now,
+    ) -> Result<Self, LogError> {
+        if config.id.index() >= config.replicas || config.replicas > MAX_REPLICAS {
+            return Err(LogError::BadShape {
+                id: config.id.index() + 1,
+                replicas: config.replicas,
+            });
+        }
+        let scan = Scan::of(data, &config.sizes)?;
+        if let Some(found) = scan.cluster.filter(|&found| found != config.cluster) {
+            return Err(LogError::WrongCluster { found, expected: config.cluster });
+        }
+        if let Some(hole) = scan.holes.front().filter(|_| config.replicas == 1) {
+            let position = hole.before.position.next();
+            let file =
+                scan.catalog.find(position).map(|segment| segment.name()).unwrap_or_default();
+            return Err(LogError::Damaged { position, file });
+        }
+        let marker = Marker::open(&*marker, &config)?;
+        let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
+        Ok(Self { config, phase: Phase::of(Box::new(mending), Box::new(marker), now)? })
+    }
+
+    /// Handles every input that is waiting, as one batch, then the timers, and appends the
+    /// resulting work to `effects`. Call it with no inputs at least every [`crate::TICK`].
+    ///
+    /// It never waits for the data folder's disk, except once, when mending ends. After an
+    /// error the replica does nothing more, and the node must stop.
+    pub fn step(
+        &mut self,
+        now: Now,
+        inputs: impl IntoIterator<Item = Input>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), LogError> {
+        let (id, replicas) = (self.config.id, self.config.replicas);
+        let mut inputs = inputs.into_iter().filter(|input| match input {
+            Input::Peer { from, .. } => *from != id && from.index() < replicas,
+            _ => true,
+        });
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Stopped) {
+            Phase::Running(mut running) => {
+                running.core.now = now;
+                inputs.try_for_each(|input| running.handle(input))?;
+                running.end_step(effects)?;
+                Phase::Running(running)
+            }
+            Phase::Mending(mut mending, marker) => {
+                let mut out = Outbox::default();
+                inputs.try_for_each(|input| mending.handle(input, &mut out))?;
+                mending.ask_if_due(now.time, &mut out);
+                let phase = Phase::of(mending, marker, now)?;
+                effects.append(&mut out.0);
+                phase
+            }
+            Phase::Stopped => Phase::Stopped,
+        };
+        Ok(())
+    }
+
+    fn running(&self) -> Option<&Running> {
+        match &self.phase {
+            Phase::Running(running) => Some(running),
+            _ => None,
+        }
+    }
+
+    fn tip(&self, which: impl Fn(&Storage) -> Tip) -> Tip {
+        self.running().map_or(Tip::ORIGIN, |running| which(&running.core.storage))
+    }
+
+    /// Cheap enough to call many times a second.
+    pub fn status(&self) -> Status {
+        let hole = match &self.phase {
+            Phase::Running(running) => return running.status(),
+            Phase::Mending(mending, _) => mending.scan.holes.front(),
+            Phase::Stopped => None,
+        };
+        Status {
+            role: Role::Mending,
+            term: self.leadership().term,
+            leader: None,
+            incarnation: None,
+            confirmed: false,
+            commit: Position::ORIGIN,
+            durable: Position::ORIGIN,
+            last: Position::ORIGIN,
+            sealed_segments: 0,
+            open_segments: 0,
+            feeds: 0,
+            troubles: hole
+                .map(|hole| Trouble::Damaged { after: hole.before.position })
+                .into_iter()
+                .collect(),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn leadership(&self) -> Leadership {
+        self.running().map(|running| running.raft.leadership(&running.core)).unwrap_or_default()
+    }
+
+    /// After [`Input::HandOver`]: whether it has passed on the leadership and finished writing.
+    pub fn can_stop(&self) -> bool {
+        self.running().is_none_or(|it| it.raft.leader.is_none() && it.core.storage.is_quiet())
+    }
+
+    /// The last entry that it knows to be committed. A restart may lower it. Like the other
+    /// tips, it is the origin while mending.
+    pub fn commit(&self) -> Tip {
+        self.tip(Storage::commit_tip)
+    }
+
+    /// The last entry that is synced to its disk.
+    pub fn durable(&self) -> Tip {
+        self.tip(Storage::durable)
+    }
+
+    pub fn last(&self) -> Tip {
+        self.tip(Storage::last)
+    }
+
+    /// The first entries of `after + 1..=last`, committed or not, or only the tip if the two are
+    /// equal. For inspection: it may block on the disk.
+    pub fn entries(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        match self.running() {
+            Some(running) => running.core.storage.read_now(after, last),
+            None if last == Position::ORIGIN => Ok(Stretch::default()),
+            None => Err(LogError::PastEnd { requested: last, last: Position::ORIGIN }),
+        }
+    }
+}
+
+impl Phase {
+    fn of(mending: Box<Mending>, marker: Box<Marker>, now: Now) -> Result<Self, LogError> {
+        if !mending.is_finished() {
+            return Ok(Self::Mending(mending, marker));
+        }
+        Ok(Self::Running(Box::new(Running::new(*mending, *marker, now)?)))
+    }
+}

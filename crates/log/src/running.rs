@@ -1,0 +1,172 @@
+//! A replica that is taking part: routes each input, and ends each step.
+
+use daybook_format::probe::planted;
+use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
+use daybook_format::{Incarnation, LogId, Now, Position, Tip};
+use rand::Rng;
+
+use crate::core::Core;
+use crate::driver::Outbox;
+use crate::job::Outcome;
+use crate::mend::Mending;
+use crate::message::{Fetch, Found, Message, Says};
+use crate::raft::Raft;
+use crate::serve::Feeds;
+use crate::standing::Marker;
+use crate::storage::{ReadDone, Reader, Storage};
+use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
+
+/// Queries and fetches that may be waiting for the disk at once. More are turned away.
+const MAX_DISK_ANSWERS: usize = 64;
+
+#[derive(Debug)]
+pub struct Running {
+    pub core: Core,
+    pub raft: Raft,
+    feeds: Feeds,
+    marker: Marker,
+    disk_answers: usize,
+}
+
+impl Running {
+    pub fn new(mended: Mending, marker: Marker, now: Now) -> Result<Self, LogError> {
+        let Mending { config, scan, mut rng, .. } = mended;
+        let vote = scan.vote;
+        let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
+        let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
+        me.confirmed |= planted("plain-raft");
+        let mut core = Core { config, rng, now, storage, me, out: Outbox::default() };
+        let raft = Raft::new(&mut core);
+        Ok(Self { core, raft, feeds: Feeds::default(), marker, disk_answers: 0 })
+    }
+
+    pub fn handle(&mut self, input: Input) -> Result<(), LogError> {
+        let core = &mut self.core;
+        match input {
+            Input::Peer { from, message: PeerMessage(message) } => match message {
+                Message::Raft { term, incarnation, says } => {
+                    self.raft.receive(core, from, term, incarnation, says)?
+                }
+                Message::Fetch(fetch) => self.serve_fetch(from, fetch),
+                Message::Fetched { ask, found: Found::Entries(patch) } => {
+                    core.storage.take_patch(ask, patch)
+                }
+                Message::Fetched { .. } => {}
+            },
+            Input::Client { from, message } => self.serve_client(from, message),
+            Input::PeerDisconnected(peer) => self.raft.suspect(core, peer),
+            Input::HandOver => self.raft.is_retiring = true,
+            Input::Done(done) => match *done.0 {
+                Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,
+                Outcome::Chore(done) => core.storage.finish_chore(core.now.time, done)?,
+                Outcome::Read(done) => self.finish_read(done)?,
+            },
+        }
+        Ok(())
+    }
+
+    /// Sends what is due. The marker is written first, since the messages depend on it.
+    pub fn end_step(&mut self, effects: &mut Vec<Effect>) -> Result<(), LogError> {
+        let core = &mut self.core;
+        self.raft.advance(core);
+        self.feeds.advance(core, self.raft.leadership(core));
+        core.storage.start_jobs(core.now.time, core.me.vote, self.raft.is_retiring, &mut core.out);
+        if !planted("marker-only-before-replies") || core.out.0.iter().any(is_reply) {
+            self.marker.write(core.me, core.storage.durable())?;
+        }
+        effects.append(&mut core.out.0);
+        Ok(())
+    }
+
+    fn serve_client(&mut self, client: ClientId, message: ToLog) {
+        let core = &mut self.core;
+        match (message, &mut self.raft.leader) {
+            (ToLog::Follow { feed, after }, _) => {
+                self.feeds.follow(core.now.time, client, feed, after)
+            }
+            (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
+            (ToLog::Query { ask, query: Query::Entries { after, last } }, _) => {
+                if core.me.confirmed && after <= last && last <= core.storage.commit() {
+                    self.answer_with_entries(Reader::Query { client, ask }, after, last);
+                } else {
+                    core.out.client(client, FromLog::Answer { ask, answer: Answer::Unavailable });
+                }
+            }
+            (message, Some(leader)) => leader.serve(core, client, message),
+            (_, None) => {
+                let leadership = self.raft.leadership(core);
+                core.out.client(client, FromLog::NotLeader(leadership));
+            }
+        }
+    }
+
+    fn serve_fetch(&mut self, peer: LogId, Fetch { ask, after, last, hash }: Fetch) {
+        let storage = &mut self.core.storage;
+        storage.tail.close();
+        let holds = hash
+            .is_some_and(|hash| storage.tail.tip_at(last) == Some(Tip { position: last, hash }));
+        let last = if holds { last } else { last.min(storage.commit()) };
+        if last > after {
+            return self.answer_with_entries(Reader::Fetch { peer, ask }, after, last);
+        }
+        let found = Found::Absent { committed_term: storage.committed_term() };
+        self.core.out.peer(peer, Message::Fetched { ask, found });
+    }
+
+    fn answer_with_entries(&mut self, reader: Reader, after: Position, last: Position) {
+        let core = &mut self.core;
+        if after < core.storage.tail.base() && self.disk_answers >= MAX_DISK_ANSWERS {
+            if let Reader::Query { .. } = reader {
+                core.out.answer(reader, None);
+            }
+            return;
+        }
+        match core.storage.read(reader, after, last, &mut core.out) {
+            Some(stretch) => core.out.answer(reader, Some(stretch)),
+            None => self.disk_answers += 1,
+        }
+    }
+
+    fn finish_read(&mut self, done: ReadDone) -> Result<(), LogError> {
+        let (core, reader) = (&mut self.core, done.reader);
+        let stretch = core.storage.finish_read(done)?;
+        match (reader, &mut self.raft.leader) {
+            (Reader::Follower(id), Some(leader)) => leader.finish_read(core, id, stretch),
+            (Reader::Feed(client), _) => self.feeds.finish_read(core, client, stretch),
+            (Reader::Query { .. } | Reader::Fetch { .. }, _) => {
+                // A read that began while this replica was mending was not counted.
+                self.disk_answers = self.disk_answers.saturating_sub(1);
+                core.out.answer(reader, stretch);
+            }
+            (Reader::Follower(_) | Reader::Scrub, _) => {}
+        }
+        Ok(())
+    }
+
+    pub fn status(&self) -> Status {
+        let (core, storage) = (&self.core, &self.core.storage);
+        let (sealed_segments, open_segments) = storage.segment_counts();
+        Status {
+            role: self.raft.role(),
+            term: core.term(),
+            leader: self.raft.leadership(core).leader,
+            incarnation: Some(core.me.incarnation),
+            confirmed: core.me.confirmed,
+            commit: storage.commit(),
+            durable: storage.durable().position,
+            last: storage.last().position,
+            sealed_segments,
+            open_segments,
+            feeds: self.feeds.count(),
+            troubles: storage.troubles().chain(self.raft.trouble(core)).collect(),
+            counters: storage.counters,
+        }
+    }
+}
+
+fn is_reply(effect: &Effect) -> bool {
+    let Effect::SendPeer { message: PeerMessage(Message::Raft { says, .. }), .. } = effect else {
+        return false;
+    };
+    matches!(says, Says::Ack(_) | Says::Ballot(_))
+}

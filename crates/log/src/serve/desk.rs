@@ -1,0 +1,201 @@
+//! The leader's desk: links, and turning proposals into entries.
+
+use std::collections::BTreeMap;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::{FromLog, ToLog};
+use daybook_format::{
+    Body, Header, Kind, LinkName, MAX_BODY_BYTES, Position, Proposal, Refusal, Timestamp,
+};
+
+use super::certifier::Certifier;
+use super::ranges::RangeSet;
+use super::turns::Turns;
+use crate::core::Core;
+use crate::{ClientId, Counters, Sizes};
+
+/// Gives entries their headers.
+#[derive(Debug, Default)]
+pub struct Pen {
+    /// For the next entries. Never below the last entry's.
+    pub time: Timestamp,
+    header: Vec<u8>,
+}
+
+impl Pen {
+    pub fn append(&mut self, core: &mut Core, kind: Kind, body: &[u8]) -> Position {
+        let position = core.storage.last().position.next();
+        let header = Header { position, term: core.term(), time: self.time, kind };
+        self.header.clear();
+        header.encode(&mut self.header);
+        core.storage.append(&header, &self.header, body);
+        position
+    }
+}
+
+#[derive(Debug)]
+struct Link {
+    client: ClientId,
+    /// The highest sequence number judged.
+    judged: Option<u64>,
+}
+
+/// Made anew for each term.
+#[derive(Debug)]
+pub struct Desk {
+    /// The open links, by the position of their entries.
+    links: BTreeMap<Position, Link>,
+    /// Each process's highest count, and that link.
+    processes: BTreeMap<u64, (u64, Position)>,
+    certifier: Certifier,
+    turns: Turns,
+    rebased_body: Vec<u8>,
+}
+
+impl Desk {
+    /// `last` is the last entry before this term.
+    pub fn new(last: Position, sizes: &Sizes) -> Self {
+        Self {
+            links: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            certifier: Certifier::new(last, sizes.certifier_keys),
+            turns: Turns::default(),
+            rebased_body: Vec::new(),
+        }
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> {
+        self.links.values().map(|link| link.client)
+    }
+
+    pub fn grant_turns(&mut self, core: &mut Core) {
+        self.turns.grant(core);
+    }
+
+    /// Nothing is appended unless `is_open`.
+    pub fn serve(
+        &mut self,
+        core: &mut Core,
+        pen: &mut Pen,
+        client: ClientId,
+        message: ToLog,
+        is_open: bool,
+    ) {
+        match message {
+            ToLog::Propose { link, .. } | ToLog::AskTurn { link, .. }
+                if !self.links.contains_key(&link) =>
+            {
+                core.out.client(client, FromLog::LinkEnded { link });
+            }
+            ToLog::Propose { link, proposals } => {
+                self.propose(core, pen, client, link, proposals, is_open)
+            }
+            ToLog::AskTurn { link, turn, reads, micros } => {
+                self.turns.ask(core, client, (link, turn), reads, micros)
+            }
+            ToLog::EndTurn { link, turn } => self.turns.end((link, turn)),
+            ToLog::OpenLink(name) if is_open => self.open_link(core, pen, client, name),
+            ToLog::AskMark { after }
+                if is_open && core.storage.last_time <= after && after < pen.time =>
+            {
+                pen.append(core, Kind::Mark, Body::EMPTY);
+            }
+            _ => {}
+        }
+    }
+
+    fn open_link(&mut self, core: &mut Core, pen: &mut Pen, client: ClientId, name: LinkName) {
+        if self.processes.get(&name.process).is_some_and(|&(count, _)| count >= name.count) {
+            return;
+        }
+        let link = pen.append(core, Kind::Link(name), Body::EMPTY);
+        if let Some((_, earlier)) = self.processes.insert(name.process, (name.count, link)) {
+            self.links.remove(&earlier);
+            self.turns.end_link(earlier);
+        }
+        self.links.insert(link, Link { client, judged: None });
+    }
+
+    fn propose(
+        &mut self,
+        core: &mut Core,
+        pen: &mut Pen,
+        client: ClientId,
+        link: Position,
+        proposals: Vec<Proposal>,
+        is_open: bool,
+    ) {
+        let (mut judged, mut refusals) = (self.links[&link].judged, Vec::new());
+        for proposal in proposals {
+            let sequence = proposal.sequence;
+            if Some(sequence) <= judged {
+                reached("log-proposal-overtaken");
+                continue;
+            }
+            judged = Some(sequence);
+            let verdict = if is_open && has_room(core) {
+                self.judge(core, pen, link, proposal)
+            } else {
+                Err(Refusal::Busy)
+            };
+            *counter(&mut core.storage.counters, verdict) += 1;
+            refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
+        }
+        self.links.insert(link, Link { client, judged });
+        if !refusals.is_empty() {
+            core.out.client(client, FromLog::Refused { link, refusals });
+        }
+    }
+
+    fn judge(
+        &mut self,
+        core: &mut Core,
+        pen: &mut Pen,
+        link: Position,
+        proposal: Proposal,
+    ) -> Result<(), Refusal> {
+        let Proposal { sequence, snapshot, turn, reads, rebases, body: bytes } = proposal;
+        if bytes.len() > MAX_BODY_BYTES || snapshot > core.storage.last().position {
+            return Err(Refusal::Malformed);
+        }
+        let (mut bytes, turn) = (&bytes[..], turn.map(|turn| (link, turn)));
+        let mut body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
+        if self.turns.holds_back(turn, &body) {
+            return Err(Refusal::Busy);
+        }
+        self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
+        let rebased = self.certifier.rebase(
+            &core.storage,
+            snapshot,
+            &body,
+            &rebases,
+            &mut self.rebased_body,
+        )?;
+        if rebased > 0 {
+            core.storage.counters.rows_rebased += rebased as u64;
+            bytes = &self.rebased_body;
+            body = Body::decode(bytes).expect("a rebased body keeps its keys");
+        }
+        let position = pen.append(core, Kind::Transaction { link, sequence }, bytes);
+        self.certifier.record(position, &body, bytes);
+        turn.into_iter().for_each(|turn| self.turns.end(turn));
+        Ok(())
+    }
+}
+
+/// Whether the entries waiting for a quorum, and for this disk, are within their bounds.
+fn has_room(core: &Core) -> bool {
+    let (storage, sizes) = (&core.storage, &core.config.sizes);
+    storage.tail.bytes_after(storage.commit()) < sizes.uncommitted_bytes
+        && storage.unwritten_bytes() < sizes.unwritten_bytes
+}
+
+fn counter(counters: &mut Counters, verdict: Result<(), Refusal>) -> &mut u64 {
+    match verdict {
+        Ok(()) => &mut counters.proposals_accepted,
+        Err(Refusal::Conflict { .. }) => &mut counters.refused_conflict,
+        Err(Refusal::TooOld { .. }) => &mut counters.refused_too_old,
+        Err(Refusal::Busy) => &mut counters.refused_busy,
+        Err(Refusal::Malformed) => &mut counters.refused_malformed,
+    }
+}

@@ -1,0 +1,100 @@
+//! Streams of committed entries to projections.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::{FromLog, Leadership, Stretch};
+use daybook_format::{Position, Time};
+
+use crate::ClientId;
+use crate::core::Core;
+use crate::storage::Reader;
+use crate::window::Window;
+
+/// A feed that hears no `Follow` for this long ends.
+const EXPIRY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Feeds(BTreeMap<ClientId, Feed>);
+
+#[derive(Debug, Default)]
+struct Feed {
+    id: Option<u64>,
+    window: Window,
+    heard_at: Time,
+    /// When to speak even with nothing to send.
+    due: Time,
+    told: Leadership,
+}
+
+impl Feeds {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn follow(&mut self, now: Time, client: ClientId, id: u64, after: Position) {
+        let feed = self.0.entry(client).or_default();
+        if feed.id.replace(id) != Some(id) {
+            feed.window.restart(after);
+            feed.due = now;
+        }
+        feed.window.acknowledge(after);
+        feed.heard_at = now;
+    }
+
+    pub fn unfollow(&mut self, client: ClientId, id: u64) {
+        if self.0.get(&client).is_some_and(|feed| feed.id == Some(id)) {
+            self.0.remove(&client);
+        }
+    }
+
+    pub fn finish_read(&mut self, core: &Core, client: ClientId, stretch: Option<Stretch>) {
+        reached("log-feed-from-disk");
+        if let Some(feed) = self.0.get_mut(&client) {
+            feed.window.finish_read(core, stretch);
+        }
+    }
+
+    /// An unconfirmed replica stays silent, so that projections choose one that has caught up.
+    pub fn advance(&mut self, core: &mut Core, leader: Leadership) {
+        self.0.retain(|_, feed| core.now.time.since(feed.heard_at) < EXPIRY);
+        if core.me.confirmed {
+            self.0.iter_mut().for_each(|(&client, feed)| feed.advance(core, client, leader));
+        }
+    }
+}
+
+impl Feed {
+    fn advance(&mut self, core: &mut Core, client: ClientId, leader: Leadership) {
+        let storage = &core.storage;
+        let commit =
+            if planted("feed-before-commit") { storage.last() } else { storage.commit_tip() };
+        let room_bytes = core.config.sizes.feed_window_bytes;
+        while let Some(stretch) =
+            self.window.next(core, Reader::Feed(client), commit.position, room_bytes)
+        {
+            self.send(core, client, stretch, commit.position, leader);
+        }
+        if core.now.time >= self.due || self.told != leader {
+            let is_ahead = self.window.sent() >= commit.position;
+            if let Some(tip) = if is_ahead { Some(commit) } else { self.window.sent_tip(core) } {
+                let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
+                self.send(core, client, stretch, commit.position, leader);
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        core: &mut Core,
+        client: ClientId,
+        stretch: Stretch,
+        commit: Position,
+        leader: Leadership,
+    ) {
+        let feed = self.id.expect("a feed is named when it is made");
+        core.out.client(client, FromLog::Feed { feed, stretch, commit, leader });
+        (self.due, self.told) = (core.now.time + core.config.timing.heartbeat, leader);
+    }
+}

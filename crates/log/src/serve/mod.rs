@@ -1,0 +1,10 @@
+//! What a replica does for projections: feeds on any replica, and the leader's desk.
+
+mod certifier;
+mod desk;
+mod feeds;
+mod ranges;
+mod turns;
+
+pub use desk::{Desk, Pen};
+pub use feeds::Feeds;

@@ -1,0 +1,113 @@
+//! Checking range reads: the recently written keys themselves, for each space.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use daybook_format::{KeyRange, Position, Refusal, Space};
+use smallvec::SmallVec;
+
+/// A proposal is checked against at most about this many writes, to keep the leader quick.
+/// Past that it is too old, and the projection checks most of the way itself.
+const MAX_CHECKED_WRITES: usize = 1 << 14;
+
+/// What a remembered key costs beyond its bytes.
+const OVERHEAD_BYTES: usize = 48;
+
+/// Ranges in order, none touching another.
+#[derive(Debug)]
+pub struct RangeSet(Vec<KeyRange>);
+
+impl RangeSet {
+    pub fn new(mut ranges: Vec<KeyRange>) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, kept| {
+            let touches = next.start <= kept.end;
+            if touches && next.end > kept.end {
+                kept.end = std::mem::take(&mut next.end);
+            }
+            touches
+        });
+        Self(ranges)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The first range that ends after `key`.
+    fn reaching(&self, key: &[u8]) -> Option<&KeyRange> {
+        self.0.get(self.0.partition_point(|range| range.end.as_slice() <= key))
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.reaching(key).is_some_and(|range| range.contains(key))
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        other
+            .0
+            .iter()
+            .any(|theirs| self.reaching(&theirs.start).is_some_and(|ours| ours.start < theirs.end))
+    }
+
+    fn enters(&self, space: Space) -> bool {
+        let prefix = space.prefix();
+        self.reaching(&prefix).is_some_and(|range| {
+            range.start.as_slice() <= prefix.as_slice() || range.start.starts_with(&prefix)
+        })
+    }
+}
+
+#[derive(Debug, Default)]
+struct SpaceWrites {
+    /// In order of position.
+    writes: VecDeque<(Position, SmallVec<[u8; 32]>)>,
+    /// Writes up to this position may be missing.
+    forgotten: Position,
+}
+
+#[derive(Debug)]
+pub struct WrittenKeys {
+    spaces: BTreeMap<Space, SpaceWrites>,
+    bytes: usize,
+    max_bytes: usize,
+    /// Writes up to this position may be missing, in any space.
+    forgotten: Position,
+}
+
+impl WrittenKeys {
+    pub fn new(max_keys: usize) -> Self {
+        let max_bytes = max_keys * OVERHEAD_BYTES;
+        Self { spaces: BTreeMap::new(), bytes: 0, max_bytes, forgotten: Position::ORIGIN }
+    }
+
+    pub fn record(&mut self, position: Position, key: &[u8]) {
+        let space =
+            self.spaces.entry(Space::of(key).expect("a decoded key has a space")).or_default();
+        if space.writes.len() == MAX_CHECKED_WRITES
+            && let Some((oldest, key)) = space.writes.pop_front()
+        {
+            space.forgotten = oldest;
+            self.bytes -= OVERHEAD_BYTES + key.len();
+        }
+        space.writes.push_back((position, SmallVec::from_slice(key)));
+        self.bytes += OVERHEAD_BYTES + key.len();
+        if self.bytes > self.max_bytes {
+            (self.spaces, self.bytes, self.forgotten) = (BTreeMap::new(), 0, position);
+        }
+    }
+
+    /// Refuses if a key in `ranges` was, or may have been, written after `snapshot`.
+    pub fn check(&self, snapshot: Position, ranges: &RangeSet) -> Result<(), Refusal> {
+        let mut oldest = self.forgotten;
+        for (_, space) in self.spaces.iter().filter(|(space, _)| ranges.enters(**space)) {
+            let mut newer =
+                space.writes.iter().rev().take_while(|(position, _)| *position > snapshot);
+            if let Some(&(with, _)) = newer.find(|(_, key)| ranges.contains(key)) {
+                return Err(Refusal::Conflict { with });
+            }
+            oldest = oldest.max(space.forgotten);
+        }
+        if snapshot < oldest { Err(Refusal::TooOld { oldest }) } else { Ok(()) }
+    }
+}

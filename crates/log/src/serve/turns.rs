@@ -1,0 +1,138 @@
+//! Turns: holding back other writers, briefly, for a transaction that keeps losing.
+//!
+//! Turns whose reads do not overlap run at once. A holder yields only to earlier turns, so
+//! the earliest always gets through.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::FromLog;
+use daybook_format::{Body, KeyHash, Position, Reads, Time};
+
+use super::ranges::RangeSet;
+use crate::ClientId;
+use crate::core::Core;
+
+const MAX_HELD: usize = 16;
+/// Asks beyond this many are dropped, as if lost.
+const MAX_WAITING: usize = 1 << 14;
+/// How far into the queue a turn may be granted while earlier ones wait for other keys.
+const LOOKAHEAD: usize = 32;
+const MAX_LENGTH: Duration = Duration::from_secs(10);
+
+/// A link, and a turn's number on it.
+pub type TurnName = (Position, u64);
+
+#[derive(Debug)]
+struct Turn {
+    name: TurnName,
+    client: ClientId,
+    /// In order.
+    keys: Vec<KeyHash>,
+    ranges: RangeSet,
+    length: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Turns {
+    /// In order of granting, each with its end.
+    held: Vec<(Turn, Time)>,
+    waiting: VecDeque<Turn>,
+    /// Of every turn that is held or waiting.
+    names: BTreeSet<TurnName>,
+    has_changed: bool,
+}
+
+impl Turn {
+    fn has_key(&self, hash: &KeyHash) -> bool {
+        self.keys.binary_search(hash).is_ok()
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.keys.iter().any(|hash| other.has_key(hash)) || self.ranges.overlaps(&other.ranges)
+    }
+
+    fn announce(&self, core: &mut Core) {
+        let last = core.storage.last().position;
+        core.out.client(self.client, FromLog::Turn { turn: self.name.1, last });
+    }
+}
+
+impl Turns {
+    pub fn ask(
+        &mut self,
+        core: &mut Core,
+        client: ClientId,
+        name: TurnName,
+        reads: Reads,
+        micros: u32,
+    ) {
+        if let Some((turn, _)) = self.held.iter().find(|(turn, _)| turn.name == name) {
+            return turn.announce(core);
+        }
+        if self.waiting.len() < MAX_WAITING && self.names.insert(name) {
+            let Reads { mut keys, ranges } = reads;
+            keys.sort_unstable();
+            let length = Duration::from_micros(micros.into()).min(MAX_LENGTH);
+            self.waiting.push_back(Turn {
+                name,
+                client,
+                keys,
+                ranges: RangeSet::new(ranges),
+                length,
+            });
+            self.has_changed = true;
+        }
+    }
+
+    pub fn end(&mut self, name: TurnName) {
+        if !self.names.remove(&name) {
+            return;
+        }
+        self.has_changed = true;
+        match self.held.iter().position(|(turn, _)| turn.name == name) {
+            Some(place) => drop(self.held.remove(place)),
+            None => self.waiting.retain(|turn| turn.name != name),
+        }
+    }
+
+    pub fn end_link(&mut self, link: Position) {
+        let names: Vec<_> = self.names.range((link, 0)..=(link, u64::MAX)).copied().collect();
+        names.into_iter().for_each(|name| self.end(name));
+    }
+
+    /// Whether `body` writes into the reads of a turn that comes before `own`.
+    pub fn holds_back(&self, own: Option<TurnName>, body: &Body<'_>) -> bool {
+        let mut earlier = self.held.iter().take_while(|(turn, _)| Some(turn.name) != own);
+        earlier.any(|(turn, _)| {
+            body.writes().any(|write| {
+                turn.has_key(&KeyHash::of(write.key)) || turn.ranges.contains(write.key)
+            })
+        })
+    }
+
+    /// Ends the turns whose time is up, and grants those that can now begin.
+    pub fn grant(&mut self, core: &mut Core) {
+        let now = core.now.time;
+        while let Some((turn, _)) = self.held.iter().find(|(_, ends)| now >= *ends) {
+            reached("log-turn-expired");
+            self.end(turn.name);
+        }
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        let mut place = 0;
+        while place < self.waiting.len().min(LOOKAHEAD) && self.held.len() < MAX_HELD {
+            let mut earlier =
+                self.held.iter().map(|(turn, _)| turn).chain(self.waiting.range(..place));
+            if earlier.any(|turn| turn.overlaps(&self.waiting[place])) {
+                place += 1;
+            } else if let Some(turn) = self.waiting.remove(place) {
+                turn.announce(core);
+                let ends = now + turn.length;
+                self.held.push((turn, ends));
+            }
+        }
+    }
+}

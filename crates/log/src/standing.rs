@@ -1,0 +1,86 @@
+//! What a replica has promised, and the marker that lets a restarted process keep its word.
+//!
+//! The marker lives outside the data folder, in memory that outlives the process but not the
+//! boot. So it cannot be rolled back with the disk, and it shows when the disk has been.
+
+use std::sync::Arc;
+
+use daybook_disk::{Disk, File};
+use daybook_format::probe::reached;
+use daybook_format::{ClusterId, Incarnation, LogId, Position, Term, Tip};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::Storage;
+use crate::storage::segment::open_if_present;
+use crate::storage::vote::Vote;
+use crate::{Config, LogError, record};
+
+const FILE: &str = "marker";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub vote: Vote,
+    pub incarnation: Incarnation,
+    /// Invariant: once true, it stays true for this incarnation.
+    pub confirmed: bool,
+    /// The last roster entry that a leader has announced, with that leader's term. This
+    /// incarnation stays unconfirmed until its disk holds it.
+    pub must_hold: (Term, Position),
+}
+
+impl Standing {
+    pub fn unconfirmed(vote: Vote, incarnation: Incarnation) -> Self {
+        Self { vote, incarnation, confirmed: false, must_hold: Default::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Contents {
+    owner: (ClusterId, LogId, u128),
+    standing: Standing,
+    durable: Tip,
+}
+
+#[derive(Debug)]
+pub struct Marker {
+    file: Arc<dyn File>,
+    owner: (ClusterId, LogId, u128),
+    written: Option<Contents>,
+}
+
+impl Marker {
+    pub fn open(disk: &dyn Disk, config: &Config) -> Result<Self, LogError> {
+        let owner = (config.cluster, config.id, config.boot);
+        let bytes = disk.read(FILE).map_err(LogError::io("read", FILE))?.unwrap_or_default();
+        let written = record::decode::<Contents>(&bytes, FILE)?.filter(|it| it.owner == owner);
+        let file = open_if_present(disk, FILE)?.map_or_else(|| disk.create(FILE), Ok);
+        Ok(Self { file: file.map_err(LogError::io("create", FILE))?, owner, written })
+    }
+
+    /// The last process's standing, if the disk has all that it had. Otherwise a new
+    /// incarnation's. `vote` is the one on disk.
+    pub fn resume(&self, storage: &Storage, vote: Vote, fresh: Incarnation) -> Standing {
+        let Some(Contents { standing, durable, .. }) = self.written else {
+            return Standing::unconfirmed(vote, fresh);
+        };
+        let found = storage.read_now(durable.position, durable.position);
+        if found.is_ok_and(|found| found.after == durable) && standing.vote >= vote {
+            reached("log-vouched-by-marker");
+            return standing;
+        }
+        reached("log-disk-behind-marker");
+        Standing::unconfirmed(vote.max(standing.vote), fresh)
+    }
+
+    /// Must come before any message or commit that depends on these values is seen.
+    pub fn write(&mut self, standing: Standing, durable: Tip) -> Result<(), LogError> {
+        let contents = Contents { owner: self.owner, standing, durable };
+        if self.written != Some(contents) {
+            self.file
+                .write_at(0, &record::encode(&contents))
+                .map_err(LogError::io("write", FILE))?;
+            self.written = Some(contents);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Decides what the next write takes, and what a finished one has made durable.
+
+use std::time::Duration;
+
+use daybook_format::probe::reached;
+use daybook_format::protocol::Stretch;
+use daybook_format::{Time, Tip};
+use rand::Rng;
+
+use super::Storage;
+use super::upkeep::Spare;
+use super::vote::Vote;
+use super::writer::{Target, WriteDone, WriteJob};
+use crate::LogError;
+use crate::driver::Outbox;
+use crate::job::Work;
+
+/// After this long without a write, an empty frame records the commit point.
+const IDLE: Duration = Duration::from_millis(500);
+
+impl Storage {
+    /// Ends a step: starts whatever jobs are due, and frees memory.
+    /// `is_stopping` records the commit point without waiting to be idle.
+    pub fn start_jobs(&mut self, now: Time, vote: Vote, is_stopping: bool, out: &mut Outbox) {
+        self.tail.close();
+        let rested = now.since(self.written_at);
+        if !self.is_writing && (!self.is_full || rested >= self.config.timing.retry) {
+            self.start_write(vote, is_stopping || self.is_full || rested >= IDLE, out);
+        }
+        self.start_chore(now, out);
+        self.tail.evict(self.commit.min(self.durable.position), self.config.sizes.cache_bytes);
+    }
+
+    fn start_write(&mut self, vote: Vote, is_idle: bool, out: &mut Outbox) {
+        let mut entries = self.unwritten();
+        // Only a segment that has ended can be sealed, and so repaired.
+        let last_segment = self.catalog.open.back().filter(|it| it.last > it.after);
+        let must_end = last_segment.is_some_and(|it| self.upkeep.damaged.contains_key(&it.after));
+        let needs_frame = self.catalog.open.len() > 1
+            && self.catalog.open.back().is_some_and(|it| it.used_bytes() == 0);
+        if must_end {
+            self.placement.active = None;
+        }
+        if entries.is_empty()
+            && (must_end || (is_idle && (needs_frame || self.commit > self.commit_on_disk)))
+        {
+            entries.push(Stretch {
+                before: self.durable,
+                after: self.durable,
+                ..Stretch::default()
+            });
+        }
+        let unsaved = (!self.has_saved(vote)).then_some((self.config.cluster, vote));
+        if entries.is_empty() && unsaved.is_none() {
+            self.is_full = false;
+            return;
+        }
+        let frames = (!entries.is_empty()).then(|| (self.place(&entries), entries));
+        let disk = self.catalog.disk.clone();
+        self.is_writing = true;
+        out.run(Work::Write(WriteJob {
+            disk,
+            vote: unsaved,
+            frames,
+            term: vote.term,
+            commit: self.commit,
+        }));
+    }
+
+    /// What the next write takes, in stretches of about a block.
+    fn unwritten(&self) -> Vec<Stretch> {
+        let (sizes, last) = (&self.config.sizes, self.last().position);
+        let (mut entries, mut after, mut bytes) = (Vec::new(), self.durable.position, 0);
+        while after < last && bytes < sizes.segment_bytes / 8 {
+            let stretch = self
+                .tail
+                .read(after, last, sizes.block_bytes)
+                .expect("unwritten entries are in memory");
+            (after, bytes) = (stretch.after.position, bytes + stretch.entries.0.len());
+            entries.push(stretch);
+        }
+        entries
+    }
+
+    fn place(&mut self, entries: &[Stretch]) -> Target {
+        // No salt is all zeros, like an unwritten file.
+        let (has_spare, salt) = (self.upkeep.spare == Spare::Ready, self.rng.random::<u64>() | 1);
+        let target =
+            self.placement.choose(&mut self.catalog, entries, has_spare, salt, &self.config.sizes);
+        if let Target::Start { segment, .. } = &target {
+            self.upkeep.damaged.retain(|_, position| *position <= segment.after);
+            if has_spare {
+                self.upkeep.spare = Spare::Taken;
+            }
+        }
+        target
+    }
+
+    pub fn finish_write(&mut self, now: Time, mut done: WriteDone) -> Result<(), LogError> {
+        (self.is_writing, self.written_at) = (false, now);
+        self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
+        self.vote_on_disk = done.vote.or(self.vote_on_disk);
+        if done.had_spare {
+            self.upkeep.spare = Spare::Absent;
+        }
+        if let Some(stretch) = done.synced.last() {
+            self.counters.syncs += 1;
+            self.commit_on_disk = done.commit;
+            self.durable = self.agreed_part(&done.synced, stretch.after);
+        }
+        self.is_full = done.error.is_some();
+        match done.error {
+            Some(error) if error.is_disk_full() => reached("log-disk-full"),
+            Some(error) => return Err(error),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// How far a finished write agrees with the log, whose end may have been replaced meanwhile.
+    fn agreed_part(&self, synced: &[Stretch], end: Tip) -> Tip {
+        let agrees = |tip: &Tip| self.tail.tip_at(tip.position) == Some(*tip);
+        if agrees(&end) {
+            return end;
+        }
+        reached("log-replaced-while-writing");
+        let entries = synced.iter().flat_map(|stretch| stretch.entries.entries()).flatten();
+        let tips = entries.scan(synced[0].before, |tip, entry| {
+            *tip = tip.extend(entry);
+            Some(*tip)
+        });
+        tips.take_while(agrees).last().unwrap_or(self.durable)
+    }
+}

@@ -1,0 +1,133 @@
+//! Frames: consecutive entries with the tips on both sides, under one checksum.
+//!
+//! The checksum is seeded with the file's salt and the frame's offset, so bytes left from a
+//! recycled file's earlier life, or written to the wrong place, never pass for a frame.
+
+use daybook_format::codec::{DecodeError, Decoder};
+use daybook_format::protocol::Stretch;
+use daybook_format::{Batch, Hash, Position, Term, Tip};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::record::VERSION;
+
+pub const HEADER_BYTES: usize = 125;
+
+/// The salt and the checksum, which the checksum does not cover.
+const UNCHECKED_BYTES: usize = 16;
+
+/// What the writer knew. All zero in a sealed segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stamp {
+    /// Everything in the file below this offset was synced before this frame was written.
+    pub synced_bytes: u64,
+    pub term: Term,
+    pub commit: Position,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Frame<'a> {
+    pub offset: u64,
+    pub version: u8,
+    pub stamp: Stamp,
+    pub entries: Slice<'a>,
+}
+
+/// A batch's bytes, borrowed, between two tips.
+#[derive(Clone, Copy, Debug)]
+pub struct Slice<'a> {
+    pub before: Tip,
+    pub bytes: &'a [u8],
+    pub after: Tip,
+}
+
+impl<'a> Slice<'a> {
+    pub fn of(stretch: &'a Stretch) -> Self {
+        Self { before: stretch.before, bytes: &stretch.entries.0, after: stretch.after }
+    }
+
+    pub fn to_stretch(self) -> Stretch {
+        let entries = Batch(bytes::Bytes::copy_from_slice(self.bytes));
+        Stretch { before: self.before, entries, after: self.after }
+    }
+
+    /// Splits after `position`, or at the nearer end if that lies outside.
+    /// Only a split in the middle computes hashes.
+    pub fn split(self, position: Position) -> Result<(Self, Self), DecodeError> {
+        let (mut middle, mut rest) = (self.before, Decoder(self.bytes));
+        if position >= self.after.position {
+            (middle, rest) = (self.after, Decoder(&[]));
+        }
+        while middle.position < position.min(self.after.position) {
+            middle = middle.extend(rest.bytes()?);
+        }
+        let (left, right) = self.bytes.split_at(self.bytes.len() - rest.0.len());
+        Ok((
+            Self { before: self.before, bytes: left, after: middle },
+            Self { before: middle, bytes: right, after: self.after },
+        ))
+    }
+}
+
+/// Appends the frame that belongs at `offset` in a file with this salt.
+pub fn encode(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, entries: Slice<'_>) {
+    let start = out.len();
+    let length = u32::try_from(entries.bytes.len()).expect("a frame holds less than 4 GiB");
+    out.extend_from_slice(&salt.to_le_bytes());
+    out.extend_from_slice(&[0; 8]);
+    out.extend_from_slice(&length.to_le_bytes());
+    out.push(VERSION);
+    for word in [stamp.synced_bytes, stamp.term.0, stamp.commit.get()] {
+        out.extend_from_slice(&word.to_le_bytes());
+    }
+    for tip in [entries.before, entries.after] {
+        out.extend_from_slice(&tip.position.get().to_le_bytes());
+        out.extend_from_slice(&tip.hash.0);
+    }
+    out.extend_from_slice(entries.bytes);
+    let checksum = xxh3_64_with_seed(&out[start + UNCHECKED_BYTES..], salt ^ offset);
+    out[start + 8..start + UNCHECKED_BYTES].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// Every intact frame in `bytes`, which were read from `offset`. Damage is skipped.
+pub fn find_all(bytes: &[u8], salt: u64, offset: u64) -> impl Iterator<Item = Frame<'_>> {
+    let finder = memchr::memmem::Finder::new(&salt.to_le_bytes()).into_owned();
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        loop {
+            at += finder.find(bytes.get(at..)?)?;
+            if let Ok(frame) = Frame::decode(&bytes[at..], salt, offset + at as u64) {
+                at += HEADER_BYTES + frame.entries.bytes.len();
+                return Some(frame);
+            }
+            at += 1;
+        }
+    })
+}
+
+impl<'a> Frame<'a> {
+    pub fn end(&self) -> u64 {
+        self.offset + (HEADER_BYTES + self.entries.bytes.len()) as u64
+    }
+
+    fn decode(bytes: &'a [u8], salt: u64, offset: u64) -> Result<Self, DecodeError> {
+        let word = |input: &mut Decoder<'_>| input.array().map(u64::from_le_bytes);
+        let tip = |input: &mut Decoder<'_>| {
+            Ok(Tip { position: Position::new(word(input)?), hash: Hash(input.array()?) })
+        };
+        let input = &mut Decoder(bytes);
+        let (_salt, checksum) = (word(input)?, word(input)?);
+        let length = u32::from_le_bytes(input.array()?) as usize;
+        let version = input.byte()?;
+        let stamp = Stamp {
+            synced_bytes: word(input)?,
+            term: Term(word(input)?),
+            commit: Position::new(word(input)?),
+        };
+        let entries = Slice { before: tip(input)?, after: tip(input)?, bytes: input.take(length)? };
+        let checked = &bytes[UNCHECKED_BYTES..HEADER_BYTES + length];
+        if xxh3_64_with_seed(checked, salt ^ offset) != checksum {
+            return Err(DecodeError::Invalid("checksum"));
+        }
+        Ok(Self { offset, version, stamp, entries })
+    }
+}

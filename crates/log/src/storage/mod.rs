@@ -1,0 +1,334 @@
+//! One replica's copy of the log: the tail in memory, the segments on disk, and the jobs
+//! that move entries from one to the other.
+//!
+//! Only [`Storage::open`] touches the disk itself. `docs/log.md` specifies the files.
+
+mod catalog;
+mod chore;
+mod flush;
+pub mod frame;
+mod scan;
+pub mod sealed;
+pub mod segment;
+mod tail;
+mod upkeep;
+pub mod vote;
+mod writer;
+
+use daybook_format::codec::{DecodeError, Decoder};
+use daybook_format::probe::reached;
+use daybook_format::protocol::Stretch;
+use daybook_format::{Hash, Header, Kind, Position, Term, Time, Timestamp, Tip};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use catalog::{ReadDone, ReadJob, Reader};
+pub use chore::{Chore, ChoreDone, is_chained};
+pub use scan::{Hole, Scan};
+pub use writer::{WriteDone, WriteJob};
+
+use crate::driver::Outbox;
+use crate::job::Work;
+use crate::roster::Roster;
+use crate::{Config, Counters, LogError, Trouble};
+use catalog::Catalog;
+use segment::{open_if_present, read_span, remove_if_present, sync_folder};
+use tail::Tail;
+use upkeep::Upkeep;
+use vote::Vote;
+use writer::{Active, Placement};
+
+/// With this many open segments, sealing is behind.
+const MANY_OPEN_SEGMENTS: usize = 8;
+
+#[derive(Debug)]
+pub struct Storage {
+    config: Config,
+    rng: ChaCha8Rng,
+    pub counters: Counters,
+    /// Invariant: it reaches back to `commit` and to `durable`.
+    pub tail: Tail,
+    pub roster: Roster,
+    pub last_term: Term,
+    pub last_time: Timestamp,
+    /// Invariant: never falls, and no entry up to it is ever replaced.
+    commit: Position,
+    /// The disk holds the log up to here, synced. It falls when entries are replaced.
+    durable: Tip,
+    /// The highest commit point in a frame on disk.
+    commit_on_disk: Position,
+    /// The vote that this process has synced. One that it merely read may be only in a cache.
+    vote_on_disk: Option<Vote>,
+    is_writing: bool,
+    is_full: bool,
+    written_at: Time,
+    catalog: Catalog,
+    placement: Placement,
+    upkeep: Upkeep,
+}
+
+impl Storage {
+    /// Takes over a folder whose scan has no holes, and makes what the scan found durable.
+    pub fn open(config: Config, scan: Scan, seed: u64, now: Time) -> Result<Self, LogError> {
+        settle(&scan)?;
+        let (summary, mut rng) = (scan.summary(), ChaCha8Rng::seed_from_u64(seed));
+        let base = scan.recent.values().next().map_or(scan.last, |oldest| oldest.before);
+        // A replica that restarts often still scrubs all of a long log.
+        let scrub_from = Position::new(rng.random_range(0..=scan.commit.get()));
+        let mut storage = Self {
+            upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from),
+            config,
+            rng,
+            counters: Counters::default(),
+            tail: Tail::new(base),
+            roster: Roster::default(),
+            last_term: summary.term,
+            last_time: summary.time,
+            commit: scan.commit,
+            durable: scan.last,
+            commit_on_disk: scan.commit,
+            vote_on_disk: None,
+            is_writing: false,
+            is_full: false,
+            written_at: now,
+            catalog: scan.catalog,
+            placement: Placement::default(),
+        };
+        for stretch in scan.recent.values() {
+            if !storage.accept(stretch)? {
+                let position = stretch.before.position.next();
+                return Err(LogError::Damaged { position, file: "an open segment".into() });
+            }
+        }
+        storage.roster = summary.roster;
+        storage.resume_writing()?;
+        scan.damaged.into_iter().for_each(|position| storage.note_damage(position));
+        Ok(storage)
+    }
+
+    fn resume_writing(&mut self) -> Result<(), LogError> {
+        let last = self.durable.position;
+        let segment = self.catalog.open.back().filter(|segment| segment.last == last);
+        if let Some(name) = segment.map(segment::Segment::name)
+            && let Some(file) = open_if_present(&*self.catalog.disk, &name)?
+        {
+            self.placement.active = Some(Active::new(file, &name)?);
+        } else {
+            self.placement.cut(&mut self.catalog, last);
+        }
+        Ok(())
+    }
+
+    pub fn last(&self) -> Tip {
+        self.tail.last()
+    }
+
+    pub fn commit(&self) -> Position {
+        self.commit
+    }
+
+    pub fn commit_tip(&self) -> Tip {
+        self.tail.tip_at(self.commit).expect("the commit point is in memory")
+    }
+
+    /// The term of the last committed entry, or zero if that is not in memory.
+    pub fn committed_term(&self) -> Term {
+        let header = self.tail.entry(self.commit).and_then(|entry| Header::decode(entry).ok());
+        header.map_or(Term::default(), |(header, _)| header.term)
+    }
+
+    pub fn durable(&self) -> Tip {
+        self.durable
+    }
+
+    pub fn has_saved(&self, vote: Vote) -> bool {
+        self.vote_on_disk == Some(vote)
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.tail.bytes_after(self.durable.position)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Whether the disk is full, or too far behind to be given more.
+    pub fn is_stalled(&self) -> bool {
+        self.is_full || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
+    }
+
+    /// Whether sealing, which has work that it can do, has fallen behind the writes.
+    pub fn is_sealing_behind(&self) -> bool {
+        self.catalog.open.get(MANY_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
+            && self.upkeep.damaged.is_empty()
+    }
+
+    /// Whether a stop now would lose nothing, not even the commit point.
+    pub fn is_quiet(&self) -> bool {
+        self.is_full || (self.durable == self.last() && self.commit_on_disk == self.commit)
+    }
+
+    /// How many segments are sealed, and how many open.
+    pub fn segment_counts(&self) -> (usize, usize) {
+        (self.catalog.sealed_count(), self.catalog.open.len())
+    }
+
+    pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
+        let damaged = self.upkeep.damaged.values().next();
+        let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
+        self.is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
+    }
+
+    pub fn commit_to(&mut self, position: Position) {
+        let last = self.last().position;
+        assert!(position <= last, "commit {position} passed the last entry, {last}");
+        self.commit = self.commit.max(position);
+    }
+
+    /// Adds an entry that this replica made as leader. `encoded` is its header's bytes.
+    pub fn append(&mut self, header: &Header, encoded: &[u8], body: &[u8]) {
+        assert_eq!(header.position, self.last().position.next());
+        assert!(header.time >= self.last_time, "time went backward at {}", header.position);
+        self.tail.push(encoded, body);
+        self.roster.record(header.position, &header.kind);
+        (self.last_term, self.last_time) = (header.term, header.time);
+    }
+
+    /// Adds the leader's entries, which must join on, replacing any that differ.
+    /// Returns false, and changes nothing, if they do not hash to the tip that they claim.
+    pub fn accept(&mut self, stretch: &Stretch) -> Result<bool, LogError> {
+        let Ok(parsed) = Parsed::of(stretch) else { return Ok(false) };
+        let tips = parsed
+            .entries
+            .iter()
+            .zip(1..)
+            .map(|(&(_, hash), count)| Tip { position: stretch.before.position.plus(count), hash });
+        let known = tips.take_while(|&tip| self.tail.tip_at(tip.position) == Some(tip)).count();
+        let (old, new) = parsed.entries.split_at(known);
+        if new.is_empty() {
+            return Ok(true);
+        }
+        let kept = stretch.before.position.plus(known as u64);
+        if kept < self.last().position {
+            self.truncate(kept)?;
+        }
+        let skipped_bytes: usize = old.iter().map(|&(size, _)| size).sum();
+        self.tail.extend(stretch.entries.0.slice(skipped_bytes..), new);
+        for (position, kind) in parsed.namings.iter().filter(|(position, _)| *position > kept) {
+            self.roster.record(*position, kind);
+        }
+        (self.last_term, self.last_time) = parsed.ending;
+        Ok(true)
+    }
+
+    fn truncate(&mut self, last: Position) -> Result<(), LogError> {
+        if last < self.commit {
+            return Err(LogError::Forked { position: last.next() });
+        }
+        reached("log-tail-replaced");
+        self.tail.truncate(last);
+        self.roster.truncate(last);
+        if self.durable.position > last {
+            self.durable = self.last();
+        }
+        Ok(())
+    }
+
+    /// The first entries of `after + 1..=last` if they are in memory. Otherwise starts a job.
+    pub fn read(
+        &self,
+        reader: Reader,
+        after: Position,
+        last: Position,
+        out: &mut Outbox,
+    ) -> Option<Stretch> {
+        let max_bytes = self.config.sizes.message_bytes;
+        if last == Position::ORIGIN {
+            return Some(Stretch::default());
+        }
+        if after >= self.tail.base() {
+            return Some(self.tail.read(after, last, max_bytes).expect("the entries exist"));
+        }
+        let last = last.min(self.commit).min(self.durable.position);
+        out.run(Work::Read(self.catalog.job(reader, after, last, max_bytes)));
+        None
+    }
+
+    /// As [`Storage::read`], but blocking.
+    pub fn read_now(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        let (end, max_bytes) = (self.last().position, self.config.sizes.message_bytes);
+        if last.max(after) > end {
+            return Err(LogError::PastEnd { requested: last.max(after), last: end });
+        }
+        match self.tail.read(after, last.max(after), max_bytes) {
+            Some(stretch) => Ok(stretch),
+            None => self.catalog.read(after, last.max(after).min(self.durable.position), max_bytes),
+        }
+    }
+
+    /// A read job's entries, or `None` if it failed and may be tried again later.
+    pub fn finish_read(&mut self, done: ReadDone) -> Result<Option<Stretch>, LogError> {
+        match done.result {
+            Ok(stretch) => return Ok(Some(stretch)),
+            // A file that was sealed and recycled meanwhile was not damaged.
+            Err(LogError::Damaged { position, file }) => {
+                if self.catalog.find(position).is_some_and(|segment| segment.name() == file) {
+                    reached("log-read-found-damage");
+                    self.note_damage(position);
+                }
+            }
+            Err(LogError::Io { .. }) => reached("log-read-failed"),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+}
+
+/// Makes durable what a scan could read, and removes what is left of unfinished work.
+///
+/// After a failed sync the system serves bytes from its cache that never reached the disk,
+/// and syncs them no more. Only the last write can be in that state, so it is written again.
+fn settle(scan: &Scan) -> Result<(), LogError> {
+    let disk = &*scan.catalog.disk;
+    if let Some((name, span)) = &scan.last_write {
+        let file = disk.open(name).map_err(LogError::io("open", name))?;
+        let bytes = read_span(&*file, name, span.clone())?;
+        file.write_at(span.start, &bytes).map_err(LogError::io("write", name))?;
+        file.sync().map_err(LogError::sync(name))?;
+    }
+    sync_folder(disk)?;
+    let leftovers = scan.replaced.iter().map(String::as_str).chain([sealed::DRAFT, chore::SPARE]);
+    leftovers.into_iter().try_for_each(|name| remove_if_present(disk, name))
+}
+
+/// A stretch whose chain has been computed again.
+struct Parsed {
+    /// Each entry's size in the batch, and its chain hash.
+    entries: Vec<(usize, Hash)>,
+    namings: Vec<(Position, Kind)>,
+    ending: (Term, Timestamp),
+}
+
+impl Parsed {
+    fn of(stretch: &Stretch) -> Result<Self, DecodeError> {
+        let mut parsed =
+            Self { entries: Vec::new(), namings: Vec::new(), ending: Default::default() };
+        let (mut input, mut tip) = (Decoder(&stretch.entries.0), stretch.before);
+        while !input.is_empty() {
+            let remaining = input.0.len();
+            let entry = input.bytes()?;
+            let (header, _) = Header::decode(entry)?;
+            tip = tip.extend(entry);
+            if header.position != tip.position {
+                return Err(DecodeError::Invalid("entry position"));
+            }
+            parsed.entries.push((remaining - input.0.len(), tip.hash));
+            parsed.ending = (header.term, header.time);
+            if Roster::is_changed_by(&header.kind) {
+                parsed.namings.push((header.position, header.kind));
+            }
+        }
+        (tip == stretch.after).then_some(parsed).ok_or(DecodeError::Invalid("chain"))
+    }
+}

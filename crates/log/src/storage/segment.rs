@@ -1,0 +1,232 @@
+//! One file of the log: its name, its sparse index, and reading entries from it.
+
+use std::io;
+use std::ops::Range;
+
+use daybook_disk::{Disk, File};
+use daybook_format::protocol::Stretch;
+use daybook_format::{Batch, Position, Tip};
+use serde::{Deserialize, Serialize};
+
+use super::frame::{self, Slice};
+use super::sealed;
+use crate::LogError;
+
+/// The system's code for a sector that cannot be read.
+const EIO: i32 = 5;
+const PAGE_BYTES: usize = 4096;
+
+/// The file that holds `after + 1..=last`.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub after: Position,
+    pub last: Position,
+    pub layout: Layout,
+}
+
+#[derive(Clone, Debug)]
+pub enum Layout {
+    /// Frames as they were appended. Any past `last` were replaced by the next segment.
+    Open { salt: u64, index: Index },
+    /// Committed entries in compressed frames. The index is in the footer.
+    Sealed,
+}
+
+/// Where to start reading for a position.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Index {
+    /// For some frames, in order: the position before its entries, and its offset.
+    starts: Vec<(Position, u64)>,
+    /// The end of the last frame.
+    pub bytes: u64,
+}
+
+impl Index {
+    /// Notes a frame. It gets its own line if the last is at least `spacing` bytes back.
+    pub fn add(&mut self, after: Position, frame: Range<u64>, spacing: usize) {
+        if self.starts.last().is_none_or(|&(_, start)| frame.start - start >= spacing as u64) {
+            self.starts.push((after, frame.start));
+        }
+        self.bytes = frame.end;
+    }
+
+    /// Runs of frames, from the one that holds `position`.
+    fn spans_from(&self, position: Position) -> impl Iterator<Item = Range<u64>> {
+        let first = self.starts.partition_point(|&(after, _)| after < position).saturating_sub(1);
+        (first..self.starts.len()).map(|line| {
+            self.starts[line].1..self.starts.get(line + 1).map_or(self.bytes, |next| next.1)
+        })
+    }
+}
+
+impl Segment {
+    pub fn open(after: Position, salt: u64) -> Self {
+        Self { after, last: after, layout: Layout::Open { salt, index: Index::default() } }
+    }
+
+    pub fn sealed(after: Position, last: Position) -> Self {
+        Self { after, last, layout: Layout::Sealed }
+    }
+
+    pub fn name(&self) -> String {
+        let first = self.after.next().get();
+        match self.layout {
+            Layout::Open { salt, .. } => format!("{first:016}-{salt:016x}.open"),
+            Layout::Sealed => format!("{first:016}-{:016}.sealed", self.last.get()),
+        }
+    }
+
+    /// The inverse of [`Segment::name`]. An open segment comes back empty.
+    pub fn from_name(name: &str) -> Option<Self> {
+        let (first, rest) = name.split_once('-')?;
+        let after = Position::new(first.parse::<u64>().ok()?.checked_sub(1)?);
+        let segment = match rest.split_once('.')? {
+            (salt, "open") => Self::open(after, u64::from_str_radix(salt, 16).ok()?),
+            (last, "sealed") => {
+                Self::sealed(after, Position::new(last.parse().ok().filter(|&l| l > after.get())?))
+            }
+            _ => return None,
+        };
+        (segment.name() == name).then_some(segment)
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.layout, Layout::Sealed)
+    }
+
+    /// How many bytes of frames an open segment has.
+    pub fn used_bytes(&self) -> u64 {
+        match &self.layout {
+            Layout::Open { index, .. } => index.bytes,
+            Layout::Sealed => 0,
+        }
+    }
+
+    pub fn salt(&self) -> u64 {
+        match self.layout {
+            Layout::Open { salt, .. } => salt,
+            Layout::Sealed => sealed::salt(self.after),
+        }
+    }
+
+    /// Notes a frame that was appended to an open segment, or found in it.
+    pub fn add_frame(&mut self, entries: Range<Position>, frame: Range<u64>, spacing: usize) {
+        let Layout::Open { index, .. } = &mut self.layout else {
+            panic!("a frame was added to {}", self.name());
+        };
+        index.add(entries.start, frame, spacing);
+        self.last = entries.end;
+    }
+
+    pub fn damaged(&self, position: Position) -> LogError {
+        LogError::Damaged { position, file: self.name() }
+    }
+
+    /// The first entries of `after + 1..=last`: about `max_bytes` of them, or fewer if the
+    /// segment ends or damage follows. If `after == last`, only the tip there.
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        after: Position,
+        last: Position,
+        max_bytes: usize,
+    ) -> Result<Stretch, LogError> {
+        let (name, wanted) = (self.name(), after.next().min(last));
+        let file = open_if_present(disk, &name)?.ok_or_else(|| self.damaged(wanted))?;
+        let footer;
+        let index = match &self.layout {
+            Layout::Open { index, .. } => index,
+            Layout::Sealed => {
+                footer = sealed::read_footer(self, &*file)?.ok_or_else(|| self.damaged(wanted))?;
+                &footer.index
+            }
+        };
+        let mut joiner = Joiner { after, last: last.min(self.last), tips: None, bytes: Vec::new() };
+        'spans: for span in index.spans_from(wanted) {
+            let bytes = read_span(&*file, &name, span.clone())?;
+            let frames = frame::find_all(&bytes, self.salt(), span.start);
+            for frame in frames.filter(|frame| frame.entries.after.position >= wanted) {
+                if self.join(&mut joiner, frame.entries).is_none() || joiner.is_complete() {
+                    break 'spans;
+                }
+            }
+            if joiner.tips.is_none() || joiner.bytes.len() >= max_bytes {
+                break;
+            }
+        }
+        let (before, after) = joiner.tips.ok_or_else(|| self.damaged(wanted))?;
+        Ok(Stretch { before, entries: Batch(joiner.bytes.into()), after })
+    }
+
+    fn join(&self, joiner: &mut Joiner, entries: Slice<'_>) -> Option<()> {
+        if !self.is_sealed() {
+            return joiner.add(entries);
+        }
+        joiner.add(Slice { bytes: &sealed::decompress(entries.bytes)?, ..entries })
+    }
+}
+
+/// Gathers `after + 1..=last` from frames, for as long as they join on.
+struct Joiner {
+    after: Position,
+    last: Position,
+    tips: Option<(Tip, Tip)>,
+    bytes: Vec<u8>,
+}
+
+impl Joiner {
+    fn add(&mut self, entries: Slice<'_>) -> Option<()> {
+        let entries = entries.split(self.after).ok()?.1.split(self.last).ok()?.0;
+        let before = match self.tips {
+            Some((before, after)) => (after == entries.before).then_some(before)?,
+            None => (entries.before.position == self.after).then_some(entries.before)?,
+        };
+        self.tips = Some((before, entries.after));
+        self.bytes.extend_from_slice(entries.bytes);
+        Some(())
+    }
+
+    fn is_complete(&self) -> bool {
+        self.tips.is_some_and(|(_, after)| after.position == self.last)
+    }
+}
+
+pub fn open_if_present(
+    disk: &dyn Disk,
+    name: &str,
+) -> Result<Option<std::sync::Arc<dyn File>>, LogError> {
+    match disk.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        file => file.map(Some).map_err(LogError::io("open", name)),
+    }
+}
+
+pub fn remove_if_present(disk: &dyn Disk, name: &str) -> Result<(), LogError> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(LogError::io("remove", name)),
+    }
+}
+
+pub fn sync_folder(disk: &dyn Disk) -> Result<(), LogError> {
+    disk.sync().map_err(LogError::sync("the data folder"))
+}
+
+/// Reads part of a file. What is missing or unreadable comes back as zeros, for checksums to judge.
+pub fn read_span(file: &dyn File, name: &str, span: Range<u64>) -> Result<Vec<u8>, LogError> {
+    let is_damage = |error: &io::Error| {
+        error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO)
+    };
+    let mut bytes = vec![0; span.end.saturating_sub(span.start) as usize];
+    let pages = match file.read_at(span.start, &mut bytes) {
+        Err(error) if is_damage(&error) => bytes.chunks_mut(PAGE_BYTES),
+        result => return result.map(|()| bytes).map_err(LogError::io("read", name)),
+    };
+    for (page, offset) in pages.zip(span.step_by(PAGE_BYTES)) {
+        match file.read_at(offset, page) {
+            Err(error) if is_damage(&error) => page.fill(0),
+            result => result.map_err(LogError::io("read", name))?,
+        }
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,45 @@
+//! The `vote` file: the cluster, the term and the vote given in it.
+//!
+//! It holds two copies in separate sectors and is overwritten in place, so it survives a torn
+//! write or one damaged sector, and can be changed on a full disk.
+
+use daybook_disk::Disk;
+use daybook_format::{ClusterId, Incarnation, LogId, Term};
+use serde::{Deserialize, Serialize};
+
+use super::segment::{open_if_present, read_span, sync_folder};
+use crate::{LogError, record};
+
+pub const FILE: &str = "vote";
+const SLOT_BYTES: usize = 4096;
+
+/// Ordered so that a later state of one replica is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Vote {
+    pub term: Term,
+    pub choice: Option<(LogId, Incarnation)>,
+}
+
+/// The newer intact copy, if there is one.
+pub fn load(disk: &dyn Disk) -> Result<Option<(ClusterId, Vote)>, LogError> {
+    let Some(file) = open_if_present(disk, FILE)? else { return Ok(None) };
+    let mut copies = Vec::new();
+    for slot in read_span(&*file, FILE, 0..2 * SLOT_BYTES as u64)?.chunks(SLOT_BYTES) {
+        copies.extend(record::decode::<(ClusterId, Vote)>(slot, FILE)?);
+    }
+    Ok(copies.into_iter().max_by_key(|&(_, vote)| vote))
+}
+
+pub fn save(disk: &dyn Disk, cluster: ClusterId, vote: Vote) -> Result<(), LogError> {
+    let mut slot = record::encode(&(cluster, vote));
+    slot.resize(SLOT_BYTES, 0);
+    let existing = open_if_present(disk, FILE)?;
+    let is_new = existing.is_none();
+    let file =
+        existing.map_or_else(|| disk.create(FILE), Ok).map_err(LogError::io("create", FILE))?;
+    if is_new {
+        sync_folder(disk)?;
+    }
+    file.write_at(0, &slot.repeat(2)).map_err(LogError::io("write", FILE))?;
+    file.sync().map_err(LogError::sync(FILE))
+}

@@ -1,0 +1,84 @@
+//! Flow control for one stream of entries, to a follower or a projection.
+
+use std::collections::VecDeque;
+
+use daybook_format::protocol::Stretch;
+use daybook_format::{Position, Time, Tip};
+
+use crate::core::Core;
+use crate::storage::Reader;
+
+#[derive(Debug, Default)]
+pub struct Window {
+    sent: Position,
+    /// The tip at `sent`, if it is known without a read.
+    sent_tip: Option<Tip>,
+    /// The last position and the size of each stretch not yet acknowledged.
+    flights: VecDeque<(Position, usize)>,
+    flight_bytes: usize,
+    is_reading: bool,
+    /// What a read job brought, not yet sent.
+    loaded: Option<Stretch>,
+    retry_at: Time,
+}
+
+impl Window {
+    /// Goes on from `after`, forgetting what is in flight.
+    pub fn restart(&mut self, after: Position) {
+        *self = Self { sent: after, is_reading: self.is_reading, ..Self::default() };
+    }
+
+    pub fn sent(&self) -> Position {
+        self.sent
+    }
+
+    pub fn sent_tip(&self, core: &Core) -> Option<Tip> {
+        self.sent_tip.or_else(|| core.storage.tail.tip_at(self.sent))
+    }
+
+    /// The receiver has everything up to `position`.
+    pub fn acknowledge(&mut self, position: Position) {
+        if position > self.sent {
+            self.restart(position);
+        }
+        while let Some((_, bytes)) = self.flights.pop_front_if(|(last, _)| *last <= position) {
+            self.flight_bytes -= bytes;
+        }
+    }
+
+    /// The next stretch up to `last`, if there is one, there is room, and it is at hand.
+    pub fn next(
+        &mut self,
+        core: &mut Core,
+        reader: Reader,
+        last: Position,
+        room_bytes: usize,
+    ) -> Option<Stretch> {
+        if self.sent >= last || self.flight_bytes >= room_bytes {
+            return None;
+        }
+        let stretch = self.loaded.take().or_else(|| self.read(core, reader, last))?;
+        (self.sent, self.sent_tip) = (stretch.after.position, Some(stretch.after));
+        self.flights.push_back((self.sent, stretch.entries.0.len()));
+        self.flight_bytes += stretch.entries.0.len();
+        Some(stretch)
+    }
+
+    fn read(&mut self, core: &mut Core, reader: Reader, last: Position) -> Option<Stretch> {
+        let needs_disk = self.sent < core.storage.tail.base();
+        if needs_disk && (self.is_reading || core.now.time < self.retry_at) {
+            return None;
+        }
+        self.is_reading |= needs_disk;
+        core.storage.read(reader, self.sent, last, &mut core.out)
+    }
+
+    /// Takes a read job's committed entries, or its failure.
+    pub fn finish_read(&mut self, core: &Core, stretch: Option<Stretch>) {
+        self.is_reading = false;
+        if stretch.is_none() {
+            self.retry_at = core.now.time + core.config.timing.heartbeat;
+        }
+        self.loaded = stretch.filter(|stretch| stretch.before.position == self.sent);
+    }
+}
