@@ -43,6 +43,12 @@ impl<T: Copy> Appender<T> {
         Self(Arc::new(AppendOnly { cells: cells.into(), length: AtomicUsize::new(0) }))
     }
 
+    /// Empties an array for another use, unless it is still shared.
+    pub fn reuse(mut array: Arc<AppendOnly<T>>) -> Option<Self> {
+        *Arc::get_mut(&mut array)?.length.get_mut() = 0;
+        Some(Self(array))
+    }
+
     pub fn share(&self) -> Arc<AppendOnly<T>> {
         self.0.clone()
     }
@@ -79,7 +85,7 @@ pub fn zeroed_words(length: usize) -> Box<[AtomicU64]> {
 }
 
 /// Large arrays are read at random, and with small pages nearly every read misses the TLB.
-pub fn prefer_huge_pages<T>(cells: &[MaybeUninit<T>]) {
+fn prefer_huge_pages<T>(cells: &[MaybeUninit<T>]) {
     #[cfg(target_os = "linux")]
     {
         const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -98,12 +104,12 @@ pub fn prefer_huge_pages<T>(cells: &[MaybeUninit<T>]) {
 
 /// Starts loading a cache line, so that several misses overlap.
 #[inline(always)]
-pub fn prefetch<T>(item: &T) {
+pub fn prefetch<T>(item: *const T) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch has no visible effect.
+    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no visible effect.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch(std::ptr::from_ref(item).cast(), _MM_HINT_T0);
+        _mm_prefetch(item.cast(), _MM_HINT_T0);
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = item;

@@ -43,7 +43,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
-            tail_bytes: 320 * MIB,
+            tail_bytes: 256 * MIB,
             filter_bytes: 640 * MIB,
             cache_bytes: 256 * MIB,
             max_open_files: 512,

@@ -10,7 +10,7 @@ use crate::table::{BlockPlace, BlockReader, Table};
 use crate::{Result, VersionRef, keys};
 
 /// A cursor that keeps going reads ever more blocks at once, up to this.
-const MAX_READ_BYTES: usize = 128 << 10;
+const MAX_READ_BYTES: usize = 32 << 10;
 
 pub struct RunCursor {
     run: Arc<Run>,

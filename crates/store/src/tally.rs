@@ -16,16 +16,20 @@ pub struct Tally {
     sum: u64,
 }
 
+/// A permutation in which every bit affects every other: SplitMix64's last step.
+#[inline]
+fn stir(mut word: u64) -> u64 {
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}
+
 impl Tally {
     /// The tally of one version, whose key hashes to `key`.
     #[inline]
     pub fn of(key: KeyHash, version: VersionRef<'_>) -> Self {
-        let mut parts = [0; 25];
-        parts[..8].copy_from_slice(&key.0);
-        parts[8..16].copy_from_slice(&version.position.get().to_le_bytes());
-        parts[16..24].copy_from_slice(&xxh3_64(version.value).to_le_bytes());
-        parts[24] = version.op as u8;
-        Self { versions: 1, sum: xxh3_64(&parts) }
+        let place = key.get().wrapping_add(stir(version.position.get() << 2 | version.op as u64));
+        Self { versions: 1, sum: stir(stir(place) ^ xxh3_64(version.value)) }
     }
 }
 

@@ -8,8 +8,8 @@ use daybook_format::{DecodeError, Op, Position};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::dictionary::{Lexicon, Word};
-use super::value;
+use super::dictionary::Word;
+use super::value::{self, Encoder};
 use crate::VersionRef;
 use crate::keys::common_prefix;
 
@@ -69,6 +69,7 @@ fn decompress(packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
 }
 
 pub struct BlockWriter {
+    encoder: Encoder,
     bytes: Vec<u8>,
     /// Positions are stored as their distance from this one.
     base: Position,
@@ -81,9 +82,9 @@ pub struct BlockWriter {
 }
 
 impl BlockWriter {
-    pub fn new(base: Position) -> Self {
+    pub fn new(base: Position, encoder: Encoder) -> Self {
         let (bytes, key, value, stored) = Default::default();
-        Self { bytes, base, key, position: base, value, changes: 0, stored }
+        Self { encoder, bytes, base, key, position: base, value, changes: 0, stored }
     }
 
     pub fn len(&self) -> usize {
@@ -92,7 +93,7 @@ impl BlockWriter {
 
     /// Adds a version whose key starts with `shared` bytes of the last one's.
     #[inline]
-    pub fn add(&mut self, version: VersionRef<'_>, mut shared: usize, lexicon: &Lexicon) {
+    pub fn add(&mut self, version: VersionRef<'_>, mut shared: usize) {
         if self.bytes.is_empty() {
             put_varint(&mut self.bytes, self.base.get());
             shared = 0;
@@ -102,10 +103,10 @@ impl BlockWriter {
             same_key && self.changes < MAX_CHANGES && version.value.len() >= MIN_CHANGE_BYTES;
         self.stored.clear();
         if change {
-            value::encode_change(&self.value, version.value, lexicon, &mut self.stored);
+            self.encoder.encode_change(&self.value, version.value, &mut self.stored);
             self.changes += 1;
         } else {
-            value::encode(version.value, lexicon, &mut self.stored);
+            self.encoder.encode(version.value, &mut self.stored);
             self.changes = 0;
         }
         let flags =

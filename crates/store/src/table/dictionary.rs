@@ -11,12 +11,16 @@ use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::folder::{FileId, FileRef, Folder, StoredFile};
+use crate::memory::prefetch;
 use crate::{FORMAT_VERSION, Result};
 
 const MAGIC: [u8; 8] = [b'd', b'a', b'y', b'd', b'i', b'c', b't', FORMAT_VERSION];
 const MAX_WORDS: usize = 32 << 10;
 const MIN_WORD_BYTES: usize = 4;
 const MAX_WORD_BYTES: usize = 15;
+
+/// The rest of a longer row is left to general compression.
+const MAX_SEARCHED_BYTES: usize = 4096;
 
 /// A word is common if a sample has it this often.
 const MIN_SIGHTINGS: u32 = 3;
@@ -79,8 +83,8 @@ pub fn cell_at(row: &[u8], start: usize) -> (usize, usize) {
 
 /// Visits each word of `row` that starts before `stop`, with its offset.
 #[inline(always)]
-pub fn for_each_word(row: &[u8], stop: usize, mut visit: impl FnMut(usize, Word)) {
-    let mut cell_end = 0;
+fn for_each_word(row: &[u8], stop: usize, mut visit: impl FnMut(usize, Word)) {
+    let (stop, mut cell_end) = (stop.min(MAX_SEARCHED_BYTES), 0);
     while cell_end < stop {
         let mut start;
         (start, cell_end) = cell_at(row, cell_end);
@@ -123,6 +127,13 @@ impl DictionaryFile {
     }
 }
 
+/// A word of the row being written.
+pub struct Candidate {
+    word: Word,
+    hash: u32,
+    start: u32,
+}
+
 /// Finds words' numbers: what a writer needs of a dictionary.
 pub struct Lexicon {
     words: Arc<[Word]>,
@@ -146,11 +157,43 @@ impl Lexicon {
     }
 
     #[inline(always)]
-    pub fn find(&self, word: Word) -> Option<usize> {
-        let (hash, mask) = (word.mix(), self.buckets.len() - 1);
+    fn bucket(&self, index: usize) -> &u32 {
+        &self.buckets[index & (self.buckets.len() - 1)]
+    }
+
+    /// Visits those words of `row` before `stop` that have a number, with their offsets.
+    #[inline(always)]
+    pub fn find_all(
+        &self,
+        row: &[u8],
+        stop: usize,
+        candidates: &mut Vec<Candidate>,
+        mut visit: impl FnMut(usize, Word, usize),
+    ) {
+        // Rare words are not in the processor's cache, so each level is fetched for all at once.
+        candidates.clear();
+        for_each_word(row, stop, |start, word| {
+            let hash = word.mix();
+            prefetch(self.bucket(hash as usize));
+            candidates.push(Candidate { word, hash, start: start as u32 });
+        });
+        for candidate in candidates.iter() {
+            let likely =
+                usize::from(*self.bucket(candidate.hash as usize) as u16).saturating_sub(1);
+            prefetch(self.words.as_ptr().wrapping_add(likely));
+        }
+        for &Candidate { word, hash, start } in candidates.iter() {
+            if let Some(number) = self.find(word, hash) {
+                visit(start as usize, word, number);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn find(&self, word: Word, hash: u32) -> Option<usize> {
         let mut index = hash as usize;
         loop {
-            let bucket = self.buckets[index & mask];
+            let bucket = *self.bucket(index);
             let number = usize::from(bucket as u16).checked_sub(1)?;
             if bucket >> 16 == hash >> 16 && self.words[number] == word {
                 return Some(number);
@@ -177,11 +220,11 @@ pub struct Trainer {
 impl Trainer {
     pub fn add(&mut self, row: &[u8]) {
         const MAX_COUNTED_WORDS: usize = 12 * MAX_WORDS;
-        const MAX_ROW_BYTES: usize = 4096;
+
         self.rows += 1;
         if self.sightings.len() < MAX_COUNTED_WORDS {
             let count = |_, word| *self.sightings.entry(word).or_default() += 1;
-            for_each_word(row, row.len().min(MAX_ROW_BYTES), count);
+            for_each_word(row, row.len(), count);
         }
     }
 

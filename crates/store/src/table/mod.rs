@@ -160,7 +160,7 @@ impl Table {
 
     #[inline]
     pub fn prefetch_filter(&self, hash: KeyHash) {
-        self.line_in_memory(hash).into_iter().for_each(prefetch);
+        self.line_in_memory(hash).into_iter().for_each(|line| prefetch(line));
     }
 
     /// False only if the table has no version of the key.

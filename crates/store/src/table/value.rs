@@ -3,10 +3,12 @@
 //!
 //! Any bytes survive the round trip. Only the saving depends on their being a row.
 
+use std::sync::Arc;
+
 use daybook_format::DecodeError;
 use daybook_format::codec::{Decoder, put_bytes, put_varint};
 
-use super::dictionary::{Lexicon, Word, cell_at, for_each_word};
+use super::dictionary::{Candidate, Lexicon, Word, cell_at};
 use crate::keys::{common_prefix, common_suffix};
 
 // A token's first byte. Between `END` and `LONG_LITERAL` it is the length of a literal.
@@ -39,49 +41,59 @@ fn put_literal(bytes: &[u8], length: usize, out: &mut Vec<u8>) {
     }
 }
 
-/// Encodes `row` up to `stop`. Returns how many bytes that covered: more, if it ends in a word.
-#[inline]
-fn put_tokens(row: &[u8], stop: usize, lexicon: &Lexicon, out: &mut Vec<u8>) -> usize {
-    let mut written = 0;
-    for_each_word(row, stop, |start, word| {
-        let Some(number) = lexicon.find(word) else { return };
-        put_literal(&row[written..], start - written, out);
-        if number < usize::from(LONG_WORD - SHORT_WORD) {
-            out.push(SHORT_WORD + number as u8);
-        } else {
-            out.extend_from_slice(&[LONG_WORD | (number >> 8) as u8, number as u8]);
-        }
-        written = start + word.len();
-    });
-    let end = written.max(stop);
-    put_literal(&row[written..], end - written, out);
-    end
+pub struct Encoder {
+    lexicon: Arc<Lexicon>,
+    candidates: Vec<Candidate>,
 }
 
-#[inline]
-pub fn encode(value: &[u8], lexicon: &Lexicon, out: &mut Vec<u8>) {
-    put_tokens(value, value.len(), lexicon, out);
-}
-
-/// Encodes `value` as a change to `base`.
-pub fn encode_change(base: &[u8], value: &[u8], lexicon: &Lexicon, out: &mut Vec<u8>) {
-    /// Words are found only from the start of a cell, but a short change has none worth finding.
-    const SHORT_CHANGE_BYTES: usize = 8;
-    /// Nor are they worth repeating more than this for.
-    const MAX_REPEATED_BYTES: usize = 64;
-
-    let same = common_prefix(base, value);
-    let stop = value.len() - common_suffix(&base[same..], &value[same..]);
-    let mut start = same;
-    if stop - same > SHORT_CHANGE_BYTES {
-        let cells = std::iter::successors(Some(0), |&start| Some(cell_at(value, start).1));
-        let cell = cells.take_while(|&start| start <= same).last();
-        start = cell.filter(|cell| same - cell <= MAX_REPEATED_BYTES).unwrap_or(same);
+impl Encoder {
+    pub fn new(lexicon: Arc<Lexicon>) -> Self {
+        Self { lexicon, candidates: Vec::new() }
     }
-    put_varint(out, start as u64);
-    let covered = put_tokens(&value[start..], stop - start, lexicon, out);
-    out.push(END);
-    put_varint(out, (value.len() - start - covered) as u64);
+
+    /// Encodes `row` up to `stop`. Returns how many bytes that covered: more, if it ends in a word.
+    #[inline]
+    fn put_tokens(&mut self, row: &[u8], stop: usize, out: &mut Vec<u8>) -> usize {
+        let mut written = 0;
+        self.lexicon.find_all(row, stop, &mut self.candidates, |start, word, number| {
+            put_literal(&row[written..], start - written, out);
+            if number < usize::from(LONG_WORD - SHORT_WORD) {
+                out.push(SHORT_WORD + number as u8);
+            } else {
+                out.extend_from_slice(&[LONG_WORD | (number >> 8) as u8, number as u8]);
+            }
+            written = start + word.len();
+        });
+        let end = written.max(stop);
+        put_literal(&row[written..], end - written, out);
+        end
+    }
+
+    #[inline]
+    pub fn encode(&mut self, value: &[u8], out: &mut Vec<u8>) {
+        self.put_tokens(value, value.len(), out);
+    }
+
+    /// Encodes `value` as a change to `base`.
+    pub fn encode_change(&mut self, base: &[u8], value: &[u8], out: &mut Vec<u8>) {
+        /// Words are found only from the start of a cell, but a short change has none worth finding.
+        const SHORT_CHANGE_BYTES: usize = 8;
+        /// Nor are they worth repeating more than this for.
+        const MAX_REPEATED_BYTES: usize = 64;
+
+        let same = common_prefix(base, value);
+        let stop = value.len() - common_suffix(&base[same..], &value[same..]);
+        let mut start = same;
+        if stop - same > SHORT_CHANGE_BYTES {
+            let cells = std::iter::successors(Some(0), |&start| Some(cell_at(value, start).1));
+            let cell = cells.take_while(|&start| start <= same).last();
+            start = cell.filter(|cell| same - cell <= MAX_REPEATED_BYTES).unwrap_or(same);
+        }
+        put_varint(out, start as u64);
+        let covered = self.put_tokens(&value[start..], stop - start, out);
+        out.push(END);
+        put_varint(out, (value.len() - start - covered) as u64);
+    }
 }
 
 #[inline(always)]

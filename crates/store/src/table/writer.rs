@@ -8,14 +8,15 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 use super::block::{BlockWriter, Packer};
 use super::filter::{self, LINES_PER_PAGE};
 use super::index::{Fence, Index};
-use super::{Root, Table, TableMeta, Trained};
+use super::value::Encoder;
+use super::{DictionaryFile, Root, Table, TableMeta, Trained};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
 use crate::keys::common_prefix;
 use crate::tally::Tally;
 use crate::{FORMAT_VERSION, Options, Result, VersionRef};
 
 const MAGIC: [u8; 8] = [b'd', b'a', b'y', b't', b'a', b'b', b'l', FORMAT_VERSION];
-const WRITE_BYTES: usize = 512 << 10;
+const WRITE_BYTES: usize = 128 << 10;
 
 /// A lookup asks every run, so false alarms must be rare: about 0.1% in young runs, which are many
 /// and small, and 0.4% in old ones.
@@ -71,7 +72,7 @@ struct OpenTable {
 pub struct RunWriter {
     folder: Arc<Folder>,
     options: Options,
-    dictionary: Trained,
+    dictionary: Option<Arc<DictionaryFile>>,
     old: bool,
     /// Versions up to here have already displaced what they supersede.
     cleaned: Position,
@@ -90,15 +91,16 @@ impl RunWriter {
         first: Position,
         versions: u64,
     ) -> Self {
+        let block = BlockWriter::new(first, Encoder::new(dictionary.lexicon));
         let old = versions >= options.old_run_versions;
         Self {
             folder,
             options: options.clone(),
-            dictionary,
+            dictionary: dictionary.file,
             old,
             cleaned: Position::ORIGIN,
             packer: Packer::new(old),
-            block: BlockWriter::new(first),
+            block,
             table: None,
             finished: Vec::new(),
         }
@@ -140,7 +142,7 @@ impl RunWriter {
             table.supersedes +=
                 u64::from(version.op != Op::Insert) + u64::from(version.op == Op::Delete);
         }
-        self.block.add(version, shared, &self.dictionary.lexicon);
+        self.block.add(version, shared);
         Ok(())
     }
 
@@ -205,7 +207,7 @@ impl RunWriter {
 
         let file =
             FileRef { id: FileId::new(output.hasher.digest128()), bytes: output.written as u64 };
-        let dictionary = self.dictionary.file.clone();
+        let dictionary = self.dictionary.clone();
         let first = std::mem::take(&mut blocks[0].0);
         let meta = Arc::new(TableMeta {
             file,

@@ -12,8 +12,8 @@ use crate::layout::Head;
 use crate::tally::Tally;
 use crate::{Result, StoreError, VersionRef, stamps};
 
-/// How many versions ahead to start loading hash buckets.
-const PREFETCH_DISTANCE: usize = 12;
+/// How many versions wait for memory together.
+const PREFETCH_VERSIONS: usize = 64;
 
 /// Offsets in a segment are 32 bits wide.
 const MAX_SEGMENT_BYTES: usize = u32::MAX as usize;
@@ -34,6 +34,8 @@ pub struct Applier {
     tally: Tally,
     /// Writes the last of `segments`.
     writer: Option<SegmentWriter>,
+    /// Sealed segments, to be reused or freed once nothing else holds them.
+    retired: Vec<Arc<Segment>>,
     /// Follows the load, because a hash table costs its whole size however little it holds.
     next_size: usize,
     max_size: usize,
@@ -90,8 +92,16 @@ impl<'a> Decoded<'a> {
 
 impl Applier {
     pub fn new(head: Head, tail_bytes: usize) -> Self {
-        let (segments, tally) = Default::default();
-        Self { head, segments, tally, writer: None, next_size: 0, max_size: tail_bytes / 2 }
+        let (segments, retired, tally) = Default::default();
+        Self {
+            head,
+            segments,
+            retired,
+            tally,
+            writer: None,
+            next_size: 0,
+            max_size: tail_bytes / 2,
+        }
     }
 
     /// Appends a batch. Returns the new head, and the new segment if it needed one.
@@ -107,30 +117,33 @@ impl Applier {
         if let Some(full) = self.writer.take_if(|writer| !writer.has(decoded.room)) {
             self.next_size = 4 * full.segment.used().size();
         }
-        let mut opened = None;
-        let writer = self.writer.get_or_insert_with(|| {
-            let size = self.next_size.clamp(self.max_size / 256, self.max_size);
-            let writer =
-                SegmentWriter::new(self.head.tip.position.next(), size.max(decoded.room.size()));
-            opened = Some(writer.segment.clone());
-            writer
-        });
-        let mut hashes = decoded.versions.iter().map(|&(hash, _)| hash);
-        hashes
-            .by_ref()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|hash| writer.segment.prefetch_bucket(hash));
+        let opened = self.writer.is_none().then(|| self.open_segment(decoded.room));
+        let writer = self.writer.as_mut().expect("a segment is open");
         for &(time, label) in &decoded.stamps {
             writer.push_stamp(time, label);
         }
-        for &(hash, version) in &decoded.versions {
-            hashes.next().into_iter().for_each(|hash| writer.segment.prefetch_bucket(hash));
-            self.tally += Tally::of(hash, version);
-            writer.push_version(hash, version);
+        for group in decoded.versions.chunks(PREFETCH_VERSIONS) {
+            writer.segment.prefetch_keys(group.iter().map(|&(hash, _)| hash));
+            self.tally += group.iter().map(|&(hash, version)| Tally::of(hash, version)).sum();
+            group.iter().for_each(|&(hash, version)| writer.push_version(hash, version));
         }
-        self.segments.extend(opened.clone());
+
         self.head = Head { tip: after, ..decoded.head };
         Ok((self.head, opened))
+    }
+
+    fn open_segment(&mut self, room: Room) -> Arc<Segment> {
+        let first = self.head.tip.position.next();
+        let size = self.next_size.clamp(self.max_size / 256, self.max_size).max(room.size());
+        let unused = self.retired.extract_if(.., |segment| Arc::strong_count(segment) == 1);
+        let suitable: Vec<_> =
+            unused.filter(|segment| (size..=4 * size).contains(&segment.size)).collect();
+        let reused =
+            suitable.into_iter().find_map(|old| SegmentWriter::reuse(first, Arc::into_inner(old)?));
+        let roomy = (size + size / 4).min(self.max_size).max(size);
+        let writer = self.writer.insert(reused.unwrap_or_else(|| SegmentWriter::new(first, roomy)));
+        self.segments.push(writer.segment.clone());
+        writer.segment.clone()
     }
 
     /// Hands over everything applied since the last call, if there is anything.
@@ -138,7 +151,8 @@ impl Applier {
         self.writer = None;
         let segments = std::mem::take(&mut self.segments);
         let used: usize = segments.iter().map(|segment| segment.used().size()).sum();
-        self.next_size = used + used / 2;
+        self.next_size = used + used / 4;
+        self.retired.extend_from_slice(&segments);
         let tally = std::mem::take(&mut self.tally);
         (!segments.is_empty()).then_some(Sealed { segments, head: self.head, tally })
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use daybook_format::{KeyHash, KeyRange, Label, Op, Position, Timestamp};
+use smallvec::SmallVec;
 
 use super::order::Orders;
 use crate::VersionRef;
@@ -23,12 +24,15 @@ struct Slot {
     value_bytes: u32,
     /// Counted from the segment's first position.
     entry: u32,
-    /// How many earlier versions the key has in this segment.
-    depth: u32,
+
     /// The key's previous version; this one itself if there is none.
     previous: u32,
-    /// An earlier version, spaced as in a skew-binary list, so that searches take log(depth) hops.
+    /// An earlier version, spaced as in a skew-binary list, so that searches take few hops.
     jump: u32,
+    /// The jump passes `2^rank - 1` versions. Zero for the key's first version in this segment.
+    rank: u8,
+    /// The rank of the version that it jumps to.
+    next_rank: u8,
     op: Op,
 }
 
@@ -44,6 +48,8 @@ struct StampSlot {
 /// It may hold entries later than a reader's view. Readers leave them out by position.
 pub struct Segment {
     pub first: Position,
+    /// The most data that it can hold.
+    pub(super) size: usize,
     data: Arc<AppendOnly<u8>>,
     slots: Arc<AppendOnly<Slot>>,
     stamps: Arc<AppendOnly<StampSlot>>,
@@ -100,7 +106,7 @@ impl Segment {
     }
 
     pub fn is_first_of_key(&self, id: u32) -> bool {
-        self.slot(id).depth == 0
+        self.slot(id).rank == 0
     }
 
     #[inline]
@@ -113,7 +119,7 @@ impl Segment {
         let slot = self.slot(id);
         let length = (slot.key_bytes + slot.value_bytes).min(320) as usize;
         let bytes = &self.data.as_slice()[slot.start as usize..][..length];
-        bytes.iter().step_by(64).chain(bytes.last()).for_each(prefetch);
+        bytes.iter().step_by(64).chain(bytes.last()).for_each(|byte| prefetch(byte));
     }
 
     #[inline]
@@ -124,6 +130,22 @@ impl Segment {
     #[inline]
     pub fn prefetch_bucket(&self, hash: KeyHash) {
         prefetch(&self.buckets[self.home(hash)]);
+    }
+
+    /// Starts loading all that adding versions of these keys will read, a level at a time.
+    #[inline]
+    pub(super) fn prefetch_keys(&self, hashes: impl Iterator<Item = KeyHash> + Clone) {
+        hashes.clone().for_each(|hash| self.prefetch_bucket(hash));
+        let likely = |hash: KeyHash| {
+            let word = self.buckets[self.home(hash)].load(Ordering::Acquire);
+            (word as u32).checked_sub(1).filter(|_| (word >> 32) as u32 == hash.get() as u32)
+        };
+        let ids: SmallVec<[u32; 64]> =
+            hashes.filter_map(likely).inspect(|&id| self.prefetch_slot(id)).collect();
+        for id in ids {
+            prefetch(&self.key(id)[0]);
+            self.prefetch_slot(self.slot(id).jump);
+        }
     }
 
     /// The key's bucket, and its newest version if it has one.
@@ -146,7 +168,7 @@ impl Segment {
         let mut id = self.probe(key, hash).1?;
         while self.position(id) > at {
             let slot = self.slot(id);
-            if slot.depth == 0 {
+            if slot.rank == 0 {
                 return None;
             }
             id = if self.position(slot.jump) > at { slot.jump } else { slot.previous };
@@ -212,17 +234,49 @@ pub struct SegmentWriter {
 impl SegmentWriter {
     pub fn new(first: Position, size: usize) -> Self {
         let capacity = size / BYTES_PER_SLOT;
-        let (data, slots, stamps) =
-            (Appender::new(size), Appender::new(capacity), Appender::new(capacity));
-        let segment = Arc::new(Segment {
+        let buckets = zeroed_words(capacity + capacity / 3 + 1);
+        Self::over(
             first,
+            size,
+            Appender::new(size),
+            Appender::new(capacity),
+            Appender::new(capacity),
+            buckets,
+        )
+    }
+
+    /// Takes over a segment's memory, which is quicker than having the system map and clear more.
+    pub fn reuse(first: Position, old: Segment) -> Option<Self> {
+        let Segment { size, data, slots, stamps, mut buckets, .. } = old;
+        buckets.fill_with(AtomicU64::default);
+        Some(Self::over(
+            first,
+            size,
+            Appender::reuse(data)?,
+            Appender::reuse(slots)?,
+            Appender::reuse(stamps)?,
+            buckets,
+        ))
+    }
+
+    fn over(
+        first: Position,
+        size: usize,
+        data: Appender<u8>,
+        slots: Appender<Slot>,
+        stamps: Appender<StampSlot>,
+        buckets: Box<[AtomicU64]>,
+    ) -> Self {
+        let segment = Segment {
+            first,
+            size,
             data: data.share(),
             slots: slots.share(),
             stamps: stamps.share(),
-            buckets: zeroed_words(capacity + capacity / 3 + 1),
+            buckets,
             orders: Orders::default(),
-        });
-        Self { segment, data, slots, stamps }
+        };
+        Self { segment: Arc::new(segment), data, slots, stamps }
     }
 
     pub fn has(&self, room: Room) -> bool {
@@ -245,18 +299,21 @@ impl SegmentWriter {
         let segment = &*self.segment;
         let id = self.slots.len() as u32;
         let (bucket, previous) = segment.probe(version.key, hash);
-        let (depth, jump) = previous.map_or((0, id), |previous| {
+        let (jump, rank, next_rank) = previous.map_or((id, 0, 0), |previous| {
             let near = segment.slot(previous);
+            if near.rank != near.next_rank {
+                return (previous, 1, near.rank);
+            }
             let far = segment.slot(near.jump);
-            let even = near.depth - far.depth == far.depth - segment.slot(far.jump).depth;
-            (near.depth + 1, if even { far.jump } else { previous })
+            (far.jump, near.rank + 1, far.next_rank)
         });
         let slot = Slot {
             start: self.data.len() as u32,
             key_bytes: version.key.len() as u32,
             value_bytes: version.value.len() as u32,
             entry: version.position.since(segment.first) as u32,
-            depth,
+            rank,
+            next_rank,
             previous: previous.unwrap_or(id),
             jump,
             op: version.op,
