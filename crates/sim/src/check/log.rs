@@ -18,7 +18,8 @@ pub struct CommittedLog {
 
 impl CommittedLog {
     pub fn new(logs: u8) -> Self {
-        let synced = vec![Position::ORIGIN; usize::from(logs)];
+        // Every disk is created holding the first entry.
+        let synced = vec![Position::new(1); usize::from(logs)];
         Self { hashes: vec![Hash([0; 32])], held: HashMap::new(), synced }
     }
 

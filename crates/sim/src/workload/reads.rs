@@ -34,10 +34,12 @@ impl World {
     }
 
     pub fn read(&mut self, index: usize, at: ReadAt) {
+        let began = self.checker.borrow().commit();
+        let horizon_in_force = self.checker.borrow().horizon_everywhere;
         let mut auditor = Auditor {
             at,
-            began: self.checker.borrow().commit(),
-            horizon_in_force: self.checker.borrow().horizon_everywhere,
+            began,
+            horizon_in_force,
             checker: self.checker.clone(),
             rng: ChaCha8Rng::seed_from_u64(self.rng.random()),
             keys: self.profile.keys,
@@ -114,13 +116,15 @@ impl Auditor {
         };
         let from = Position::new(self.rng.random_range(horizon.get()..=at.get()));
         let (kind, checker) = (self.rng.random_range(0..8), self.checker.clone());
+        if kind >= 4 {
+            return self.look_up(snapshot, &row_key(first));
+        }
         let (mut cursor, expected) = {
             let model = &checker.borrow().model;
             match kind {
                 0..2 => (snapshot.scan(&range)?, model.scan(&range, at)),
                 2 => (snapshot.history(&range)?, model.history(&range, horizon, at)),
-                3 => (snapshot.diff(&range, from, at)?, model.diff(&range, from, at)),
-                _ => return self.look_up(snapshot, &row_key(first)),
+                _ => (snapshot.diff(&range, from, at)?, model.diff(&range, from, at)),
             }
         };
         let mut rows = Vec::new();
