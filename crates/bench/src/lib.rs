@@ -24,7 +24,8 @@ use std::sync::Arc;
 
 pub use args::{Args, Mode};
 pub use error::{Error, ServerError};
-pub use load::Style;
+pub use load::{Rows, Rx, Serial, Style};
+pub use pg::Cell;
 
 use bench::Bench;
 use cluster::Cluster;

@@ -18,7 +18,7 @@ pub struct Options {
     pub max_open_files: usize,
     /// The time from the start of one flush, and so one manifest, to the start of the next.
     pub flush_interval: Duration,
-    /// What one lookup reads from a run.
+    /// What one lookup reads from a run. Old runs double it, to halve their indexes.
     pub block_bytes: usize,
     /// Blocks listed by one index page.
     pub blocks_per_page: usize,
@@ -48,13 +48,13 @@ impl Default for Options {
             cache_bytes: 256 * MIB,
             max_open_files: 512,
             flush_interval: Duration::from_secs(1),
-            block_bytes: 4096,
+            block_bytes: 2048,
             blocks_per_page: 128,
             file_bytes: 64 * MIB,
-            fan_in: 16,
+            fan_in: 32,
             small_run_versions: 32 << 10,
-            old_run_versions: 8 << 20,
-            max_runs: 128,
+            old_run_versions: 64 << 20,
+            max_runs: 256,
             step_versions: 4096,
             chunk_bytes: MIB,
             cleanup_delay: Duration::from_secs(5),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::Extent;
 use crate::keys::{common_prefix, short_lead};
+use crate::memory::prefetch;
 
 /// The count, the first extent's start, and the length of the prefix that all fences share.
 const HEADER_BYTES: usize = 12;
@@ -106,6 +107,7 @@ impl Index {
             return if key < self.prefix() { 0 } else { self.len() - 1 };
         };
         let leads = self.0[HEADER_BYTES + self.prefix().len()..].as_chunks::<LEAD_BYTES>().0;
+        leads[..self.len()].iter().step_by(64 / LEAD_BYTES).for_each(|lead| prefetch(lead));
         let target = short_lead(rest);
         let (mut low, mut high) = (0, self.len());
         while high - low > 1 {

@@ -128,7 +128,9 @@ impl RunWriter {
         let same_key = shared == version.key.len() && shared == self.block.key.len();
         let ordered = same_key || self.block.key.get(shared) < version.key.get(shared);
         assert!(ordered, "key {:x?} follows {:x?}", version.key, self.block.key);
-        if self.table.is_none() || self.block.len() >= self.options.block_bytes {
+        if self.table.is_none()
+            || self.block.len() >= self.options.block_bytes << u8::from(self.old)
+        {
             self.start_block(version, shared, same_key)?;
         }
         let table = self.table.as_mut().expect("a block was started");
