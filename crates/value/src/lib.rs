@@ -5,7 +5,7 @@
 //! arguments and the [`Context`], so it is the same on every machine. `docs/types.md` lists what
 //! is supported and specifies the stored bytes.
 
-#![allow(dead_code)]
+#![allow(dead_code, unused_imports)]
 
 mod aggregate;
 pub mod binary;

@@ -1,0 +1,132 @@
+//! Time zones, from the database that is compiled into the binary.
+
+use std::sync::{Arc, LazyLock};
+
+use jiff::tz::{self, AmbiguousOffset, Offset, TimeZoneDatabase};
+
+use super::calendar::CYCLE_DAYS;
+use super::{DAY, SECOND, Timestamp};
+use crate::{Result, SqlError};
+
+static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+
+/// Abbreviations that stand for a fixed offset, in minutes east of Greenwich.
+#[rustfmt::skip]
+const ABBREVIATIONS: &[(&str, i64)] = &[
+    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 60), ("cet", 60),
+    ("met", 60), ("wat", 60), ("cest", 120), ("mest", 120), ("eet", 120), ("sast", 120),
+    ("eest", 180), ("eat", 180), ("pkt", 300), ("hkt", 480), ("awst", 480), ("jst", 540),
+    ("kst", 540), ("acst", 570), ("aest", 600), ("acdt", 630), ("aedt", 660), ("nzst", 720),
+    ("nzdt", 780), ("ndt", -150), ("brt", -180), ("adt", -180), ("nst", -210), ("ast", -240),
+    ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360), ("mst", -420),
+    ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
+];
+
+/// Cheap to clone. The default is UTC.
+#[derive(Clone, Debug, Default)]
+pub struct TimeZone(Option<Arc<Zone>>);
+
+#[derive(Debug)]
+struct Zone {
+    name: String,
+    rules: tz::TimeZone,
+}
+
+impl TimeZone {
+    pub const UTC: Self = Self(None);
+
+    /// Reads the value of `SET TimeZone`: a name such as `America/New_York`, hours east of
+    /// Greenwich, or a POSIX zone such as `UTC+5`, which counts west.
+    pub fn parse(name: &str) -> Result<Self> {
+        let zone = match name.parse::<f64>() {
+            Ok(hours) if hours.is_finite() => Self::fixed((hours * 3600.0) as i64),
+            _ => Self::named(name),
+        };
+        zone.ok_or_else(|| {
+            SqlError::invalid_parameter(format!(
+                "invalid value for parameter \"TimeZone\": \"{name}\""
+            ))
+        })
+    }
+
+    /// Reads the zone of `AT TIME ZONE` or of a timestamp's text.
+    pub(crate) fn lookup(name: &str) -> Result<Self> {
+        Self::abbreviated(name).or_else(|| Self::named(name)).ok_or_else(|| {
+            SqlError::invalid_parameter(format!("time zone \"{name}\" not recognized"))
+        })
+    }
+
+    pub(super) fn abbreviated(word: &str) -> Option<Self> {
+        let known = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(word));
+        Self::fixed(known?.1 * 60)
+    }
+
+    pub(super) fn named(name: &str) -> Option<Self> {
+        if name.eq_ignore_ascii_case("utc") {
+            return Some(Self::UTC);
+        }
+        if let Some(rules) = DATABASE.get(name).ok().filter(|rules| !rules.is_unknown()) {
+            return Some(Self::new(rules.iana_name().unwrap_or(name).to_owned(), rules));
+        }
+        let name = name.to_ascii_uppercase();
+        let is_unnamed = name.starts_with(|c: char| c.is_ascii_digit() || c == '+' || c == '-');
+        let posix = if is_unnamed { format!("<+00>{name}") } else { name.clone() };
+        Some(Self::new(name, tz::TimeZone::posix(&posix).ok()?))
+    }
+
+    pub(crate) fn fixed(seconds_east: i64) -> Option<Self> {
+        let offset = Offset::from_seconds(seconds_east.try_into().ok()?).ok()?;
+        let west = Offset::from_seconds(-offset.seconds()).ok()?;
+        Some(Self::new(format!("<{offset}>{west}"), tz::TimeZone::fixed(offset)))
+    }
+
+    fn new(name: String, rules: tz::TimeZone) -> Self {
+        Self(Some(Arc::new(Zone { name, rules })))
+    }
+
+    /// What `SHOW TimeZone` gives.
+    pub fn name(&self) -> &str {
+        self.0.as_ref().map_or("UTC", |zone| &zone.name)
+    }
+
+    /// Seconds east of Greenwich at an instant.
+    pub(crate) fn offset_at(&self, time: Timestamp) -> i64 {
+        self.0.as_ref().map_or(0, |zone| zone.rules.to_offset(instant(time)).seconds().into())
+    }
+
+    /// Such as `EST`.
+    pub(crate) fn abbreviation_at(&self, time: Timestamp) -> String {
+        let Some(zone) = &self.0 else { return "UTC".to_owned() };
+        zone.rules.to_offset_info(instant(time)).abbreviation().to_owned()
+    }
+
+    /// Seconds east of Greenwich at a wall-clock time. A time that a change of clocks skipped
+    /// takes the offset before the change, and one that it repeated takes the offset after.
+    pub(crate) fn offset_of_local(&self, local: Timestamp) -> i64 {
+        let Some(zone) = &self.0 else { return 0 };
+        let wall = Offset::UTC.to_datetime(instant(local));
+        let (AmbiguousOffset::Unambiguous { offset }
+        | AmbiguousOffset::Gap { before: offset, .. }
+        | AmbiguousOffset::Fold { after: offset, .. }) =
+            zone.rules.to_ambiguous_timestamp(wall).offset();
+        offset.seconds().into()
+    }
+
+    pub(crate) fn to_local(&self, time: Timestamp) -> Result<Timestamp> {
+        time.plus_micros(self.offset_at(time) * SECOND)
+    }
+
+    pub(crate) fn to_utc(&self, local: Timestamp) -> Result<Timestamp> {
+        local.plus_micros(-self.offset_of_local(local) * SECOND)
+    }
+}
+
+/// An instant within the library's range that has the same offset as `time`. No rule changes
+/// before the year 0, and those of the far future repeat with the calendar.
+fn instant(time: Timestamp) -> jiff::Timestamp {
+    const CYCLE: i64 = CYCLE_DAYS * (DAY / SECOND);
+    let seconds = time.0.div_euclid(SECOND).max(-5 * CYCLE);
+    let seconds = if seconds > 2 * CYCLE { CYCLE + seconds % CYCLE } else { seconds };
+    jiff::Timestamp::from_second(seconds - Timestamp::UNIX_EPOCH.0 / SECOND)
+        .expect("the years 0 to 2800 are in range")
+}
