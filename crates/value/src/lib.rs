@@ -5,8 +5,6 @@
 //! arguments and the [`Context`], so it is the same on every machine. `docs/types.md` lists what
 //! is supported and specifies the stored bytes.
 
-#![allow(dead_code, unused_imports)]
-
 mod aggregate;
 pub mod binary;
 mod cast;
@@ -28,7 +26,9 @@ pub use cast::{Cast, Coercion, common_type};
 pub use context::{Context, Dependence, ObjectNames};
 pub use datetime::{Date, Interval, TimeOfDay, TimeZone, Timestamp};
 pub use error::{ErrorFields, Result, SqlError, SqlState};
-pub use functions::{Function, ScalarFn, SetFunction, like_prefix};
+pub use functions::{
+    Function, ScalarFn, SetFunction, like_prefix, quote_identifier, quote_literal,
+};
 pub use json::Json;
 pub use numeric::Numeric;
 pub use types::{Element, Precision, Type};

@@ -1,7 +1,57 @@
-//! Operators and functions.
-#![allow(unused)]
-use crate::*;
+//! Operators and functions. This is an allow-list: nothing here is random or reads the machine.
+
+#[macro_use]
+pub(crate) mod call;
+
+mod array;
+mod bytes;
+mod compare;
+pub(crate) mod float;
+pub(crate) mod json;
+mod like;
+mod math;
+mod number_format;
+mod pattern;
+mod quote;
+pub(crate) mod resolve;
+mod set;
+mod string;
+mod time;
+mod time_format;
+
+use std::sync::LazyLock;
+
+pub use self::like::like_prefix;
+pub use self::quote::{quote_identifier, quote_literal};
+use self::resolve::{Registry, Syntax};
+pub use self::set::SetFunction;
+use crate::{Context, Dependence, Result, Type, Value};
+
 pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
+
+type Scalars = Registry<ScalarFn>;
+
+static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
+    let mut registry = Scalars::default();
+    let families = [
+        array::register,
+        bytes::register,
+        compare::register,
+        float::register,
+        json::register,
+        like::register,
+        math::register,
+        number_format::register,
+        pattern::register,
+        quote::register,
+        string::register,
+        time::register,
+        time_format::register,
+    ];
+    families.iter().for_each(|register| register(&mut registry));
+    registry
+});
+
 /// A resolved operator or scalar function.
 ///
 /// AND, OR, NOT, IS, CASE, COALESCE, NULLIF, GREATEST, LEAST, IN, ANY and ARRAY[] are the
@@ -22,51 +72,38 @@ pub struct Function {
     pub dependence: Dependence,
     pub call: ScalarFn,
 }
+
 impl Function {
     /// `name` is in lower case, without a schema.
     pub fn resolve(name: &str, args: &[Type]) -> Result<Self> {
-        todo!()
+        Self::find(name, args, Syntax::Function)
     }
+
     /// A prefix or infix operator, by its symbol (`<>`, not `!=`).
     pub fn operator(symbol: &str, args: &[Type]) -> Result<Self> {
-        todo!()
+        Self::find(symbol, args, Syntax::Operator)
     }
+
+    fn find(name: &str, args: &[Type], syntax: Syntax) -> Result<Self> {
+        let found = SCALARS.resolve(name, args, syntax)?;
+        let (name, strict, call) =
+            (found.signature.name, found.signature.strict, found.signature.body);
+        let dependence = found.dependence();
+        Ok(Self { name, args: found.args, result: found.result, strict, dependence, call })
+    }
+
     /// Calls the function, minding `strict`.
     #[inline]
     pub fn apply(&self, args: &[Value], context: &Context) -> Result<Value> {
-        todo!()
+        if self.strict && args.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (self.call)(args, context)
     }
 }
+
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
         self.name == other.name && self.args == other.args
     }
-}
-/// A function that gives rows of one column: `generate_series`, `unnest` and the like.
-#[derive(Clone, Debug)]
-pub struct SetFunction {
-    pub name: &'static str,
-    pub args: Vec<Type>,
-    pub result: Type,
-    pub dependence: Dependence,
-}
-impl SetFunction {
-    pub fn exists(name: &str) -> bool {
-        todo!()
-    }
-    pub fn resolve(name: &str, args: &[Type]) -> Result<Self> {
-        todo!()
-    }
-    /// The rows, made as they are asked for. A NULL argument gives none.
-    pub fn rows(
-        &self,
-        args: &[Value],
-        context: &Context,
-    ) -> Result<Box<dyn Iterator<Item = Result<Value>> + Send>> {
-        todo!()
-    }
-}
-/// The text that every match of a LIKE pattern starts with.
-pub fn like_prefix(pattern: &str) -> String {
-    todo!()
 }
