@@ -85,7 +85,10 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
         failure = link.read(reader) => failure,
         failure = link.supervise(lane, &certificate) => failure,
     };
-    reason
+    match reason.kind() {
+        io::ErrorKind::UnexpectedEof => io::Error::other("the peer closed it"),
+        _ => reason,
+    }
 }
 
 impl Link<'_> {

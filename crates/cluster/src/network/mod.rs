@@ -45,7 +45,8 @@ pub enum Event {
     Message { from: Peer, message: Bytes },
     /// The main lane has opened.
     Connected(Peer),
-    /// The main lane has closed or fallen silent. Messages may have been lost.
+    /// The main lane has closed or fallen silent, or nothing listens at the peer's address.
+    /// It follows the connection's last message.
     Disconnected(Peer),
 }
 
@@ -162,7 +163,10 @@ impl Network {
                     self.serve(connection).await;
                     retry = FIRST_RETRY;
                 }
-                Err(HandshakeError::Unreachable(_)) => {
+                Err(HandshakeError::Unreachable(error)) => {
+                    if error.kind() == std::io::ErrorKind::ConnectionRefused {
+                        self.announce(lane, Event::Disconnected(peer)).await;
+                    }
                     self.0.refusals.lock().remove(&peer);
                     retry = LAST_RETRY.min(retry * 2);
                 }
