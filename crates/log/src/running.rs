@@ -49,7 +49,8 @@ impl Running {
                 }
                 Message::Fetch(fetch) => self.serve_fetch(from, fetch),
                 Message::Fetched { ask, found: Found::Entries(patch) } => {
-                    core.storage.take_patch(ask, patch)
+                    self.raft.leader.iter_mut().for_each(|it| it.take_borrowed(ask, &patch));
+                    core.storage.take_patch(ask, patch);
                 }
                 Message::Fetched { .. } => {}
             },

@@ -79,6 +79,13 @@ impl Window {
         if stretch.is_none() {
             self.retry_at = core.now.time + core.config.timing.heartbeat;
         }
-        self.loaded = stretch.filter(|stretch| stretch.before.position == self.sent);
+        stretch.into_iter().for_each(|stretch| self.offer(stretch));
+    }
+
+    /// Takes committed entries, if they are the next to send.
+    pub fn offer(&mut self, stretch: Stretch) {
+        if stretch.before.position == self.sent {
+            (self.loaded, self.retry_at) = (Some(stretch), Time::default());
+        }
     }
 }

@@ -42,7 +42,9 @@ impl Follower {
         if append.after.position > self.matched
             && let Some(after) = self.join(core, append)?
         {
-            self.rewind = Some(Rewind { attempt, after });
+            // Appends behind one that failed only find a gap. The first has the real reason.
+            let earlier = self.rewind.filter(|earlier| earlier.attempt >= attempt);
+            self.rewind = earlier.or(Some(Rewind { attempt, after }));
         }
         core.storage.commit_to(self.leader_commit.min(self.matched));
         Ok(())

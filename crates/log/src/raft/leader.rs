@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, Stretch, ToLog};
 use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp};
+use rand::Rng;
 
 use super::clock::{Clock, Reading};
 use super::election::Voter;
 use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
 use crate::core::{Core, Member};
-use crate::message::{Ack, Says};
+use crate::message::{Ack, Fetch, Message, Says};
 use crate::serve::{Desk, Pen};
 
 /// Asks beyond this many are dropped, as if lost.
@@ -32,6 +33,8 @@ pub struct Leader {
     followers: Vec<Progress>,
     /// Asks for a fresh commit point, each with the round that must be answered first.
     asks: VecDeque<(u64, ClientId, u64)>,
+    /// Names this term's fetches on behalf of followers.
+    borrowing_ask: u64,
     clock: Clock,
     pen: Pen,
     desk: Desk,
@@ -61,6 +64,7 @@ impl Leader {
             heartbeat_at: now,
             followers: core.config.peers().map(|id| Progress::new(id, follow(id), last)).collect(),
             asks: VecDeque::new(),
+            borrowing_ask: core.rng.random(),
             clock,
             pen: Pen::default(),
             desk: Desk::new(last, &core.config.sizes),
@@ -137,9 +141,24 @@ impl Leader {
         }
     }
 
-    pub fn finish_read(&mut self, core: &Core, id: LogId, stretch: Option<Stretch>) {
-        if let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) {
-            follower.window.finish_read(core, stretch);
+    /// What cannot be read here is borrowed from a peer. Waiting for the repair would not do:
+    /// an open segment is repaired once it has committed, which may need this very follower.
+    pub fn finish_read(&mut self, core: &mut Core, id: LogId, stretch: Option<Stretch>) {
+        let Some(follower) = self.followers.iter_mut().find(|it| it.id == id) else { return };
+        if stretch.is_none() {
+            reached("log-borrowed-for-follower");
+            let (after, last) = (follower.window.sent(), core.storage.commit());
+            let fetch = Fetch { ask: self.borrowing_ask, after, last, hash: None };
+            for peer in core.config.peers().filter(|&peer| peer != id) {
+                core.out.peer(peer, Message::Fetch(fetch));
+            }
+        }
+        follower.window.finish_read(core, stretch);
+    }
+
+    pub fn take_borrowed(&mut self, ask: u64, stretch: &Stretch) {
+        if ask == self.borrowing_ask && !stretch.entries.is_empty() {
+            self.followers.iter_mut().for_each(|follower| follower.window.offer(stretch.clone()));
         }
     }
 

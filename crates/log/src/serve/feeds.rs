@@ -76,7 +76,9 @@ impl Feed {
         {
             self.send(core, client, stretch, commit.position, leader);
         }
-        if core.now.time >= self.due || self.told != leader {
+        // A stalled follower is sent nothing new, so it should not look like a live source.
+        let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
+        if self.told != leader || (core.now.time >= self.due && !is_cut_off) {
             let is_ahead = self.window.sent() >= commit.position;
             if let Some(tip) = if is_ahead { Some(commit) } else { self.window.sent_tip(core) } {
                 let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };

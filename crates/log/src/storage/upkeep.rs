@@ -26,8 +26,10 @@ pub struct Upkeep {
     /// Rotates the choice of segment, so that one which cannot be repaired blocks no other.
     setbacks: usize,
     resting_until: Time,
-    /// The last position that the scrub checked, during a pass.
-    scrubbed: Option<Position>,
+    /// The last position that the scrub checked.
+    scrubbed: Position,
+    /// Fixed when a pass begins, since the log may grow faster than the scrub reads.
+    scrub_last: Option<Position>,
     scrub_due: Time,
 }
 
@@ -51,7 +53,7 @@ pub enum Spare {
 
 impl Upkeep {
     pub fn new(scrub_due: Time, scrub_from: Position) -> Self {
-        Self { scrub_due, scrubbed: Some(scrub_from), ..Self::default() }
+        Self { scrub_due, scrubbed: scrub_from, ..Self::default() }
     }
 }
 
@@ -131,10 +133,11 @@ impl Storage {
         if now < self.upkeep.scrub_due {
             return None;
         }
-        let (after, last) = (self.upkeep.scrubbed.unwrap_or_default(), self.settled());
+        let settled = self.settled();
+        let (after, last) = (self.upkeep.scrubbed, *self.upkeep.scrub_last.get_or_insert(settled));
         if after >= last {
             self.counters.scrub_passes += 1;
-            self.upkeep.scrubbed = None;
+            (self.upkeep.scrubbed, self.upkeep.scrub_last) = (Position::ORIGIN, None);
             self.upkeep.scrub_due = now + self.config.timing.scrub_rest;
             return None;
         }
@@ -188,11 +191,11 @@ impl Storage {
 
     fn finish_scrub(&mut self, done: ReadDone) -> Result<(), LogError> {
         self.upkeep.scrubbed = match self.finish_read(done)? {
-            Some(stretch) => Some(stretch.after.position),
+            Some(stretch) => stretch.after.position,
             None => {
                 reached("log-scrub-found-damage");
-                let failed = self.upkeep.scrubbed.unwrap_or_default().next();
-                self.catalog.find(failed).map(|segment| segment.last)
+                let failed = self.upkeep.scrubbed.next();
+                self.catalog.find(failed).map_or(failed, |segment| segment.last)
             }
         };
         Ok(())

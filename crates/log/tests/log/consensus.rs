@@ -1,0 +1,140 @@
+//! Elections, commits and reads when disks keep their word. Times are simulated.
+
+use daybook_format::protocol::{FromLog, ToLog};
+use daybook_format::{LinkName, Timestamp};
+use daybook_log::{Input, Role, Sizes};
+
+use crate::cluster::{Cluster, EPOCH_MICROS};
+use crate::proposals::Script;
+
+/// The longest gap between a client's acknowledgements, across a fault to the leader.
+fn longest_wait_ms(seed: u64, fault: impl Fn(&mut Cluster, usize)) -> u64 {
+    let mut cluster = Cluster::running(5, seed);
+    cluster.run(seed * 7);
+    let leader = cluster.leader().unwrap();
+    fault(&mut cluster, leader);
+    cluster.run(2000);
+    cluster.write(20);
+    let gaps = cluster.clients.iter().flat_map(|client| client.acknowledged_ms.windows(2));
+    gaps.map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn clients_wait_briefly_for_a_killed_paused_or_cut_off_leader() {
+    for seed in 0..8 {
+        assert!(longest_wait_ms(seed, Cluster::kill) <= 300);
+        assert!(longest_wait_ms(seed, |it, leader| it.machines[leader].is_paused = true) <= 1000);
+        assert!(longest_wait_ms(seed, |it, leader| it.split(&[leader])) <= 1000);
+    }
+}
+
+#[test]
+fn a_stopping_leader_hands_over_at_once() {
+    let mut cluster = Cluster::running(5, 1);
+    let old = cluster.leader().unwrap();
+    cluster.give(old, Input::HandOver);
+    cluster.until("another leads", 30, |it| it.leader().is_some_and(|new| new != old));
+    cluster.is_writing = false;
+    cluster.until("it may stop", 100, |it| it.replica(old).can_stop());
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_does_not_slow_commits() {
+    let mut cluster = Cluster::quiet(5, 2, Sizes::default());
+    let mut script = Script::new(&mut cluster);
+    cluster.machines[script.leader].write_ms = 5000;
+    let position = script.put(&mut cluster, b"key", b"value");
+    assert!(cluster.history.tip().position >= position);
+    assert!(cluster.replica(script.leader).durable().position < position);
+}
+
+#[test]
+fn stalls_and_false_hints_cause_no_election() {
+    let mut cluster = Cluster::running(5, 3);
+    let [leader, a, b, ..] = cluster.cast();
+    let (term, leader_id) = (cluster.status(leader).term, cluster.machines[leader].id);
+    for stalled in [&[a][..], &[a, b], &[0, 1, 2, 3, 4]] {
+        stalled.iter().for_each(|&it| cluster.machines[it].is_paused = true);
+        cluster.run(3000);
+        stalled.iter().for_each(|&it| cluster.machines[it].is_paused = false);
+        cluster.write(10);
+    }
+    cluster.give(a, Input::PeerDisconnected(leader_id));
+    cluster.split(&[b]);
+    cluster.run(3000);
+    cluster.heal_and_check();
+    assert_eq!(cluster.status(leader).term, term);
+}
+
+#[test]
+fn writes_go_on_with_two_dead_and_stop_with_three() {
+    let mut cluster = Cluster::running(5, 4);
+    let [leader, a, b, ..] = cluster.cast();
+    cluster.kill(leader);
+    cluster.kill(a);
+    cluster.write(50);
+    cluster.kill(b);
+    cluster.run(20);
+    let tip = cluster.history.tip();
+    cluster.run(3000);
+    assert_eq!((cluster.history.tip(), cluster.leader()), (tip, None));
+    cluster.start(a);
+    cluster.write(50);
+}
+
+/// The cluster checks that no feed or commit point ever includes one of them.
+#[test]
+fn a_deposed_leaders_3000_uncommitted_entries_are_never_exposed() {
+    let mut cluster = Cluster::quiet(5, 5, Sizes::default());
+    let [old, ally, ..] = cluster.cast();
+    cluster.split(&[old, ally]);
+    for process in 0..3000 {
+        cluster.send(old, ToLog::OpenLink(LinkName { process, count: 1 }));
+    }
+    cluster.run(20);
+    assert!(cluster.status(ally).durable.since(cluster.history.tip().position) >= 3000);
+    cluster.clients.push(crate::client::Client::new(u64::MAX));
+    cluster.write(50);
+    cluster.weather.duplication = 0.3;
+    cluster.weather.delay = 0.3;
+    cluster.split(&[]);
+    cluster.run(3000);
+    cluster.heal_and_check();
+    assert!(cluster.history.tip().position.get() < 3000);
+}
+
+#[test]
+fn old_heartbeat_replies_confirm_no_read() {
+    let mut cluster = Cluster::running(5, 6);
+    let old = cluster.leader().unwrap();
+    cluster.tap = Some((old, Vec::new()));
+    cluster.run(200);
+    let (_, replies) = cluster.tap.take().unwrap();
+    cluster.machines[old].is_paused = true;
+    cluster.split(&[old]);
+    cluster.run(1000);
+    cluster.write(10);
+
+    cluster.send(old, ToLog::AskCommit { ask: 1 });
+    cluster.machines[old].is_paused = false;
+    cluster.run(2);
+    assert_eq!(cluster.status(old).role, Role::Leader);
+    replies
+        .into_iter()
+        .for_each(|(from, message)| cluster.give(old, Input::Peer { from, message }));
+    cluster.run(2000);
+    assert!(matches!(cluster.heard[..], [FromLog::NotLeader(_)]), "{:?}", cluster.heard);
+}
+
+#[test]
+fn a_leaders_wrong_clock_does_not_move_entry_times() {
+    let mut cluster = Cluster::running(5, 7);
+    let [leader, follower, ..] = cluster.cast();
+    for skew_micros in [1 << 48, -1 << 48] {
+        cluster.machines[leader].skew_micros = skew_micros;
+        cluster.machines[follower].skew_micros = skew_micros;
+        cluster.run(1000);
+        let Timestamp(time) = cluster.history.time;
+        assert!((time - EPOCH_MICROS - cluster.now_ms as i64 * 1000).abs() < 200_000);
+    }
+}

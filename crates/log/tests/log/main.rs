@@ -1,0 +1,12 @@
+//! Log replicas on a simulated network, clock and disks. Every step of every test checks that
+//! committed history is one chain, and that clients are told nothing false.
+
+mod client;
+mod cluster;
+mod consensus;
+mod history;
+mod offline;
+mod old_disks;
+mod proposals;
+mod random;
+mod storage;
