@@ -149,7 +149,7 @@ impl Bench {
         let cores = std::thread::available_parallelism()?.get() as u32;
         let busiest = if load.pharmacies > 0 { load.pharmacies } else { load.auditors };
         // Alone, the tool may be sharing its machine with the servers.
-        let spare = if machines == 1 { cores / 4 } else { cores };
+        let spare = if machines == 1 { cores / 3 } else { cores };
         let automatic = spare.min(busiest / machines / CONNECTIONS_A_THREAD);
         let threads = self.threads.unwrap_or(automatic).clamp(1, most);
         Ok(Plan { load, marks: self.marks, machines, threads })

@@ -1,4 +1,4 @@
-//! Every version that the acknowledged writes made, in 24 bytes each.
+//! Every version that the acknowledged writes made, without any of their text.
 
 use rayon::prelude::*;
 

@@ -303,3 +303,6 @@ fn text_position(row: &[u8]) -> Seen {
     let position = first_cell(row).and_then(|(cell, _)| str::from_utf8(cell).ok()?.parse().ok());
     Seen::new(Position(position.unwrap_or(0)), &[])
 }
+
+#[cfg(test)]
+mod tests;

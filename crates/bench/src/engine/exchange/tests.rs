@@ -1,0 +1,90 @@
+//! Scripted replies, for what can be judged without the model and for writes left in doubt.
+
+use super::*;
+use crate::load::{Flow, Plan, Rx, Serial};
+
+const FLOOR: u64 = 100;
+
+enum Event {
+    /// Rows affected, and the position reported.
+    Done(u64, u64),
+    Traced(Option<u64>),
+    Refused(&'static str),
+    Lost,
+}
+use Event::{Done, Lost, Refused, Traced};
+
+/// Plays `events` to one job, which must end with the last.
+fn play(request: Request, events: &[Event]) -> Record {
+    let (plan, rows) = (Plan::example(10, Flow::NONE), Rows::new(1));
+    let mut context = Context {
+        dialect: Dialect::Daybook,
+        rows: &rows,
+        requests: Requests::new(&plan, 0),
+        record: Record::default(),
+        latest: Position(FLOOR),
+        write_sql: Default::default(),
+    };
+    let mut job = Job::new(request, Class::Write, 0, Position(FLOOR));
+    for (step, event) in events.iter().enumerate() {
+        let (mut inbox, mut reported) = (Inbox::default(), Position(0));
+        match *event {
+            Done(affected, position) => (inbox.affected, reported) = (affected, Position(position)),
+            Traced(found) => {
+                assert!(job.stage == Stage::Tracing, "step {step} should look for traces");
+                inbox.rows.extend(found.map(|at| Seen::new(Position(at), &[])));
+            }
+            Refused(code) => {
+                inbox.error = Some(ServerError { code: code.into(), message: String::new() })
+            }
+            Lost => {}
+        }
+        let progress = match event {
+            Lost => job.interrupt(&mut context, 1),
+            _ => job.advance(&mut inbox, reported, &mut context, 1),
+        };
+        assert_eq!(progress == Progress::Done, step + 1 == events.len(), "step {step}");
+    }
+    context.record
+}
+
+fn write(kind: WriteKind) -> Request {
+    Request::Write(Write { serial: Serial(1), rx: Rx(1), kind }, Style::Pipelined)
+}
+
+/// The acknowledged position, the sendings left in doubt, and the outcome.
+fn summary(record: &Record) -> (Option<u64>, u32, Outcome) {
+    let doubts = record.doubts.iter().map(|doubt| doubt.sendings).sum();
+    (record.acks.first().map(|ack| ack.position.0), doubts, record.samples[0].outcome)
+}
+
+#[test]
+fn a_stale_position_or_a_wrong_row_count_is_wrong_on_its_face() {
+    let wrong = |request, event| play(request, &[event]).wrong.count;
+    let dispense = write(WriteKind::Dispense);
+    assert_eq!(wrong(dispense, Done(2, FLOOR + 1)), 0);
+    assert_eq!(wrong(dispense, Done(2, FLOOR)), 1);
+    assert_eq!(wrong(dispense, Done(1, FLOOR + 1)), 1);
+
+    let history = Request::Lookup(Question::History(Rx(1)));
+    assert_eq!((wrong(history, Done(1, FLOOR)), wrong(history, Done(1, FLOOR - 1))), (0, 1));
+    let lookup = Request::Lookup(Question::Prescription(Rx(1)));
+    assert_eq!((wrong(lookup, Done(1, FLOOR)), wrong(lookup, Done(1, FLOOR + 1))), (0, 1));
+}
+
+#[test]
+fn an_unanswered_write_is_sent_again_only_if_it_left_no_trace() {
+    let run = |kind, events: &[Event]| summary(&play(write(kind), events));
+    let (answered, failed) = (Outcome::Answered, Outcome::Failed);
+    assert_eq!(run(WriteKind::Change, &[Lost, Lost, Traced(Some(105))]), (Some(105), 0, answered));
+    assert_eq!(
+        run(WriteKind::Change, &[Lost, Traced(None), Done(1, 107)]),
+        (Some(107), 1, answered)
+    );
+    let late = [Lost, Traced(None), Refused(code::DUPLICATE_KEY), Traced(Some(106))];
+    assert_eq!(run(WriteKind::Dispense, &late), (Some(106), 0, answered));
+    let unknown = [Refused(code::OUTCOME_UNKNOWN), Traced(Some(105))];
+    assert_eq!(run(WriteKind::Prescribe, &unknown), (Some(105), 0, failed));
+    assert_eq!(run(WriteKind::Prescribe, &[Refused(code::DUPLICATE_KEY)]), (None, 0, failed));
+    assert_eq!(run(WriteKind::Bump, &[Lost]), (None, 1, failed));
+}
