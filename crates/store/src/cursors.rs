@@ -5,7 +5,13 @@ use daybook_format::{Op, Position};
 use crate::source::{Heap, Held, Source, Window};
 use crate::{Cursor, Result, VersionRef, View};
 
-/// Each key's last version in a window, deletes included.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Deletes {
+    Keep,
+    Skip,
+}
+
+/// Each key's last version in a window.
 pub struct Latest {
     /// Newest source first.
     heap: Heap<dyn Source>,
@@ -13,36 +19,53 @@ pub struct Latest {
     window: Window,
     /// The key last returned. Empty at first, which no key is.
     done: Vec<u8>,
+    limit: Vec<u8>,
 }
 
 impl Latest {
     /// Takes sources oldest first.
     pub fn new(mut sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
         sources.reverse();
-        Self { heap: Heap::new(sources), end: end.to_vec(), window, done: Vec::new() }
+        Self {
+            heap: Heap::new(sources),
+            end: end.to_vec(),
+            window,
+            done: Vec::new(),
+            limit: Vec::new(),
+        }
     }
 
-    /// Moves to the next such version that `wanted` accepts, without decoding the others.
-    pub fn next(
-        &mut self,
-        wanted: impl Fn(Op) -> bool,
-    ) -> Result<Option<&mut (dyn Source + 'static)>> {
+    /// Moves to the next such version, without decoding its value.
+    pub fn next(&mut self, deletes: Deletes) -> Result<Option<&mut (dyn Source + 'static)>> {
+        let at = self.window.through;
         loop {
-            let Some(top) = self.heap.top() else { return Ok(None) };
-            if top.position() <= self.window.through && top.key() != self.done {
-                if *top.key() >= *self.end {
-                    return Ok(None);
-                }
-                top.settle(self.window.through)?;
+            let Some(top) = self.heap.top().filter(|top| *top.key() < *self.end) else {
+                return Ok(None);
+            };
+            if top.position() <= at && top.key() != self.done {
+                top.settle(at)?;
                 top.key().clone_into(&mut self.done);
-                if top.position() > self.window.after && wanted(top.op()) {
+                if top.op() == Op::Delete && deletes == Deletes::Skip {
+                    if top.is_among_dead(at) && self.skip_dead()? {
+                        continue;
+                    }
+                } else if top.position() > self.window.after {
                     return Ok(self.heap.top());
                 }
-            } else if *top.key() >= *self.end {
-                return Ok(None);
             }
             self.heap.move_top(Source::skip_key)?;
         }
+    }
+
+    /// Jumps over deleted keys, as far as no older source has a row for them to hide.
+    /// Returns whether it moved.
+    fn skip_dead(&mut self) -> Result<bool> {
+        let limit = self.heap.least_after_top().unwrap_or(&self.end);
+        if limit == self.done {
+            return Ok(false);
+        }
+        limit.clone_into(&mut self.limit);
+        self.heap.move_top(|top| top.skip_dead(self.window.through, &self.limit)).map(|()| true)
     }
 }
 
@@ -50,7 +73,7 @@ pub struct Live(pub Latest);
 
 impl Cursor for Live {
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
-        self.0.next(|op| op != Op::Delete)?.map(Source::version).transpose()
+        self.0.next(Deletes::Skip)?.map(Source::version).transpose()
     }
 }
 
@@ -70,7 +93,7 @@ impl Diff {
 impl Cursor for Diff {
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         let from = self.changes.window.after;
-        while let Some(source) = self.changes.next(|_| true)? {
+        while let Some(source) = self.changes.next(Deletes::Keep)? {
             let new = source.version()?;
             let old = self.view.live(new.key, from)?;
             let (op, value) = match (&old, new.op) {

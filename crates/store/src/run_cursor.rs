@@ -104,6 +104,15 @@ impl RunCursor {
         self.read(BlockReader::step)
     }
 
+    fn seek(&mut self, start: &[u8]) -> Result<bool> {
+        let Some(table) = Self::first_table(&self.run, start, self.window) else {
+            return Ok(false);
+        };
+        (self.table, self.place) =
+            (table, self.run.tables[table].find_block(start, Position::ORIGIN)?);
+        self.read_from(start)
+    }
+
     /// Whether the current key goes on past this block.
     fn key_continues(&self) -> bool {
         self.reader.key_continues && self.reader.at_end()
@@ -143,13 +152,19 @@ impl Source for RunCursor {
         if !self.key_continues() {
             return self.advance();
         }
-        let next = [self.key(), &[0]].concat();
-        let Some(table) = Self::first_table(&self.run, &next, self.window) else {
-            return Ok(false);
-        };
-        (self.table, self.place) =
-            (table, self.run.tables[table].find_block(&next, Position::ORIGIN)?);
-        self.read_from(&next)
+        self.seek(&[self.key(), &[0]].concat())
+    }
+
+    fn is_among_dead(&self, at: Position) -> bool {
+        self.place.page.is_dead(self.place.entry, at)
+    }
+
+    fn skip_dead(&mut self, at: Position, limit: &[u8]) -> Result<bool> {
+        if self.place.page.find(limit, Position::ORIGIN) == self.place.entry {
+            return self.skip_key();
+        }
+        let end = self.table().end_of_dead(&self.place, at)?;
+        self.seek(limit.min(&end))
     }
 
     fn settle(&mut self, at: Position) -> Result<()> {

@@ -44,6 +44,16 @@ pub trait Source: Keyed + Send {
 
     /// Moves to this key's last version up to `at`. It must stand at or before that one.
     fn settle(&mut self, at: Position) -> Result<()>;
+
+    /// Whether it knows that this key and its neighbours all read as deleted at `at`.
+    fn is_among_dead(&self, _at: Position) -> bool {
+        false
+    }
+
+    /// Moves past this key and perhaps many such neighbours, all below `limit`, which is above it.
+    fn skip_dead(&mut self, _at: Position, _limit: &[u8]) -> Result<bool> {
+        self.skip_key()
+    }
 }
 
 /// Sources ordered by their current keys. Of those on one key, the one listed first is on top.
@@ -64,6 +74,12 @@ impl<S: Keyed + ?Sized> Heap<S> {
     #[inline]
     pub fn top(&mut self) -> Option<&mut S> {
         self.order.first().map(|&(_, index)| &mut *self.sources[index])
+    }
+
+    /// The least key of the sources listed after the top one.
+    pub fn least_after_top(&self) -> Option<&[u8]> {
+        let after = self.order.iter().filter(|(_, index)| *index > self.order[0].1);
+        after.map(|&(lead, index)| (lead, self.sources[index].key())).min().map(|(_, key)| key)
     }
 
     /// Moves the top source, and restores the order.

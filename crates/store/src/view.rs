@@ -6,7 +6,7 @@ use std::sync::Arc;
 use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
 use smallvec::SmallVec;
 
-use crate::cursors::Latest;
+use crate::cursors::{Deletes, Latest};
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
@@ -109,7 +109,7 @@ impl View {
             }
         }
         let mut changes = Latest::new(self.run_sources(range, window)?, end_of(range), window);
-        Ok(changes.next(|_| true)?.map(|source| source.position()))
+        Ok(changes.next(Deletes::Keep)?.map(|source| source.position()))
     }
 
     /// Starts a digest of what `horizon` retains up to `position`.

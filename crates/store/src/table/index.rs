@@ -4,7 +4,7 @@
 //! it, and not above anything in its own.
 
 use bytes::Bytes;
-use daybook_format::Position;
+use daybook_format::{Op, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Extent;
@@ -14,13 +14,37 @@ use crate::memory::prefetch;
 /// The count, the first extent's start, and the length of the prefix that all fences share.
 const HEADER_BYTES: usize = 12;
 const LEAD_BYTES: usize = 8;
-/// The end of the fence's key, the end of the extent, the fence's position, and the checksum.
-const ENTRY_BYTES: usize = 24;
+/// The end of the fence's key, the end of the extent, the fence's position, the checksum, and the
+/// [`DeadFrom`].
+const ENTRY_BYTES: usize = 28;
 
 #[derive(Clone, Debug, Default)]
 pub struct Fence {
     pub key: Vec<u8>,
     pub position: Position,
+}
+
+/// A position from which every key in an extent reads as deleted, rounded up to fit 32 bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DeadFrom(u32);
+
+impl DeadFrom {
+    pub const NEVER: Self = Self(u32::MAX);
+    const UNIT: u64 = 64;
+
+    /// For a key whose last version in the extent is this one.
+    #[inline]
+    pub fn after(op: Op, position: Position) -> Self {
+        let rounded = u32::try_from(position.get().div_ceil(Self::UNIT));
+        rounded.ok().filter(|_| op == Op::Delete).map_or(Self::NEVER, Self)
+    }
+}
+
+/// One extent of an index page.
+pub struct Listed {
+    pub fence: Fence,
+    pub extent: Extent,
+    pub dead_from: DeadFrom,
 }
 
 /// The header and the shared prefix; then, for each fence, the eight bytes after that prefix; then
@@ -31,24 +55,25 @@ pub struct Index(pub Bytes);
 
 impl Index {
     /// Takes one or more adjacent extents.
-    pub fn new(entries: &[(Fence, Extent)]) -> Self {
+    pub fn new(entries: &[Listed]) -> Self {
         let (first, last) = (&entries[0], &entries[entries.len() - 1]);
-        let shared = common_prefix(&first.0.key, &last.0.key);
+        let shared = common_prefix(&first.fence.key, &last.fence.key);
         let mut page = Vec::new();
-        for number in [entries.len() as u32, first.1.start, shared as u32] {
+        for number in [entries.len() as u32, first.extent.start, shared as u32] {
             page.extend_from_slice(&number.to_le_bytes());
         }
-        page.extend_from_slice(&first.0.key[..shared]);
-        for (fence, _) in entries {
+        page.extend_from_slice(&first.fence.key[..shared]);
+        for Listed { fence, .. } in entries {
             page.extend_from_slice(&short_lead(&fence.key[shared..]).to_be_bytes());
         }
         let mut keys = Vec::new();
-        for (fence, extent) in entries {
+        for Listed { fence, extent, dead_from } in entries {
             keys.extend_from_slice(&fence.key[shared..]);
             page.extend_from_slice(&(keys.len() as u32).to_le_bytes());
             page.extend_from_slice(&extent.end.to_le_bytes());
             page.extend_from_slice(&fence.position.get().to_le_bytes());
             page.extend_from_slice(&extent.checksum.to_le_bytes());
+            page.extend_from_slice(&dead_from.0.to_le_bytes());
         }
         page.extend_from_slice(&keys);
         Self(page.into())
@@ -94,6 +119,20 @@ impl Index {
         let start = self.number(if index == 0 { 4 } else { entry - ENTRY_BYTES + 4 }) as u32;
         let checksum = u64::from_le_bytes(self.field(entry + 16));
         Extent { start, end: self.number(entry + 4) as u32, checksum }
+    }
+
+    /// Whether every key in an extent reads as deleted at `at`.
+    #[inline]
+    pub fn is_dead(&self, index: usize, at: Position) -> bool {
+        let from = DeadFrom(self.number(self.entry(index) + 24) as u32);
+        from != DeadFrom::NEVER && u64::from(from.0) * DeadFrom::UNIT <= at.get()
+    }
+
+    /// The fence key of the first extent after `index` that is not dead at `at`.
+    pub fn next_alive(&self, index: usize, at: Position) -> Option<Vec<u8>> {
+        (index + 1..self.len())
+            .find(|&later| !self.is_dead(later, at))
+            .map(|alive| self.fence_key(alive))
     }
 
     /// Where the last extent ends.

@@ -204,6 +204,16 @@ impl Table {
         Ok(BlockPlace { number, page, entry: (number % self.meta.blocks_per_page) as usize })
     }
 
+    /// Where the blocks that are dead at `at` end, from the one at `place` on.
+    pub fn end_of_dead(&self, place: &BlockPlace, at: Position) -> Result<Vec<u8>> {
+        let page = (place.number / self.meta.blocks_per_page) as usize;
+        let alive = match place.page.next_alive(place.entry, at) {
+            None => self.root()?.pages.next_alive(page, at),
+            in_page => in_page,
+        };
+        Ok(alive.unwrap_or_else(|| [&self.meta.last_key[..], &[0]].concat()))
+    }
+
     /// Opens a block whose bytes `fill` supplies.
     pub fn open_block(
         &self,

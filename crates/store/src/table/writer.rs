@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::block::{BlockWriter, Packer};
 use super::filter::{self, LINES_PER_PAGE};
-use super::index::{Fence, Index};
+use super::index::{DeadFrom, Fence, Index, Listed};
 use super::value::Encoder;
 use super::{DictionaryFile, Root, Table, TableMeta, Trained};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
@@ -59,14 +59,33 @@ impl Output {
 /// The table being written. Invariant: the block being written has a version.
 struct OpenTable {
     output: Output,
-    blocks: Vec<(Fence, Extent)>,
-    /// Of the block being written.
+    blocks: Vec<Listed>,
+    /// Of the block being written, leaving out its last key.
     fence: Fence,
+    dead_from: DeadFrom,
+    /// Of the last key so far.
+    key_dead_from: DeadFrom,
     hashes: Vec<KeyHash>,
     oldest: Position,
     newest: Position,
     tally: Tally,
     supersedes: u64,
+}
+
+impl OpenTable {
+    fn end_block(
+        &mut self,
+        block: &mut BlockWriter,
+        packer: &mut Packer,
+        key_continues: bool,
+    ) -> Result<()> {
+        let extent = self.output.append(|out| block.finish(key_continues, packer, out))?;
+        let last_key = std::mem::take(&mut self.key_dead_from);
+        let keys = std::mem::take(&mut self.dead_from).max(last_key);
+        let dead_from = if key_continues { DeadFrom::NEVER } else { keys };
+        self.blocks.push(Listed { fence: std::mem::take(&mut self.fence), extent, dead_from });
+        Ok(())
+    }
 }
 
 pub struct RunWriter {
@@ -128,15 +147,17 @@ impl RunWriter {
         let same_key = shared == version.key.len() && shared == self.block.key.len();
         let ordered = same_key || self.block.key.get(shared) < version.key.get(shared);
         assert!(ordered, "key {:x?} follows {:x?}", version.key, self.block.key);
-        if self.table.is_none()
-            || self.block.len() >= self.options.block_bytes << u8::from(self.old)
-        {
+        // A block ends between keys unless one key has grown it by half.
+        let limit = self.options.block_bytes << u8::from(self.old);
+        if self.table.is_none() || self.block.len() >= limit + usize::from(same_key) * limit / 2 {
             self.start_block(version, shared, same_key)?;
         }
         let table = self.table.as_mut().expect("a block was started");
         if !same_key || table.hashes.is_empty() {
             table.hashes.push(hash);
+            table.dead_from = table.dead_from.max(table.key_dead_from);
         }
+        table.key_dead_from = DeadFrom::after(version.op, version.position);
         table.oldest = table.oldest.min(version.position);
         table.newest = table.newest.max(version.position);
         table.tally += tally;
@@ -160,12 +181,9 @@ impl RunWriter {
         }
         let position = if same_key { version.position } else { Position::ORIGIN };
         if let Some(table) = &mut self.table {
-            let extent =
-                table.output.append(|out| self.block.finish(same_key, &mut self.packer, out))?;
+            table.end_block(&mut self.block, &mut self.packer, same_key)?;
             let key = version.key[..version.key.len().min(shared + 1)].to_vec();
-            table
-                .blocks
-                .push((std::mem::replace(&mut table.fence, Fence { key, position }), extent));
+            table.fence = Fence { key, position };
             return Ok(());
         }
         let draft = self.folder.draft()?;
@@ -173,6 +191,8 @@ impl RunWriter {
             output: Output { draft, hasher: Box::default(), written: 0, buffer: MAGIC.to_vec() },
             blocks: Vec::new(),
             fence: Fence { key: version.key.to_vec(), position },
+            dead_from: DeadFrom::default(),
+            key_dead_from: DeadFrom::default(),
             hashes: Vec::new(),
             oldest: version.position,
             newest: version.position,
@@ -183,16 +203,15 @@ impl RunWriter {
     }
 
     fn finish_table(&mut self, key_continues: bool) -> Result<()> {
-        let Some(table) = self.table.take() else { return Ok(()) };
+        let Some(mut table) = self.table.take() else { return Ok(()) };
+        table.end_block(&mut self.block, &mut self.packer, key_continues)?;
         let OpenTable { mut output, mut blocks, .. } = table;
-        let extent =
-            output.append(|out| self.block.finish(key_continues, &mut self.packer, out))?;
-        blocks.push((table.fence, extent));
 
         let mut pages = Vec::new();
         for listed in blocks.chunks(self.options.blocks_per_page) {
             let extent = output.append(|out| out.extend_from_slice(&Index::new(listed).0))?;
-            pages.push((listed[0].0.clone(), extent));
+            let dead_from = listed.iter().map(|block| block.dead_from).max().unwrap_or_default();
+            pages.push(Listed { fence: listed[0].fence.clone(), extent, dead_from });
         }
         let lines = filter::build(
             &table.hashes,
@@ -210,7 +229,7 @@ impl RunWriter {
         let file =
             FileRef { id: FileId::new(output.hasher.digest128()), bytes: output.written as u64 };
         let dictionary = self.dictionary.clone();
-        let first = std::mem::take(&mut blocks[0].0);
+        let first = std::mem::take(&mut blocks[0].fence);
         let meta = Arc::new(TableMeta {
             file,
             dictionary: dictionary.as_ref().map(|dictionary| dictionary.stored.file),

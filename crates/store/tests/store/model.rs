@@ -30,6 +30,8 @@ pub struct Model {
     pub keys: u32,
     /// The share of random entries that move the horizon.
     pub horizon_moves: f64,
+    /// The share of random writes that are deletes.
+    pub deletes: f64,
 }
 
 pub fn key_of(space: u32, number: u32) -> Vec<u8> {
@@ -51,6 +53,7 @@ impl Model {
             versions: BTreeMap::new(),
             keys: [3, 20, 150][seed as usize % 3],
             horizon_moves: 0.02,
+            deletes: 0.25,
         }
     }
 
@@ -109,8 +112,8 @@ impl Model {
             }
             let mut writes = BTreeMap::new();
             for _ in 0..self.random.random_range(0..5) {
-                let op = [Op::Insert, Op::Update, Op::Update, Op::Delete]
-                    [self.random.random_range(0..4)];
+                let live = [Op::Insert, Op::Update, Op::Update][self.random.random_range(0..3)];
+                let op = if self.random.random_bool(self.deletes) { Op::Delete } else { live };
                 writes.insert(self.any_key(), (op, self.any_value()));
             }
             self.append(writes);
