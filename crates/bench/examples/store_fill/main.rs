@@ -168,17 +168,17 @@ impl Bench {
         look_up(&self.store, "next thousand", &self.workload.lookups(1000));
 
         let lookups = self.workload.lookups(50_000);
-        look_up(&self.store, "warming", &lookups);
-        look_up(&self.store, "warm lookup", &lookups);
+        look_up(&self.store, "next 50,000", &lookups);
+        look_up(&self.store, "the same, warm", &lookups);
         let latest = self.store.view().latest();
-        for title in ["warming", "absent key"] {
-            let absent = |key: &Vec<u8>| assert!(latest.get(key).is_ok_and(|row| row.is_none()));
-            println!(
-                "  {title}: {:.2} µs of CPU",
-                cost(&self.workload.absent_keys(200_000), absent).cpu
-            );
+        let keys = self.workload.absent_keys(200_000);
+        for title in ["absent key, false alarms read cold", "absent key, warm"] {
+            let reads = self.store.stats().reads;
+            let cost = cost(&keys, |key| assert!(latest.get(key).is_ok_and(|row| row.is_none())));
+            let reads = (self.store.stats().reads - reads) as f64 / keys.len() as f64;
+            println!("  {title}: {:.2} µs of CPU, {reads:.3} reads", cost.cpu);
         }
-        for title in ["warming", "a patient's index entries"] {
+        for title in ["a patient's index entries, cold", "a patient's index entries, warm"] {
             let cost = cost(&lookups[..lookups.len().min(1000)], |lookup| {
                 let range = KeyRange::prefixed(&lookup.patient);
                 let entries =
