@@ -118,10 +118,16 @@ fn parse_array(input: &mut Input<'_>, element: Type) -> Result<Vec<Value>> {
     if first_index != 1 && count > 0 {
         return Err(SqlError::unsupported("an array that does not start at 1"));
     }
-    check_size(count as usize * size_of::<Value>())?;
-    let item = |_| match input.next(i32::from_be_bytes)? {
-        -1 => Ok(Value::Null),
-        length => parse(element, input.0.take(length as usize).map_err(|_| malformed(input.1))?),
+    let mut bytes = 0;
+    let item = |_| {
+        let item = match input.next(i32::from_be_bytes)? {
+            -1 => Value::Null,
+            length => {
+                parse(element, input.0.take(length as usize).map_err(|_| malformed(input.1))?)?
+            }
+        };
+        bytes += size_of::<Value>() + item.heap_bytes();
+        check_size(bytes).map(|()| item)
     };
     (0..count).map(item).collect()
 }
@@ -136,6 +142,9 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value) {
             Type::Int2 => out.extend((*value as i16).to_be_bytes()),
             _ => out.extend((*value as i32).to_be_bytes()),
         },
+        // Processors differ in the bits of the NaNs that they produce.
+        Value::Float4(value) if value.is_nan() => out.extend(0x7fc0_0000_u32.to_be_bytes()),
+        Value::Float8(value) if value.is_nan() => out.extend((0x7ff8_u64 << 48).to_be_bytes()),
         Value::Float4(value) => out.extend(value.to_be_bytes()),
         Value::Float8(value) => out.extend(value.to_be_bytes()),
         Value::Numeric(value) => write_numeric(out, value),

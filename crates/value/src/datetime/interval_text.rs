@@ -38,7 +38,9 @@ fn read(text: &str, bare_unit: Unit) -> Result<Interval> {
     };
     let outcome = outcome.and_then(|()| match sum.seen {
         0 => Err(Flaw::Syntax),
-        _ => Interval::checked(sum.months, sum.days, sum.micros).map_err(|_| Flaw::Range),
+        _ => Interval::checked(sum.months, sum.days, sum.micros).map_err(|error| {
+            if i32::try_from(sum.months).is_ok() { Flaw::Range } else { error.into() }
+        }),
     });
     outcome.map_err(|flaw| flaw.explain("interval", text))
 }

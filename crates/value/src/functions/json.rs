@@ -188,7 +188,9 @@ fn edited(json: &Json, path: &[Value], new: Option<&Json>, create: bool) -> Resu
         return Err(wrong_kind("change a path in", json));
     }
     let mut json = json.clone();
-    edit(&mut json, path, new, create)?;
+    if create || !json.sorts_first() {
+        edit(&mut json, path, new, create)?;
+    }
     json.into_checked()
 }
 

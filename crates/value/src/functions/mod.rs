@@ -16,6 +16,8 @@ mod quote;
 pub(crate) mod resolve;
 mod set;
 mod string;
+#[cfg(test)]
+mod tests;
 mod time;
 mod time_format;
 

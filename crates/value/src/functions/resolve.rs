@@ -191,6 +191,20 @@ impl<T> Registry<T> {
         self.0.entry(name).or_default().push_mut(signature)
     }
 
+    /// Each name with each list of argument types that it takes; `text` stands for any type.
+    #[cfg(test)]
+    pub fn calls(&self) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
+        self.0.values().flatten().flat_map(|signature| {
+            let types = signature.params.iter().map(|param| match param {
+                Param::Is(ty) => *ty,
+                Param::Array => Type::TEXT_ARRAY,
+                _ => Type::Text,
+            });
+            let counts = *signature.arity.start()..=signature.params.len();
+            counts.map(move |count| (signature.name, types.clone().take(count).collect()))
+        })
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.0.contains_key(name)
     }

@@ -41,8 +41,8 @@ struct Field<'a> {
 
 fn take_either<'a>(rest: &mut &'a str, upper: &str) -> Option<&'a str> {
     let (start, after) = rest.split_at_checked(upper.len())?;
-    let is_name =
-        ["DAY", "DY", "MONTH", "MON"].contains(&upper) && start[1..] == upper[1..].to_lowercase();
+    let is_name = ["DAY", "DY", "MONTH", "MON"].contains(&upper)
+        && start.ends_with(&upper[1..].to_lowercase());
     let matches = start.eq_ignore_ascii_case(upper)
         && (start == upper || is_name || start == upper.to_lowercase());
     matches.then(|| *rest = after).map(|()| start)

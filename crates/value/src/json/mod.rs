@@ -94,7 +94,7 @@ impl Json {
     pub(crate) fn heap_bytes(&self) -> usize {
         let own = match self {
             Self::String(text) => text.len(),
-            Self::Number(number) => number.heap_bytes(),
+            Self::Number(number) => number.heap_bytes() + usize::from(number.scale()),
             Self::Object(members) => members.iter().map(|m| size_of::<Text>() + m.0.len()).sum(),
             _ => 0,
         };

@@ -107,9 +107,9 @@ impl Parser<'_> {
             let _signed = self.eat("+") || self.eat("-");
             self.digits()?;
         }
-        let number: crate::Numeric = start[..start.len() - self.rest.len()].parse()?;
-        self.bytes += number.heap_bytes() + usize::from(number.scale());
-        Ok(Json::Number(number))
+        let number = Json::Number(start[..start.len() - self.rest.len()].parse()?);
+        self.bytes += number.heap_bytes() - size_of::<Json>();
+        Ok(number)
     }
 
     fn string(&mut self) -> Result<Text> {

@@ -21,9 +21,10 @@ pub(super) fn parse(element: Type, text: &str, context: &Context) -> Result<Vec<
         return Err(SqlError::unsupported("an array of more than one dimension"));
     }
     let (mut items, mut rest) = (Vec::new(), inside.chars().peekable());
-    let mut has_more = !inside.is_empty();
+    let (mut has_more, mut bytes) = (!inside.is_empty(), 0);
     while has_more {
-        check_size(items.len() * size_of::<Value>())?;
+        bytes += size_of::<Value>() + items.last().map_or(0, Value::heap_bytes);
+        check_size(bytes)?;
         items.push(match next_item(&mut rest).ok_or_else(malformed)? {
             (item, false) if item.eq_ignore_ascii_case("null") => Value::Null,
             (item, _) => parse_unmodified(element, &item, context)?,
