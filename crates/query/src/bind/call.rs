@@ -1,0 +1,280 @@
+//! Calls: of the host's functions, of built-in ones, of aggregates, and of those that give rows.
+
+use std::cmp::Ordering;
+
+use daybook_value::{Aggregate, Coercion, Result, SetFunction, SqlError, SqlState, Type};
+use sqlparser::ast;
+
+use super::coerce::{check_ordered, types_of};
+use super::scope::Clause;
+use super::{Binder, Typed, qualified_name, refuse, unsupported};
+use crate::expr::{SubqueryKind, slots_of};
+use crate::tree::AggregateCall;
+use crate::{Comparison, Expr, identifier};
+
+/// What a call has in and after its brackets.
+#[derive(Default)]
+pub(super) struct Arguments<'e> {
+    pub values: Vec<&'e ast::Expr>,
+    /// `count(*)`.
+    pub star: bool,
+    pub distinct: bool,
+    pub order: &'e [ast::OrderByExpr],
+    pub filter: Option<&'e ast::Expr>,
+    pub over: Option<&'e ast::WindowType>,
+}
+
+impl<'e> Arguments<'e> {
+    fn of(call: &'e ast::Function) -> Result<Self> {
+        let ast::Function {
+            name: _,
+            uses_odbc_syntax,
+            parameters,
+            args,
+            within_group,
+            filter,
+            null_treatment,
+            over,
+        } = call;
+        refuse([
+            (*uses_odbc_syntax, "ODBC's call syntax"),
+            (*parameters != ast::FunctionArguments::None, "a call with two lists of arguments"),
+            (!within_group.is_empty(), "WITHIN GROUP"),
+            (null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+        ])?;
+        let mut arguments =
+            Self { filter: filter.as_deref(), over: over.as_ref(), ..Self::default() };
+        let ast::FunctionArgumentList { duplicate_treatment, args, clauses } = match args {
+            ast::FunctionArguments::None => return Ok(arguments),
+            ast::FunctionArguments::Subquery(_) => return Err(unsupported(call)),
+            ast::FunctionArguments::List(list) => list,
+        };
+        arguments.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        match clauses.as_slice() {
+            [] => {}
+            [ast::FunctionArgumentClause::OrderBy(order)] => arguments.order = order,
+            _ => return Err(unsupported(call)),
+        }
+        match args.as_slice() {
+            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)] => arguments.star = true,
+            args => arguments.values = positional(args)?,
+        }
+        Ok(arguments)
+    }
+
+    /// The arguments of a function that is not an aggregate.
+    fn plain(self, name: &str) -> Result<Vec<&'e ast::Expr>> {
+        if self.star
+            || self.distinct
+            || !self.order.is_empty()
+            || self.filter.is_some()
+            || self.over.is_some()
+        {
+            let message = format!("{name} is not an aggregate or window function");
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        Ok(self.values)
+    }
+}
+
+pub(super) fn plain_arguments(call: &ast::Function) -> Result<Vec<&ast::Expr>> {
+    Arguments::of(call)?.plain("this")
+}
+
+pub(super) fn positional(args: &[ast::FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    let values = args.iter().map(|arg| match arg {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Ok(expr),
+        _ => Err(unsupported(arg)),
+    });
+    values.collect()
+}
+
+/// Whether a function in this schema may be a built-in one.
+pub(super) fn is_builtin_schema(schema: Option<&str>) -> bool {
+    matches!(schema, None | Some("pg_catalog"))
+}
+
+impl Binder<'_> {
+    /// A column, or a word such as `current_schema` that the parser takes for one.
+    pub(super) fn column_or_keyword(&mut self, name: &ast::Ident) -> Result<Typed> {
+        const WORDS: [&str; 6] = [
+            "current_catalog",
+            "current_role",
+            "current_schema",
+            "current_user",
+            "session_user",
+            "user",
+        ];
+        let is = |word: &str| name.quote_style.is_none() && name.value.eq_ignore_ascii_case(word);
+        if is("default") {
+            return Err(SqlError::syntax("DEFAULT is not allowed in this context"));
+        }
+        if WORDS.into_iter().any(is) {
+            return self.scalar(None, &identifier(name), Vec::new());
+        }
+        self.column(std::slice::from_ref(name))
+    }
+
+    pub(super) fn call(&mut self, call: &ast::Function) -> Result<Typed> {
+        let (schema, name) = qualified_name(&call.name)?;
+        let builtin = is_builtin_schema(schema.as_deref());
+        if let (ast::FunctionArguments::Subquery(query), "array") = (&call.args, name.as_str()) {
+            return self.subquery(SubqueryKind::Array, query);
+        }
+        let arguments = Arguments::of(call)?;
+        match arguments.over {
+            Some(over) if builtin => return self.window_call(&name, &arguments, over),
+            None if builtin && Aggregate::exists(&name) => {
+                return self.aggregate(&name, &arguments);
+            }
+            None if builtin && super::window::function_named(&name).is_some() => {
+                let message = format!("window function {name} requires an OVER clause");
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+            _ => {}
+        }
+        let args = arguments.plain(&name)?;
+        if builtin && SetFunction::exists(&name) {
+            return self.set_call(&name, &args);
+        }
+        let args = self.bind_exprs(args)?;
+        self.scalar(schema.as_deref(), &name, args)
+    }
+
+    pub(super) fn scalar(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        args: Vec<Typed>,
+    ) -> Result<Typed> {
+        if let Some(function) = self.extensions.function(schema, name, args.len()) {
+            self.is_volatile |= function.volatile;
+            let args = self.coerce_all(args, function.parameters.iter().copied())?;
+            return Ok(Typed {
+                ty: function.result,
+                expr: Expr::Host { name: name.into(), function, args },
+            });
+        }
+        match (schema, name, args.as_slice()) {
+            (Some(schema), ..) if !is_builtin_schema(Some(schema)) => {
+                let message = format!("function {schema}.{name} does not exist");
+                Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
+            }
+            (None, "coalesce", [_, ..]) => self
+                .unify("COALESCE", args)
+                .map(|(args, ty)| Typed { expr: Expr::Coalesce(args), ty }),
+            (None, "greatest" | "least", [_, ..]) => {
+                let wanted = if name == "least" { Ordering::Less } else { Ordering::Greater };
+                let (args, ty) = self.unify(&name.to_ascii_uppercase(), args)?;
+                check_ordered(ty).map(|()| Typed { expr: Expr::Extreme { wanted, args }, ty })
+            }
+            (None, "nullif", [left, right]) => self.null_if(left, right),
+            (None, "row" | "grouping", _) => {
+                Err(SqlError::unsupported(format_args!("{name}(...) here")))
+            }
+            (_, "pg_typeof", [value]) => {
+                Ok(Typed { expr: Expr::constant(value.ty.oid()), ty: Type::RegType })
+            }
+            (_, "date" | "text" | "int2" | "int4" | "int8" | "float8" | "bool", [value]) => {
+                let ty = Type::parse(name)?;
+                Ok(Typed { expr: self.coerce(value.clone(), ty, Coercion::Explicit)?, ty })
+            }
+            _ => self.builtin(name, args),
+        }
+    }
+
+    fn null_if(&mut self, left: &Typed, right: &Typed) -> Result<Typed> {
+        let (_, [ty, _]) = super::compare::resolve_test("=", left.ty, right.ty)?;
+        // The result has the type that `=` gives its left side, unless that only widens an integer.
+        let ty = if ty == left.ty.base() || ty.is_integer() && left.ty.is_integer() {
+            left.ty
+        } else {
+            ty
+        };
+        let result = self.copy(left)?;
+        let result = self.coerce(result, ty, Coercion::Implicit)?;
+        let equal = self.compare(Comparison::Eq, left.clone(), right.clone())?;
+        Ok(Typed { expr: Expr::Case(vec![equal, Expr::NULL, result]), ty })
+    }
+
+    /// Resolves an aggregate, as a group or a window uses it.
+    pub(super) fn resolve_aggregate(
+        &mut self,
+        name: &str,
+        arguments: &Arguments,
+    ) -> Result<AggregateCall> {
+        if arguments.values.is_empty() && name == "count" && !arguments.star {
+            return Err(SqlError::new(
+                SqlState::WRONG_OBJECT_TYPE,
+                "count(*) must be used to count rows",
+            ));
+        }
+        let args = self.bind_exprs(arguments.values.iter().copied())?;
+        let function = Aggregate::resolve(name, &types_of(&args))?;
+        if arguments.distinct {
+            args.iter().try_for_each(|arg| check_ordered(arg.ty))?;
+        }
+        let plain: Vec<_> = args.iter().map(|arg| arg.expr.clone()).collect();
+        let args = self.coerce_all(args, function.args.iter().copied())?;
+        let filter = arguments.filter.map(|filter| self.boolean(filter, "FILTER")).transpose()?;
+        let order = self.sort_keys(arguments.order, Self::bind_expr)?;
+        if arguments.distinct && !order.iter().all(|key| plain.contains(&key.expr)) {
+            let message =
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        Ok(AggregateCall { function, args, distinct: arguments.distinct, filter, order })
+    }
+
+    fn aggregate(&mut self, name: &str, arguments: &Arguments) -> Result<Typed> {
+        let clause = self.level().clause;
+        let call = self.in_clause(Clause::plain("an aggregate's arguments"), |b| {
+            b.resolve_aggregate(name, arguments)
+        })?;
+        let read = slots_of(call.exprs());
+        if !read.is_empty() && read.is_disjoint(&self.own_slots()) {
+            return Err(SqlError::unsupported("an aggregate of only an outer query's columns"));
+        }
+        if !clause.aggregates {
+            let message = format!("aggregate functions are not allowed in {}", clause.name);
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+        }
+        let ty = call.function.result;
+        let slot = match self.level().aggregates.iter().find(|(_, known)| *known == call) {
+            Some((slot, _)) => *slot,
+            None => {
+                let slot = self.new_slot(format!("{name}(...)"))?;
+                self.level().aggregates.push((slot, call));
+                slot
+            }
+        };
+        Ok(Typed { expr: Expr::Slot(slot), ty })
+    }
+
+    pub(super) fn resolve_set(
+        &mut self,
+        name: &str,
+        args: &[&ast::Expr],
+    ) -> Result<(SetFunction, Vec<Expr>)> {
+        let args = self.bind_exprs(args.iter().copied())?;
+        let function = SetFunction::resolve(name, &types_of(&args))?;
+        let args = self.coerce_all(args, function.args.iter().copied())?;
+        Ok((function, args))
+    }
+
+    /// A function in a select list that gives several rows.
+    fn set_call(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Typed> {
+        let clause = self.level().clause;
+        if !clause.sets {
+            return Err(SqlError::unsupported(format_args!(
+                "a set-returning function in {}",
+                clause.name
+            )));
+        }
+        let inner = Clause { name: "another one", sets: false, ..clause };
+        let (function, args) = self.in_clause(inner, |binder| binder.resolve_set(name, args))?;
+        let (slot, ty) = (self.new_slot(name)?, function.result);
+        self.level().sets.push((slot, function, args));
+        Ok(Typed { expr: Expr::Slot(slot), ty })
+    }
+}

@@ -1,0 +1,153 @@
+//! Giving operands the types that their uses want.
+
+use daybook_value::{
+    Cast, Coercion, Context, Dependence, Function, Result, SqlError, SqlState, Type, common_type,
+};
+use sqlparser::ast;
+
+use super::scope::Column;
+use super::{Binder, Query, Typed};
+use crate::Expr;
+
+impl Typed {
+    pub(super) fn boolean(expr: Expr) -> Self {
+        Self { expr, ty: Type::Bool }
+    }
+
+    pub(super) fn untyped(text: &str) -> Self {
+        Self { expr: Expr::constant(text), ty: Type::Unknown }
+    }
+}
+
+pub(super) fn types_of(values: &[Typed]) -> Vec<Type> {
+    values.iter().map(|value| value.ty).collect()
+}
+
+/// The type that all of `types` convert to. It keeps a modifier only if they all have it.
+pub(super) fn shared_type(construct: &str, types: &[Type]) -> Result<Type> {
+    match types {
+        [first, rest @ ..] if *first != Type::Unknown && rest.iter().all(|ty| ty == first) => {
+            Ok(*first)
+        }
+        _ => common_type(construct, types).map(Type::base),
+    }
+}
+
+/// Refuses a type that cannot be sorted or grouped.
+pub(super) fn check_ordered(ty: Type) -> Result<()> {
+    if ty.is_ordered() {
+        return Ok(());
+    }
+    let message = format!("could not identify an ordering or equality operator for type {ty}");
+    Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
+}
+
+impl Binder<'_> {
+    /// A parameter that has no type yet takes this one.
+    pub(super) fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> Result<Expr> {
+        let Typed { expr, ty: mut from } = value;
+        if to == Type::Unknown {
+            return Ok(self.settle(Typed { expr, ty: from })?.expr);
+        }
+        if let (Expr::Param(index), Type::Unknown) = (&expr, from) {
+            from = *self.parameters[*index].get_or_insert(to.base());
+        }
+        if from == to {
+            return Ok(expr);
+        }
+        let cast = Cast::resolve(from, to, coercion)?;
+        if cast.is_noop() {
+            return Ok(expr);
+        }
+        if let Some(constant) = expr.as_const()
+            && !to.element().unwrap_or(to).is_oid()
+        {
+            match cast.apply(constant.clone(), &Context::default()) {
+                Ok(value) if cast.dependence_for(constant) == Dependence::Immutable => {
+                    return Ok(Expr::constant(value));
+                }
+                Err(error) if from == Type::Unknown => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(Expr::Cast { cast, input: Box::new(expr) })
+    }
+
+    /// Makes a value of no type text.
+    pub(super) fn settle(&mut self, value: Typed) -> Result<Typed> {
+        let ty = match (&value.expr, value.ty) {
+            (Expr::Param(index), Type::Unknown) => self.parameters[*index].unwrap_or(Type::Text),
+            (_, Type::Unknown) => Type::Text,
+            _ => return Ok(value),
+        };
+        Ok(Typed { expr: self.coerce(value, ty, Coercion::Implicit)?, ty })
+    }
+
+    pub(super) fn settle_columns(&mut self, columns: &mut [Column]) -> Result<()> {
+        for column in columns.iter_mut().filter(|column| column.value.ty == Type::Unknown) {
+            column.value = self.settle(column.value.clone())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn settle_query(&mut self, mut query: Query) -> Result<Query> {
+        self.settle_columns(&mut query.columns).map(|()| query)
+    }
+
+    /// Converts arguments to the types of a resolved function.
+    pub(super) fn coerce_all(
+        &mut self,
+        values: Vec<Typed>,
+        types: impl IntoIterator<Item = Type>,
+    ) -> Result<Vec<Expr>> {
+        values
+            .into_iter()
+            .zip(types)
+            .map(|(value, ty)| self.coerce(value, ty, Coercion::Implicit))
+            .collect()
+    }
+
+    /// Converts the values of a `construct` such as CASE to one type.
+    pub(super) fn unify(
+        &mut self,
+        construct: &str,
+        values: Vec<Typed>,
+    ) -> Result<(Vec<Expr>, Type)> {
+        let ty = shared_type(construct, &types_of(&values))?;
+        Ok((self.coerce_all(values, std::iter::repeat(ty))?, ty))
+    }
+
+    pub(super) fn boolean(&mut self, expr: &ast::Expr, construct: &str) -> Result<Expr> {
+        self.argument_of(construct, expr, Type::Bool, Coercion::Implicit)
+    }
+
+    /// Binds the operand of a `construct` that wants one type.
+    pub(super) fn argument_of(
+        &mut self,
+        construct: &str,
+        expr: &ast::Expr,
+        ty: Type,
+        coercion: Coercion,
+    ) -> Result<Expr> {
+        let value = self.bind_expr(expr)?;
+        if !Cast::exists(value.ty, ty, coercion) {
+            let message =
+                format!("argument of {construct} must be type {ty}, not type {}", value.ty);
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        self.coerce(value, ty, coercion)
+    }
+
+    pub(super) fn apply(&mut self, function: Function, args: Vec<Typed>) -> Result<Typed> {
+        let args = self.coerce_all(args, function.args.iter().copied())?;
+        Ok(Typed { ty: function.result, expr: Expr::Call { function, args } })
+    }
+
+    pub(super) fn builtin(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
+        self.apply(Function::resolve(name, &types_of(&args))?, args)
+    }
+
+    pub(super) fn operator(&mut self, symbol: &str, args: Vec<Typed>) -> Result<Typed> {
+        self.apply(Function::operator(symbol, &types_of(&args))?, args)
+    }
+}

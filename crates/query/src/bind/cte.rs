@@ -1,0 +1,166 @@
+//! WITH queries. Each use is bound afresh, in slots of its own, and is planned where it stands.
+//! Nothing in a query can tell that from working it out once.
+
+use std::rc::Rc;
+
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast;
+
+use super::coerce::{check_ordered, shared_type};
+use super::query::{keeps_duplicates, slots_in};
+use super::scope::{Column, rename};
+use super::{Binder, Query, refuse};
+use crate::tree::{Generator, Node, Source};
+use crate::{Expr, Slot, identifier};
+
+pub(super) struct Cte {
+    name: String,
+    meaning: Meaning,
+}
+
+enum Meaning {
+    Query {
+        syntax: Rc<ast::Cte>,
+        recursive: bool,
+        /// How many levels were in scope where it was defined.
+        levels: usize,
+        /// What checking the definition gave, until the first use takes it.
+        unused: Option<Box<Query>>,
+    },
+    /// Within its own recursive part, the name means the last round's rows.
+    Work { slot: Slot, columns: Vec<Column>, used: bool },
+}
+
+/// Copies syntax on a stack deep enough for the longest chain of operators.
+pub(super) fn copy_syntax<T: Clone>(syntax: &T) -> T {
+    stacker::maybe_grow(16 << 20, 16 << 20, || syntax.clone())
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_with(&mut self, with: &ast::With) -> Result<()> {
+        let ast::With { with_token: _, recursive, cte_tables } = with;
+        let first = self.ctes.len();
+        for cte in cte_tables {
+            // MATERIALIZED only asks for a way of running the query.
+            let ast::Cte { alias, query: _, from, materialized: _, closing_paren_token: _ } = cte;
+            refuse([(from.is_some(), "FROM after a WITH query")])?;
+            let name = identifier(&alias.name);
+            if self.ctes[first..].iter().any(|known| known.name == name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+            }
+            let was_volatile = std::mem::take(&mut self.is_volatile);
+            let unused = Some(Box::new(self.define(cte, *recursive)?));
+            refuse([(
+                std::mem::replace(&mut self.is_volatile, was_volatile),
+                "a function with effects in a WITH query",
+            )])?;
+            let syntax = Rc::new(copy_syntax(cte));
+            let meaning =
+                Meaning::Query { syntax, recursive: *recursive, levels: self.levels.len(), unused };
+            self.ctes.push(Cte { name, meaning });
+        }
+        Ok(())
+    }
+
+    /// `None` if no WITH query has this name.
+    pub(super) fn use_cte(&mut self, name: &str) -> Result<Option<Query>> {
+        let Some(index) = self.ctes.iter().rposition(|cte| cte.name == name) else {
+            return Ok(None);
+        };
+        match &mut self.ctes[index].meaning {
+            Meaning::Query { unused: unused @ Some(_), .. } => {
+                Ok(unused.take().map(|query| *query))
+            }
+            Meaning::Query { syntax, recursive, levels, .. } => {
+                let (syntax, recursive, levels) = (Rc::clone(syntax), *recursive, *levels);
+                let later = self.ctes.split_off(index);
+                let query = self.apart(levels.min(self.levels.len()), |binder| {
+                    binder.define(&syntax, recursive)
+                });
+                self.ctes.extend(later);
+                query.map(Some)
+            }
+            Meaning::Work { used: true, .. } => {
+                let message = format!(
+                    "recursive reference to query \"{name}\" must not appear more than once"
+                );
+                Err(SqlError::new(SqlState::INVALID_RECURSION, message))
+            }
+            Meaning::Work { slot, columns, used } => {
+                *used = true;
+                let (args, like) = (vec![Expr::Slot(*slot)], columns.clone());
+                let columns = self.fresh_columns(&like)?;
+                let node = Node::Generate(Generator {
+                    source: Source::Work,
+                    args,
+                    slots: slots_in(&columns),
+                });
+                Ok(Some(Query { node, columns }))
+            }
+        }
+    }
+
+    fn define(&mut self, cte: &ast::Cte, recursive: bool) -> Result<Query> {
+        if recursive && let Some(query) = self.recursion(cte)? {
+            return Ok(query);
+        }
+        let mut query = self.settled_query(&cte.query)?;
+        rename(&mut query.columns, &cte.alias).map(|()| query)
+    }
+
+    /// `None` unless the query is a UNION whose right side names it.
+    fn recursion(&mut self, cte: &ast::Cte) -> Result<Option<Query>> {
+        let ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right } =
+            &*cte.query.body
+        else {
+            return Ok(None);
+        };
+        let outer_ctes = self.ctes.len();
+        cte.query.with.iter().try_for_each(|with| self.bind_with(with))?;
+        let seed = self.body(left, &[])?;
+        let seed = self.settle_query(seed)?;
+        let mut columns = self.fresh_columns(&seed.columns)?;
+        rename(&mut columns, &cte.alias)?;
+        let work = self.new_slot("last round")?;
+        let meaning = Meaning::Work { slot: work, columns: columns.clone(), used: false };
+        self.ctes.push(Cte { name: identifier(&cte.alias.name), meaning });
+        let round = self.body(right, &[])?;
+        let used =
+            matches!(self.ctes.pop(), Some(Cte { meaning: Meaning::Work { used: true, .. }, .. }));
+        self.ctes.truncate(outer_ctes);
+        if !used {
+            return Ok(None);
+        }
+        // Written out, a query with no other clause is just its body.
+        let with = cte.query.with.as_ref().map_or(String::new(), |with| format!("{with} "));
+        refuse([
+            (
+                cte.query.to_string() != format!("{with}{}", cte.query.body),
+                "ORDER BY or LIMIT on a recursive query",
+            ),
+            (columns.is_empty(), "a recursive query without columns"),
+        ])?;
+        let distinct = !keeps_duplicates(*set_quantifier)?;
+        for (column, again) in columns.iter().zip(&round.columns) {
+            let (ty, overall) =
+                (column.value.ty, shared_type("UNION", &[column.value.ty, again.value.ty])?);
+            if overall != ty {
+                let message = format!(
+                    "column \"{}\" has type {ty} in the non-recursive term but type {overall} overall",
+                    column.name
+                );
+                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            if distinct {
+                check_ordered(ty)?;
+            }
+        }
+        let (seed, round) =
+            (Box::new(seed.into_branch()), Box::new(self.branch_as("UNION", round, &columns)?));
+        Ok(Some(Query {
+            node: Node::Recursive { slots: slots_in(&columns), seed, round, work, distinct },
+            columns,
+        }))
+    }
+}

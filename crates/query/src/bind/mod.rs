@@ -1,0 +1,321 @@
+//! Syntax to tree: names become slots, and every operand gets its type.
+//!
+//! `sqlparser` accepts many dialects. Its nodes are taken apart without `..` wherever they carry
+//! a clause, so that a clause is either handled or refused, and a new one fails to compile.
+
+mod call;
+mod coerce;
+mod compare;
+mod cte;
+mod expr;
+mod from;
+mod group;
+mod query;
+mod scope;
+mod select;
+mod subquery;
+mod table;
+mod window;
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Privileges, RoleId, Table};
+use daybook_format::Space;
+use daybook_value::{Coercion, Result, SqlError, SqlState, Text, Type};
+use sqlparser::ast;
+
+use self::cte::Cte;
+use self::scope::{Clause, Column, Level, Scope};
+use crate::expr::slots_of;
+use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
+use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};
+use crate::{Expr, Extensions, OutputColumn, Plan, Slot, TableSlots, Target, identifier};
+
+/// Binds the parts of one statement, which share their parameters and one row of slots.
+/// After an error it must not be used again.
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    extensions: &'a dyn Extensions,
+    /// The views being expanded, outermost first.
+    views: Vec<OpenView>,
+    parameters: Vec<Option<Type>>,
+    /// One for each slot given out.
+    names: Vec<Text>,
+    /// The scopes that a name is looked up in, outermost first. Never empty.
+    levels: Vec<Level>,
+    ctes: Vec<Cte>,
+    /// The tables given to [`Binder::add_table`].
+    tables: Vec<Scan>,
+    relations: Vec<RelationUse>,
+    virtual_tables: Vec<(u32, Option<Space>)>,
+    terms: usize,
+    is_volatile: bool,
+}
+
+struct OpenView {
+    /// `None` for one of the host's.
+    id: Option<Space>,
+    catalog: Option<Catalog>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Typed {
+    pub expr: Expr,
+    pub ty: Type,
+}
+
+/// What a whole statement needs.
+#[derive(Clone, Debug, Default)]
+pub struct Bound {
+    pub parameters: Vec<Type>,
+    /// The tables and views read, not counting those given to [`Binder::add_table`].
+    pub relations: Vec<RelationUse>,
+    /// The ids of the host's tables that are read, each with the view that names it.
+    pub virtual_tables: Vec<(u32, Option<Space>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelationUse {
+    pub id: Space,
+    pub name: String,
+    /// The view that names it, whose owner's privileges count. `None` if the statement does.
+    pub through: Option<Space>,
+}
+
+/// A query's rows and its columns.
+#[derive(Clone)]
+struct Query {
+    node: Node,
+    columns: Vec<Column>,
+}
+
+impl Query {
+    fn into_branch(self) -> Branch {
+        Branch {
+            node: self.node,
+            outputs: self.columns.into_iter().map(|c| c.value.expr).collect(),
+        }
+    }
+}
+
+impl Bound {
+    /// Whether `role` may read everything, by `today`'s grants.
+    pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
+        self.relations.iter().try_for_each(|used| {
+            let reader = used.through.map_or(role, |view| today.owner(view));
+            today.check(reader, used.id, &used.name, Privileges::SELECT)
+        })
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// `declared` has the types that the client gave its parameters; the others are inferred.
+    pub fn new(
+        catalog: &'a Catalog,
+        extensions: &'a dyn Extensions,
+        mut declared: Vec<Option<Type>>,
+    ) -> Self {
+        declared.iter_mut().for_each(|ty| *ty = ty.filter(|&ty| ty != Type::Unknown));
+        Self {
+            catalog,
+            extensions,
+            views: Vec::new(),
+            parameters: declared,
+            names: Vec::new(),
+            levels: vec![Level::new(Scope::default(), Clause::plain("this clause"))],
+            ctes: Vec::new(),
+            tables: Vec::new(),
+            relations: Vec::new(),
+            virtual_tables: Vec::new(),
+            terms: 0,
+            is_volatile: false,
+        }
+    }
+
+    /// Binds a query that stands alone: it does not see the tables in scope.
+    pub fn query(&mut self, query: &ast::Query) -> Result<Plan> {
+        self.query_as(query, &[])
+    }
+
+    /// The same, with its first columns converted to `types` as an assignment does.
+    pub fn query_as(&mut self, query: &ast::Query, types: &[Type]) -> Result<Plan> {
+        let mut query = self.apart(0, |binder| binder.bind_query(query, types))?;
+        for (column, &ty) in query.columns.iter_mut().zip(types) {
+            column.value = Typed { expr: self.assign(column.value.clone(), ty)?, ty };
+        }
+        let query = self.settle_query(query)?;
+        let columns = query.columns.iter().map(Column::output).collect();
+        Plan::new(columns, query.into_branch(), self.names.clone(), self.is_volatile)
+    }
+
+    /// Puts a table's columns in scope, in the next free slots.
+    pub fn add_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
+        let (scan, scope) = self.scan(table, alias, Versions::Live)?;
+        self.level().scope.extend(scope)?;
+        self.tables.push(scan.clone());
+        Ok(scan.slots)
+    }
+
+    /// The same, for columns that can only be named with the alias, as in `excluded.drug`.
+    pub fn add_qualified_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
+        let (scan, scope) = self.scan(table, alias, Versions::Live)?;
+        self.level().scope.extend(Scope { columns: Vec::new(), ..scope })?;
+        Ok(scan.slots)
+    }
+
+    /// Takes the alias of [`Binder::add_qualified_table`] out of scope again.
+    pub fn remove_qualified_table(&mut self, alias: &str) {
+        self.level().scope.tables.retain(|table| table.name != alias);
+    }
+
+    /// Makes a statement's WITH queries visible to all that is bound later.
+    pub fn add_with(&mut self, with: &ast::With) -> Result<()> {
+        self.bind_with(with)
+    }
+
+    /// Binds an expression over the tables in scope. An untyped literal becomes text.
+    pub fn expr(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        let value = self.bind_expr(expr)?;
+        check_depth(value.expr.depth())?;
+        self.settle(value)
+    }
+
+    /// Binds an expression whose value is to be stored in a column of type `ty`.
+    pub fn expr_as(&mut self, expr: &ast::Expr, ty: Type) -> Result<Expr> {
+        let value = self.bind_expr(expr)?;
+        check_depth(value.expr.depth())?;
+        self.assign(value, ty)
+    }
+
+    pub fn condition(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let condition = self.boolean(expr, "WHERE")?;
+        check_depth(condition.depth()).map(|()| condition)
+    }
+
+    /// Binds a list such as RETURNING's.
+    pub fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<(OutputColumn, Expr)>> {
+        let mut columns = self.bind_items(items)?;
+        self.settle_columns(&mut columns)?;
+        columns.iter().try_for_each(|column| check_depth(column.value.expr.depth()))?;
+        Ok(columns.into_iter().map(|column| (column.output(), column.value.expr)).collect())
+    }
+
+    /// Binds the rows of an added table that a statement picks. The tables of `from` stay in scope.
+    pub fn target(
+        &mut self,
+        table: TableSlots,
+        from: &[ast::TableWithJoins],
+        selection: Option<&ast::Expr>,
+    ) -> Result<Target> {
+        let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
+        let scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
+        let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
+        let needed = slots_of(scope.visible().map(|column| &column.value.expr));
+        self.level().scope.extend(scope)?;
+        // Spare slots are taken only for a real join, so that a lookup's row stays short.
+        let ordinal = if from.is_empty() { table.key() } else { self.new_slot("row")? };
+        let first =
+            Member { node: Node::Scan(scan), kind: JoinKind::Inner, on: Vec::new(), ordinal };
+        let mut join = Join { members: vec![first], filter: others.filter };
+        join.members.extend(others.members);
+        if let Some(selection) = selection {
+            join.filter.extend(self.condition(selection)?.conjuncts());
+        }
+        let node = Node::Join(join);
+        check_depth(node.depth())?;
+        Target::new(node, table, needed, self.width())
+    }
+
+    /// How many slots have been given out.
+    pub fn width(&self) -> usize {
+        self.names.len()
+    }
+
+    pub fn finish(self) -> Result<Bound> {
+        let typed = self.parameters.iter().enumerate().map(|(index, ty)| {
+            let message = || format!("could not determine data type of parameter ${}", index + 1);
+            ty.ok_or_else(|| SqlError::new(SqlState::INDETERMINATE_DATATYPE, message()))
+        });
+        let parameters = typed.collect::<Result<_>>()?;
+        Ok(Bound { parameters, relations: self.relations, virtual_tables: self.virtual_tables })
+    }
+
+    fn assign(&mut self, value: Typed, ty: Type) -> Result<Expr> {
+        let from = value.ty;
+        self.coerce(value, ty, Coercion::Assignment).map_err(|error| match error.code {
+            SqlState::CANNOT_COERCE => {
+                let message = format!("column is of type {ty} but expression is of type {from}");
+                SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+                    .with_hint("Cast the expression.")
+            }
+            _ => error,
+        })
+    }
+
+    fn new_slot(&mut self, name: impl Into<Text>) -> Result<Slot> {
+        if self.names.len() == MAX_SLOTS {
+            let message =
+                format!("the statement's tables and subqueries have more than {MAX_SLOTS} columns");
+            return Err(SqlError::limit(message));
+        }
+        self.names.push(name.into());
+        Ok(Slot(self.names.len() - 1))
+    }
+
+    fn count_terms(&mut self, terms: usize) -> Result<()> {
+        self.terms += terms;
+        if self.terms > MAX_TERMS {
+            return Err(SqlError::limit(format!(
+                "the statement expands to more than {MAX_TERMS} terms"
+            )));
+        }
+        Ok(())
+    }
+
+    /// A copy that counts against the limit, since copies of copies grow exponentially.
+    fn copy(&mut self, value: &Typed) -> Result<Typed> {
+        self.count_terms(value.expr.terms().count()).map(|()| value.clone())
+    }
+
+    fn member(&mut self, node: Node, kind: JoinKind, on: Vec<Expr>) -> Result<Member> {
+        Ok(Member { node, kind, on, ordinal: self.new_slot("row")? })
+    }
+}
+
+pub fn type_from(data_type: &ast::DataType) -> Result<Type> {
+    Type::parse(&data_type.to_string())
+}
+
+fn check_depth(depth: usize) -> Result<()> {
+    if depth > MAX_STAGES * STAGE_DEPTH {
+        let message = format!(
+            "the statement stacks more than {MAX_STAGES} joins, subqueries and other stages"
+        );
+        return Err(SqlError::limit(message));
+    }
+    Ok(())
+}
+
+/// Refuses the first of these clauses that is present.
+fn refuse<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
+    clauses
+        .iter()
+        .find(|(present, _)| *present)
+        .map_or(Ok(()), |(_, what)| Err(SqlError::unsupported(what)))
+}
+
+/// Refuses a piece of syntax, quoting its start.
+fn unsupported(syntax: &impl std::fmt::Display) -> SqlError {
+    let text: String = syntax.to_string().chars().take(80).collect();
+    SqlError::unsupported(format_args!("\"{}\"", text.trim()))
+}
+
+/// A name's schema, if it has one, and its last part.
+fn qualified_name(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
+    let parts: Option<Vec<_>> = name.0.iter().map(ast::ObjectNamePart::as_ident).collect();
+    match parts.as_deref() {
+        Some([name]) => Ok((None, identifier(name))),
+        Some([schema, name]) => Ok((Some(identifier(schema)), identifier(name))),
+        _ => Err(SqlError::unsupported(format_args!("a name with a database, as in {name},"))),
+    }
+}

@@ -1,0 +1,281 @@
+//! What a name in FROM stands for: a table, a view, `history()`, `diff()` or another function.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Relation, Table};
+use daybook_format::Space;
+use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, Type};
+use sqlparser::ast;
+
+use super::call::is_builtin_schema;
+use super::expr::string_literal;
+use super::query::slots_in;
+use super::scope::{Column, Scope};
+use super::{Binder, OpenView, Query, RelationUse, qualified_name, refuse};
+use crate::limits::MAX_NESTING;
+use crate::parse::too_deep;
+use crate::tree::{Generator, Node, Scan, Source, Versions};
+use crate::{TableSlots, VirtualTable, identifier, parse_expr, parse_query};
+
+fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
+    let schema = schema.map_or(String::new(), |schema| format!("{schema}."));
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{schema}{name}\" does not exist"))
+}
+
+impl Binder<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.views.iter().rev().find_map(|view| view.catalog.as_ref()).unwrap_or(self.catalog)
+    }
+
+    fn open_view(&self) -> Option<Space> {
+        self.views.iter().rev().find_map(|view| view.id)
+    }
+
+    /// Finds a table or view, and notes that it is read.
+    fn relation(&mut self, schema: Option<&str>, name: &str) -> Option<Relation> {
+        let in_host_view = self.views.last().is_some_and(|view| view.id.is_none());
+        let is_public = schema.map_or(!in_host_view, |schema| schema == "public");
+        let relation = self.catalog().relation(name).filter(|_| is_public)?.clone();
+        let used =
+            RelationUse { id: relation.id(), name: name.to_owned(), through: self.open_view() };
+        if !self.relations.contains(&used) {
+            self.relations.push(used);
+        }
+        Some(relation)
+    }
+
+    pub(super) fn table(
+        &mut self,
+        name: &ast::ObjectName,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Scope)> {
+        let (schema, name) = qualified_name(name)?;
+        let schema = schema.as_deref();
+        if schema.is_none()
+            && let Some(query) = self.use_cte(&name)?
+        {
+            return self.derived(query, &name, alias);
+        }
+        let query = match self.relation(schema, &name) {
+            Some(Relation::Table(table)) => {
+                return self.aliased_scan(&table, &name, Versions::Live, alias);
+            }
+            Some(Relation::View(view)) => {
+                let open =
+                    OpenView { id: Some(view.id), catalog: Some(self.catalog().seen_by(&view)) };
+                let mut query = self.view(open, &view.sql)?;
+                for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
+                    column.name.clone_from(&declared.name);
+                }
+                query
+            }
+            None => match (
+                self.extensions.view(schema, &name),
+                self.extensions.table(schema, &name, None),
+            ) {
+                (Some(sql), _) => self.view(OpenView { id: None, catalog: None }, sql)?,
+                (None, Some(table)) => self.virtual_table(&name, table, &[])?,
+                (None, None) => return Err(no_relation(schema, &name)),
+            },
+        };
+        self.derived(query, &name, alias)
+    }
+
+    fn view(&mut self, view: OpenView, sql: &str) -> Result<Query> {
+        if self.views.len() == MAX_NESTING {
+            return Err(too_deep());
+        }
+        let syntax = parse_query(sql)?;
+        self.views.push(view);
+        let ctes = std::mem::take(&mut self.ctes);
+        let query = self.apart(0, |binder| binder.settled_query(&syntax));
+        self.ctes = ctes;
+        self.views.pop();
+        query
+    }
+
+    /// A query as an item of FROM.
+    pub(super) fn derived(
+        &mut self,
+        query: Query,
+        name: &str,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Scope)> {
+        let Query { node, columns } = self.materialize(query)?;
+        Ok((node, Scope::of(name, columns, alias)?))
+    }
+
+    fn aliased_scan(
+        &mut self,
+        table: &Arc<Table>,
+        name: &str,
+        versions: Versions,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Scope)> {
+        let name = alias.map_or_else(|| name.to_owned(), |alias| identifier(&alias.name));
+        let (scan, mut scope) = self.scan(table, &name, versions)?;
+        if let Some(alias) = alias {
+            super::scope::rename(&mut scope.columns, alias)?;
+            scope
+                .tables
+                .iter_mut()
+                .try_for_each(|table| super::scope::rename(&mut table.columns, alias))?;
+        }
+        Ok((Node::Scan(scan), scope))
+    }
+
+    pub(super) fn scan(
+        &mut self,
+        table: &Arc<Table>,
+        name: &str,
+        versions: Versions,
+    ) -> Result<(Scan, Scope)> {
+        let slots = TableSlots { first: self.width(), columns: table.columns.len() };
+        for column in
+            table.columns.iter().map(|column| column.name.as_str()).chain(TableSlots::HIDDEN)
+        {
+            self.new_slot([name, ".", column].into_iter().collect::<daybook_value::Text>())?;
+        }
+        let own = table.columns.iter().enumerate();
+        let mut columns: Vec<_> = own
+            .map(|(place, column)| Column::in_slot(&column.name, slots.column(place), column.ty))
+            .collect();
+        // For each extra column: whether it exists, and whether `*` shows it.
+        let (history, changes) = (versions == Versions::History, versions != Versions::Live);
+        let extras = [
+            ("_position", slots.position(), Type::Int8, true, history),
+            ("_until", slots.until(), Type::Int8, history, true),
+            ("_time", slots.time(), Type::TIMESTAMPTZ, true, history),
+            ("_actor", slots.actor(), Type::Text, true, history),
+            ("_reason", slots.reason(), Type::Text, true, history),
+            ("_op", slots.op(), Type::Text, changes, true),
+        ];
+        for (name, slot, ty, exists, shown) in extras {
+            columns.extend(
+                exists.then(|| Column { hidden: !shown, ..Column::in_slot(name, slot, ty) }),
+            );
+        }
+        let mut scope = Scope::of(name, columns, None)?;
+        if let (Some((_, _, places)), Some(named), false) =
+            (table.primary_key(), scope.tables.first_mut(), changes)
+        {
+            named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
+        }
+        Ok((Scan { table: Arc::clone(table), slots, versions }, scope))
+    }
+
+    pub(super) fn function_in_from(
+        &mut self,
+        name: &ast::ObjectName,
+        args: &[&ast::Expr],
+        ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Scope)> {
+        let (schema, name) = qualified_name(name)?;
+        let schema = schema.as_deref();
+        if matches!((schema, name.as_str()), (None | Some("daybook"), "history" | "diff")) {
+            refuse([(ordinality, "WITH ORDINALITY on history() or diff()")])?;
+            let (table, versions) = self.laterally(|binder| binder.changes(&name, args))?;
+            return self.aliased_scan(&table, &name, versions, alias);
+        }
+        let mut query = self.laterally(|binder| binder.function_rows(schema, &name, args))?;
+        if let ([only], Some(alias)) = (query.columns.as_mut_slice(), alias)
+            && only.name == name
+        {
+            only.name = identifier(&alias.name);
+        }
+        if ordinality {
+            let slot = self.new_slot("ordinality")?;
+            query.columns.push(Column::in_slot("ordinality", slot, Type::Int8));
+            query.node = Node::Number { input: Box::new(query.node), slot };
+        }
+        self.derived(query, &name, alias)
+    }
+
+    /// The arguments of `history(table)` or `diff(table, from, to)`.
+    fn changes(&mut self, function: &str, args: &[&ast::Expr]) -> Result<(Arc<Table>, Versions)> {
+        let (table, versions) = match (function, args) {
+            ("history", [table]) => (table, Versions::History),
+            ("diff", [table, from, to]) => {
+                let [from, to] = [from, to]
+                    .map(|end| self.argument_of("diff", end, Type::Int8, Coercion::Implicit));
+                (table, Versions::Diff(Box::new([from?, to?])))
+            }
+            _ => {
+                let message = format!("function {function} does not take {} arguments", args.len());
+                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
+                    .with_hint("Write history('table') or diff('table', from, to)."));
+            }
+        };
+        let text = string_literal(table).ok_or_else(|| {
+            SqlError::unsupported(format_args!(
+                "{function}() of anything but a table's name in single quotes"
+            ))
+        })?;
+        let (schema, name) = match parse_expr(text) {
+            Ok(ast::Expr::Identifier(name)) => (None, identifier(&name)),
+            Ok(ast::Expr::CompoundIdentifier(parts)) => qualified_name(&parts.into())?,
+            _ => (None, text.to_ascii_lowercase()),
+        };
+        match self.relation(schema.as_deref(), &name) {
+            Some(Relation::Table(table)) => Ok((table, versions)),
+            Some(Relation::View(_)) => Err(SqlError::new(
+                SqlState::WRONG_OBJECT_TYPE,
+                format!("\"{name}\" is a view, and has no history of its own"),
+            )),
+            None => Err(no_relation(schema.as_deref(), &name)),
+        }
+    }
+
+    fn function_rows(
+        &mut self,
+        schema: Option<&str>,
+        name: &str,
+        args: &[&ast::Expr],
+    ) -> Result<Query> {
+        if let Some(table) = self.extensions.table(schema, name, Some(args.len())) {
+            return self.virtual_table(name, table, args);
+        }
+        if !(is_builtin_schema(schema) && SetFunction::exists(name)) {
+            let args = self.bind_exprs(args.iter().copied())?;
+            let columns = vec![Column::new(name, self.scalar(schema, name, args)?)];
+            return Ok(Query { node: Node::Join(crate::tree::Join::default()), columns });
+        }
+        let (mut functions, mut all_args, mut columns) = (Vec::new(), Vec::new(), Vec::new());
+        let calls: Vec<_> =
+            if name == "unnest" && args.len() > 1 { args.chunks(1).collect() } else { vec![args] };
+        for args in calls {
+            let (function, args) = self.resolve_set(name, args)?;
+            let column = if name.contains("_array_elements") { "value" } else { name };
+            columns.push(Column::in_slot(column, self.new_slot(name)?, function.result));
+            functions.push(function);
+            all_args.extend(args);
+        }
+        let generator = Generator {
+            source: Source::Functions(functions),
+            args: all_args,
+            slots: slots_in(&columns),
+        };
+        Ok(Query { node: Node::Generate(generator), columns })
+    }
+
+    fn virtual_table(
+        &mut self,
+        name: &str,
+        table: VirtualTable,
+        args: &[&ast::Expr],
+    ) -> Result<Query> {
+        let args = self.bind_exprs(args.iter().copied())?;
+        let args = self.coerce_all(args, table.parameters.iter().copied())?;
+        let mut columns = Vec::new();
+        for (column, ty) in &table.columns {
+            columns.push(Column::in_slot(column, self.new_slot(format!("{name}.{column}"))?, *ty));
+        }
+        self.virtual_tables.push((table.id, self.open_view()));
+        let source = Source::Virtual { name: name.into(), table };
+        Ok(Query {
+            node: Node::Generate(Generator { source, args, slots: slots_in(&columns) }),
+            columns,
+        })
+    }
+}

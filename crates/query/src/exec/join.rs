@@ -1,0 +1,193 @@
+//! Joins. Every method gives each outer row's matches in the inner side's own order.
+
+use std::ops::Range;
+
+use daybook_value::{Result, Value, key};
+use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::merge::Merge;
+use super::records::{Entry, Records, values_in};
+use super::sort::Pile;
+use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
+use crate::env::Reservation;
+use crate::expr::all_true;
+use crate::plan::{JoinStep, Method};
+use crate::tree::JoinKind;
+use crate::{Env, Expr, Slot};
+
+const SHARD_ROWS: usize = 16_384;
+const MOST_SHARDS: usize = 512;
+
+pub(super) fn open<'a>(
+    join: &'a JoinStep,
+    work: f64,
+    row: &mut Row,
+    env: &'a Env,
+) -> Result<Stream<'a>> {
+    let outer = open_for(&join.outer, work, row, env)?;
+    Ok(match (&join.method, join.inner.as_scan()) {
+        (Method::Hash { outer_keys, inner_keys }, _) => {
+            let table = Table::build(
+                &super::open(&join.inner, row, env)?,
+                inner_keys,
+                &join.carried,
+                row,
+                env,
+            )?;
+            Stream::new(outer.parts, move |part, row, out| {
+                let mut key = Vec::new();
+                (outer.run)(part, row, &mut |row| {
+                    let matches = if put_keys(&mut key, outer_keys, row, env)? {
+                        table.find(&key)
+                    } else {
+                        &[]
+                    };
+                    pair(join, row, env, out, |row, found| {
+                        matches.iter().try_for_each(|entry| {
+                            row.tick(env)?;
+                            table.pile.record(entry).unpack(&join.carried, row);
+                            found(row)
+                        })
+                    })
+                })
+            })
+        }
+        (Method::Merge, Some(scan)) => Stream::new(outer.parts, move |part, row, out| {
+            let mut merge =
+                Merge::new(scan, matches!(join.kind, JoinKind::Inner | JoinKind::Semi), env);
+            (outer.run)(part, row, &mut |row| {
+                pair(join, row, env, out, |row, found| merge.matches(row, env, found))
+            })
+        }),
+        _ => outer.each(move |row, out| {
+            pair(join, row, env, out, |row, found| match join.inner.as_small_scan(env) {
+                Some(scan) => scan.run(row, env, found),
+                None => {
+                    super::open(&join.inner, row, env)?.in_order(&join.carried, row, env, found)
+                }
+            })
+        }),
+    })
+}
+
+/// Joins one outer row with the candidates that `search` puts in it.
+#[inline]
+fn pair(
+    join: &JoinStep,
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+    search: impl FnOnce(&mut Row, &mut Out) -> Flow,
+) -> Flow {
+    if join.kind == JoinKind::Inner && join.conditions.is_empty() {
+        return search(row, out);
+    }
+    let only_tests = matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+    let mut matched = false;
+    let flow = search(row, &mut |row| {
+        if !all_true(&join.conditions, row, env)? {
+            return Ok(());
+        }
+        matched = true;
+        if only_tests { Err(Halt::Enough) } else { out(row) }
+    });
+    if only_tests {
+        Halt::finish(flow)?;
+    } else {
+        flow?;
+    }
+    match (join.kind, matched) {
+        (JoinKind::Semi, true) | (JoinKind::Anti, false) => out(row),
+        (JoinKind::Left, false) => {
+            join.carried.iter().for_each(|slot| row[slot.0] = Value::Null);
+            out(row)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Replaces `key` with the keys' bytes. False if one is NULL, which matches nothing.
+#[inline]
+fn put_keys(key: &mut Vec<u8>, keys: &[Expr], row: &[Value], env: &Env) -> Result<bool> {
+    key.clear();
+    for expr in keys {
+        let value = expr.value(row, env)?;
+        if value.is_null() {
+            return Ok(false);
+        }
+        key::put(key, &value);
+    }
+    Ok(true)
+}
+
+/// The inner side of a hash join, in shards that are built side by side.
+struct Table<'a> {
+    pile: Pile<'a>,
+    /// Their number is a power of two.
+    shards: Vec<Shard<'a>>,
+}
+
+struct Shard<'a> {
+    /// Sorted, so that one key's rows are together and in their order.
+    entries: Vec<Entry>,
+    keys: HashTable<(u64, Range<u32>)>,
+    _memory: Reservation<'a>,
+}
+
+/// Uses bits of the hash that `HashTable` does not.
+#[inline]
+fn shard_of(hash: u64, shards: usize) -> usize {
+    (hash >> 32) as usize & (shards - 1)
+}
+
+impl<'a> Table<'a> {
+    fn build(
+        inner: &Stream,
+        keys: &[Expr],
+        carried: &[Slot],
+        row: &Row,
+        env: &'a Env,
+    ) -> Result<Self> {
+        let threads = inner.fold(
+            row,
+            env,
+            || (Records::new(env), Vec::new()),
+            |(records, key), part, row| {
+                if !put_keys(key, keys, row, env)? {
+                    return Ok(());
+                }
+                records.push([xxh3_64(key), 0], part, key, key.len(), values_in(carried, row))
+            },
+        )?;
+        let mut pile = Pile(threads.into_iter().map(|(records, _)| records).collect());
+        let count = (pile.len() / SHARD_ROWS).next_power_of_two().min(MOST_SHARDS);
+        let shares = pile.deal(count, env, |_, entry| shard_of(entry.head[0], count))?;
+        let shards = parallel::map(shares, count > 1, env, |shares| {
+            let mut entries = shares.concat();
+            pile.sort(&mut entries);
+            let (mut keys, mut start) = (HashTable::new(), 0);
+            for run in entries
+                .chunk_by(|a, b| a.head == b.head && pile.record(a).key == pile.record(b).key)
+            {
+                let (hash, end) = (run[0].head[0], start + run.len() as u32);
+                keys.insert_unique(hash, (hash, start..end), |(hash, _)| *hash);
+                start = end;
+            }
+            let mut memory = env.reservation();
+            memory.cover(keys.allocation_size())?;
+            Ok(Shard { entries, keys, _memory: memory })
+        })?;
+        Ok(Self { pile, shards })
+    }
+
+    #[inline]
+    fn find(&self, key: &[u8]) -> &[Entry] {
+        let hash = xxh3_64(key);
+        let Shard { entries, keys, .. } = &self.shards[shard_of(hash, self.shards.len())];
+        let found = keys.find(hash, |(known, run)| {
+            *known == hash && self.pile.record(&entries[run.start as usize]).key == key
+        });
+        found.map_or(&[], |(_, run)| &entries[run.start as usize..run.end as usize])
+    }
+}

@@ -1,0 +1,219 @@
+//! Running steps.
+//!
+//! Opening a step does its blocking work, such as a sort, and gives a [`Stream`]: rows in
+//! numbered parts. The parts one after another are the rows in order, and any thread may run any
+//! part, pushing one row through all the steps above it. How the rows are cut into parts varies,
+//! and no answer may depend on it.
+
+mod decode;
+mod group;
+mod join;
+mod merge;
+mod parallel;
+mod records;
+mod scan;
+mod simple;
+mod sort;
+mod subquery;
+mod window;
+
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering::Relaxed;
+
+use daybook_value::{Result, SqlError, Value};
+
+pub(crate) use scan::ScanPlan;
+pub(crate) use subquery::SubqueryCache;
+
+use crate::env::{Mode, ROWS_PER_CHECK};
+use crate::plan::{Op, Step, cost};
+use crate::{Env, Expr, with_stack};
+
+/// One thread's slots.
+#[derive(Clone)]
+pub(crate) struct Row {
+    values: Vec<Value>,
+    ticks: u32,
+}
+
+impl Row {
+    #[inline]
+    pub fn new(width: usize) -> Self {
+        Self { values: std::iter::repeat_with(|| Value::Null).take(width).collect(), ticks: 0 }
+    }
+
+    /// Every loop that makes rows calls this, so that a statement can be stopped.
+    #[inline]
+    pub fn tick(&mut self, env: &Env) -> Result<()> {
+        self.ticks = self.ticks.wrapping_add(1);
+        if self.ticks.is_multiple_of(ROWS_PER_CHECK) { env.check() } else { Ok(()) }
+    }
+}
+
+impl Deref for Row {
+    type Target = [Value];
+
+    #[inline]
+    fn deref(&self) -> &[Value] {
+        &self.values
+    }
+}
+
+impl DerefMut for Row {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [Value] {
+        &mut self.values
+    }
+}
+
+/// Why rows stopped coming before their end.
+pub(crate) enum Halt {
+    /// The consumer has all that it wants.
+    Enough,
+    Failed(SqlError),
+}
+
+pub(crate) type Flow = Result<(), Halt>;
+
+impl<E: Into<SqlError>> From<E> for Halt {
+    #[inline]
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl Halt {
+    /// For the consumer that may have said [`Halt::Enough`].
+    #[inline]
+    pub fn finish(flow: Flow) -> Result<()> {
+        match flow {
+            Ok(()) | Err(Self::Enough) => Ok(()),
+            Err(Self::Failed(error)) => Err(error),
+        }
+    }
+}
+
+/// Takes a row. It may fill other slots, but must leave the producer's as they are.
+pub(crate) type Out<'a> = dyn FnMut(&mut Row) -> Flow + 'a;
+
+type RunPart<'a> = dyn Fn(usize, &mut Row, &mut Out) -> Flow + Send + Sync + 'a;
+
+pub(crate) struct Stream<'a> {
+    parts: usize,
+    run: Box<RunPart<'a>>,
+}
+
+impl<'a> Stream<'a> {
+    fn new(
+        parts: usize,
+        run: impl Fn(usize, &mut Row, &mut Out) -> Flow + Send + Sync + 'a,
+    ) -> Self {
+        Self { parts, run: Box::new(run) }
+    }
+
+    /// Passes each row through `stage`, which gives `out` any number of rows for it.
+    fn each(self, stage: impl Fn(&mut Row, &mut Out) -> Flow + Send + Sync + 'a) -> Self {
+        Self::new(self.parts, move |part, row, out| {
+            (self.run)(part, row, &mut |row| stage(row, out))
+        })
+    }
+
+    /// Runs all the parts on this thread.
+    fn drain(&self, row: &mut Row, out: &mut Out) -> Flow {
+        (0..self.parts).try_for_each(|part| (self.run)(part, row, out))
+    }
+}
+
+/// `row` has the values of the outer queries.
+pub(crate) fn open<'a>(step: &'a Step, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
+    open_for(step, step.cost, row, env)
+}
+
+/// `work` is the cost of all that the rows will pass through, which decides the number of parts.
+fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
+    let stream = with_stack(|| match &step.op {
+        Op::OneRow => Ok(Stream::new(1, |_, row, out| out(row))),
+        Op::Scan(scan) => scan.open(parts_for(work, env), row, env),
+        Op::Generate { generator, bounds } => Ok(Stream::new(1, move |_, row, out| {
+            simple::generate(generator, bounds, row, env, out)
+        })),
+        Op::Filter { input, conditions } => {
+            Ok(simple::filter(open_for(input, work, row, env)?, conditions, env))
+        }
+        Op::Compute { input, assignments } => {
+            Ok(simple::compute(open_for(input, work, row, env)?, assignments, env))
+        }
+        Op::Mark { input, slot } => Ok(simple::mark(open_for(input, work, row, env)?, *slot)),
+        Op::Number { input, slot, carried } => {
+            Ok(simple::number(open(input, row, env)?, *slot, carried, env))
+        }
+        Op::Limit { input, offset, count, ties, carried } => {
+            let (offset, count) = simple::limits(offset, count, row, env)?;
+            if count == 0 {
+                return Ok(Stream::new(0, |_, _, _| Ok(())));
+            }
+            Ok(simple::limit(open(input, row, env)?, offset, count, ties, carried, env))
+        }
+        Op::Append { slots, branches } => simple::append(slots, branches, row, env),
+        Op::Recursive { slots, seed, round, work, distinct } => {
+            Ok(Stream::new(1, move |_, row, out| {
+                simple::recurse(slots, [seed, round], *work, *distinct, row, env, out)
+            }))
+        }
+        Op::Join(join) => join::open(join, work, row, env),
+        Op::Group { input, grouping, carried } => {
+            group::open(open_for(input, step.cost, row, env)?, grouping, carried, row, env)
+        }
+        Op::Window { input, window, carried } => {
+            window::open(open_for(input, step.cost, row, env)?, window, carried, row, env)
+        }
+        Op::Sort { input, keys, distinct_on, carried, first } => sort::open(
+            open_for(input, step.cost, row, env)?,
+            keys,
+            *distinct_on,
+            carried,
+            *first,
+            row,
+            env,
+        ),
+    })?;
+    if env.mode != Mode::Analyze {
+        return Ok(stream);
+    }
+    Ok(Stream::new(stream.parts, move |part, row, out| {
+        let mut seen = 0;
+        let flow = (stream.run)(part, row, &mut |row| {
+            seen += 1;
+            out(row)
+        });
+        step.seen.fetch_add(seen, Relaxed);
+        flow
+    }))
+}
+
+/// Enough parts to keep the threads evenly busy, and each short enough to hold its rows.
+fn parts_for(work: f64, env: &Env) -> usize {
+    const LONGEST_PART: f64 = 10e6;
+    const MOST_PARTS: f64 = 4096.0;
+    match env.cores() {
+        1 => 1,
+        cores => (work / cost::PART)
+            .min(4.0 * cores as f64)
+            .max(work / LONGEST_PART)
+            .clamp(1.0, MOST_PARTS) as usize,
+    }
+}
+
+/// Gives `consume` the values of `outputs` for each row, in order, on this thread.
+pub(crate) fn project(
+    step: &Step,
+    outputs: &[Expr],
+    row: &mut Row,
+    env: &Env,
+    consume: &mut parallel::Consume,
+) -> Flow {
+    match step.as_small_scan(env) {
+        Some(scan) => scan.run(row, env, &mut parallel::evaluating(outputs, env, consume)),
+        None => open(step, row, env)?.values(outputs, row, env, consume),
+    }
+}

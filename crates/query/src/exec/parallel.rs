@@ -1,0 +1,265 @@
+//! Running a stream's parts on several threads.
+//!
+//! Threads are started for one stage and end with it. A stage that waits for a slow client
+//! would otherwise hold threads of a pool that other statements need.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::{self, Scope, ScopedJoinHandle};
+
+use daybook_value::{Result, Value};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::{Flow, Halt, Out, Row, Stream};
+use crate::limits::MACHINE_CORES;
+use crate::{Env, Expr, Slot};
+
+/// Takes the values of one row, and may move them out.
+pub(crate) type Consume<'a> = dyn FnMut(&mut [Value]) -> Flow + 'a;
+
+/// Rows pass between threads in batches of about this size.
+const BATCH_BYTES: usize = 64 << 10;
+
+/// How far one part may run ahead of the consumer, in batches.
+const BATCHES_AHEAD: usize = 16;
+
+const STACK_BYTES: usize = 8 << 20;
+
+static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
+
+/// Leave to start threads. A process has only so many, and without any a stage runs on its own.
+struct Permits(usize);
+
+impl Permits {
+    fn take(wanted: usize) -> Self {
+        let most = (2 * *MACHINE_CORES).max(8);
+        let granted = |in_use: usize| wanted.min(most.saturating_sub(in_use));
+        let before =
+            THREADS_IN_USE.fetch_update(Relaxed, Relaxed, |in_use| Some(in_use + granted(in_use)));
+        Self(before.map_or(0, granted))
+    }
+
+    /// Starts as many of the threads as the system allows.
+    fn spawn<'s, T: Send + 's>(
+        &self,
+        scope: &'s Scope<'s, '_>,
+        work: impl Fn() -> T + Send + Clone + 's,
+    ) -> Vec<ScopedJoinHandle<'s, T>> {
+        let builder = || thread::Builder::new().name("query".to_owned()).stack_size(STACK_BYTES);
+        (0..self.0).map_while(|_| builder().spawn_scoped(scope, work.clone()).ok()).collect()
+    }
+}
+
+impl Drop for Permits {
+    fn drop(&mut self) {
+        THREADS_IN_USE.fetch_sub(self.0, Relaxed);
+    }
+}
+
+/// Does `jobs` numbered jobs, each thread with a state of its own, and returns the states. A
+/// thread's jobs come in rising order. Of several errors, the earliest job's is returned.
+pub(super) fn share<S: Send>(
+    jobs: usize,
+    env: &Env,
+    start: impl Fn() -> S + Sync,
+    work: impl Fn(&mut S, usize) -> Result<()> + Sync,
+) -> Result<Vec<S>> {
+    let next = AtomicUsize::new(0);
+    let worker = || {
+        let mut state = start();
+        while let Ok(job) =
+            next.fetch_update(Relaxed, Relaxed, |job| (job < jobs).then_some(job + 1))
+        {
+            if let Err(error) = work(&mut state, job) {
+                next.store(jobs, Relaxed);
+                return Err((job, error));
+            }
+        }
+        Ok(state)
+    };
+    let helpers = env.cores().min(jobs).saturating_sub(1);
+    if helpers == 0 {
+        return worker().map(|state| vec![state]).map_err(|(_, error)| error);
+    }
+    let permits = Permits::take(helpers);
+    let mut outcomes: Vec<_> = thread::scope(|scope| {
+        let threads = permits.spawn(scope, &worker);
+        let theirs = threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        [worker()].into_iter().chain(theirs).collect()
+    });
+    outcomes.sort_by_key(|outcome| outcome.as_ref().err().map(|(job, _)| *job));
+    outcomes.into_iter().map(|outcome| outcome.map_err(|(_, error)| error)).collect()
+}
+
+/// Applies `work` to each item, on several threads if `worth_threads`, and keeps their order.
+pub(super) fn map<T: Send, U: Send>(
+    items: Vec<T>,
+    worth_threads: bool,
+    env: &Env,
+    work: impl Fn(T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    if !worth_threads {
+        return items.into_iter().map(work).collect();
+    }
+    let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
+    let done = share(items.len(), env, Vec::new, |done, job| {
+        env.check()?;
+        let item = items[job].lock().take().expect("each job is done once");
+        work(item).map(|result| done.push((job, result)))
+    })?;
+    let mut done: Vec<_> = done.into_iter().flatten().collect();
+    done.sort_unstable_by_key(|(job, _)| *job);
+    Ok(done.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Turns a consumer of values into a consumer of rows.
+pub(super) fn evaluating<'a>(
+    outputs: &'a [Expr],
+    env: &'a Env,
+    consume: &'a mut Consume,
+) -> impl FnMut(&mut Row) -> Flow + 'a {
+    let mut values = SmallVec::<[Value; 4]>::with_capacity(outputs.len());
+    move |row| {
+        values.clear();
+        for output in outputs {
+            values.push(output.eval(row, env)?);
+        }
+        consume(&mut values)
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    values: Vec<Value>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Stream<'_> {
+    /// Adds every row to one of several states, in no order but that of the parts in each state.
+    pub(super) fn fold<S: Send>(
+        &self,
+        row: &Row,
+        env: &Env,
+        start: impl Fn() -> S + Sync,
+        add: impl Fn(&mut S, usize, &Row) -> Result<()> + Sync,
+    ) -> Result<Vec<S>> {
+        let states = share(
+            self.parts,
+            env,
+            || (start(), row.clone()),
+            |(state, row), part| {
+                Halt::finish((self.run)(part, row, &mut |row| Ok(add(state, part, row)?)))
+            },
+        )?;
+        Ok(states.into_iter().map(|(state, _)| state).collect())
+    }
+
+    /// Gives `out` the rows in order, on this thread, with at least the `carried` slots filled.
+    pub fn in_order(&self, carried: &[Slot], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        if self.parts <= 1 || env.cores() == 1 {
+            return self.drain(row, out);
+        }
+        // A consumer that wants few rows is often done before threads are worth starting.
+        (self.run)(0, row, out)?;
+        let outputs: Vec<_> = carried.iter().copied().map(Expr::Slot).collect();
+        self.spread(1, &outputs, &row.clone(), env, &mut |values| {
+            carried
+                .iter()
+                .zip(values)
+                .for_each(|(slot, value)| std::mem::swap(&mut row[slot.0], value));
+            out(row)
+        })
+    }
+
+    /// Gives `consume` the values of `outputs` for each row, in order, on this thread.
+    pub(super) fn values(
+        &self,
+        outputs: &[Expr],
+        row: &mut Row,
+        env: &Env,
+        consume: &mut Consume,
+    ) -> Flow {
+        if self.parts <= 1 || env.cores() == 1 {
+            return self.drain(row, &mut evaluating(outputs, env, consume));
+        }
+        self.spread(0, outputs, row, env, consume)
+    }
+
+    /// Each part from `first` on has a channel, and the channels queue up in order of part.
+    fn spread(
+        &self,
+        first: usize,
+        outputs: &[Expr],
+        row: &Row,
+        env: &Env,
+        consume: &mut Consume,
+    ) -> Flow {
+        let permits = Permits::take(env.cores().min(self.parts - first));
+        let (queue, channels) = sync_channel::<Receiver<Result<Batch>>>(2 * permits.0);
+        let dispenser = Mutex::new((first..self.parts, queue));
+        let worker = || {
+            let mut row = row.clone();
+            loop {
+                let (sender, receiver) = sync_channel(BATCHES_AHEAD);
+                let mut guard = dispenser.lock();
+                let Some(part) = guard.0.next().filter(|_| guard.1.send(receiver).is_ok()) else {
+                    return;
+                };
+                drop(guard);
+                self.produce(part, outputs, &mut row, env, &sender);
+            }
+        };
+        thread::scope(|scope| {
+            // Dropping the receivers, however this ends, is what stops the threads.
+            let channels = channels;
+            if permits.spawn(scope, &worker).is_empty() {
+                let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
+                return (first..self.parts)
+                    .try_for_each(|part| (self.run)(part, &mut row, &mut out));
+            }
+            for batch in channels.iter().take(self.parts - first).flatten() {
+                let Batch { mut values, rows, .. } = batch?;
+                env.check()?;
+                (0..rows).try_for_each(|index| {
+                    consume(&mut values[index * outputs.len()..][..outputs.len()])
+                })?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Sends a part's rows, and then its error if it has one.
+    fn produce(
+        &self,
+        part: usize,
+        outputs: &[Expr],
+        row: &mut Row,
+        env: &Env,
+        sender: &SyncSender<Result<Batch>>,
+    ) {
+        let mut batch = Batch::default();
+        let flow = (self.run)(part, row, &mut |row| {
+            for output in outputs {
+                let value = output.eval(row, env)?;
+                batch.bytes += size_of::<Value>() + value.heap_bytes();
+                batch.values.push(value);
+            }
+            batch.rows += 1;
+            if batch.bytes + batch.rows >= BATCH_BYTES {
+                let next =
+                    Batch { values: Vec::with_capacity(batch.values.len()), ..Batch::default() };
+                sender.send(Ok(std::mem::replace(&mut batch, next))).map_err(|_| Halt::Enough)?;
+            }
+            Ok(())
+        });
+        // A send fails only when the consumer has gone, and then nobody wants the rest.
+        for message in [Ok(batch)].into_iter().chain(Halt::finish(flow).err().map(Err)) {
+            drop(sender.send(message));
+        }
+    }
+}

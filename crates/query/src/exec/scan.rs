@@ -1,0 +1,300 @@
+//! Reading one table through a path.
+
+use daybook_catalog::Index;
+use daybook_format::{KeyRange, Position};
+use daybook_store::{Cursor, VersionRef};
+use daybook_value::{Result, SqlError, SqlState, Value};
+
+use super::decode::Decoder;
+use super::{Flow, Out, Row, Stream};
+use crate::env::Reservation;
+use crate::expr::{all_true, slots_of};
+use crate::plan::{Path, Tail};
+use crate::tree::{Scan, Versions};
+use crate::{Env, Expr, Slots};
+
+/// A sample takes runs of this many versions, from this many places.
+const SAMPLE_RUN: usize = 48;
+const SAMPLE_PLACES: usize = 16;
+
+#[derive(Debug)]
+pub(crate) struct ScanPlan {
+    pub scan: Scan,
+    pub path: Path,
+    pub filter: Vec<Expr>,
+    /// Whether the path names one live row by the table's own key.
+    pub is_point: bool,
+    /// Each stage reads more columns, then tests `filter` up to this place. Most rows are thus
+    /// dropped before their other columns, or their entry's time and actor, are read.
+    stages: Vec<(Decoder, usize)>,
+}
+
+impl ScanPlan {
+    pub fn new(scan: Scan, path: Path, filter: Vec<Expr>, wanted: &Slots) -> Self {
+        let stamp = [scan.slots.time(), scan.slots.actor(), scan.slots.reason()].into();
+        let cheap = filter.iter().take_while(|condition| !condition.reads_any(&stamp)).count();
+        let (mut stages, mut read, mut tested) = (Vec::new(), Slots::new(), 0);
+        for end in [cheap, filter.len()] {
+            if end > tested {
+                let slots = &slots_of(&filter[tested..end]) - &read;
+                stages.push((Decoder::new(&scan, &slots), end));
+                read.extend(slots);
+                tested = end;
+            }
+        }
+        stages.push((Decoder::new(&scan, &(wanted - &read)), tested));
+        let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
+        Self { scan, path, filter, is_point, stages }
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        !matches!(self.scan.versions, Versions::Diff(_))
+            && (!self.path.equal.is_empty() || matches!(self.path.tail, Tail::OneOf(_)))
+    }
+
+    pub fn put_prefix(&self, key: &mut Vec<u8>, row: &[Value], env: &Env) -> Result<bool> {
+        self.path.put_prefix(key, row, env)
+    }
+
+    /// Fills the wanted slots from a version, unless the filter drops it.
+    #[inline]
+    pub(super) fn load(
+        &self,
+        version: &VersionRef,
+        until: Option<Position>,
+        row: &mut Row,
+        env: &Env,
+    ) -> Result<bool> {
+        let mut tested = 0;
+        for (decoder, end) in &self.stages {
+            decoder.read(&self.scan, version, until, row, env)?;
+            if !all_true(&self.filter[tested..*end], row, env)? {
+                return Ok(false);
+            }
+            tested = *end;
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    fn offer(
+        &self,
+        version: &VersionRef,
+        until: Option<Position>,
+        row: &mut Row,
+        env: &Env,
+        out: &mut Out,
+    ) -> Flow {
+        row.tick(env)?;
+        if self.load(version, until, row, env)? { out(row) } else { Ok(()) }
+    }
+
+    /// Gives `out` the live row with this key, if there is one and it passes.
+    #[inline]
+    pub fn fetch(&self, key: &[u8], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        let Some(found) = env.reader.get(key)? else { return Ok(row.tick(env)?) };
+        self.offer(
+            &VersionRef { key, position: found.position, op: found.op, value: &found.value },
+            None,
+            row,
+            env,
+            out,
+        )
+    }
+
+    /// Runs the whole scan on this thread.
+    pub fn run(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        if self.is_point {
+            let mut key = Vec::with_capacity(64);
+            return if self.put_prefix(&mut key, row, env)? {
+                self.fetch(&key, row, env, out)
+            } else {
+                Ok(())
+            };
+        }
+        let ranges = self.path.ranges(row, env)?;
+        match &self.path.index {
+            Some(index) => self
+                .row_keys(index, &ranges, row, env)?
+                .iter()
+                .try_for_each(|key| self.fetch(key, row, env, out)),
+            None => ranges.iter().try_for_each(|range| self.read(range, row, env, out)),
+        }
+    }
+
+    /// Cuts the scan into about `parts` parts.
+    pub(super) fn open<'a>(
+        &'a self,
+        parts: usize,
+        row: &mut Row,
+        env: &'a Env,
+    ) -> Result<Stream<'a>> {
+        if parts == 1 || self.path.is_unique {
+            return Ok(Stream::new(1, move |_, row, out| self.run(row, env, out)));
+        }
+        let mut ranges = self.path.ranges(row, env)?;
+        if let Some(index) = &self.path.index {
+            let keys = self.row_keys(index, &ranges, row, env)?;
+            let (count, each) = (keys.ends.len(), keys.ends.len().div_ceil(parts).max(1));
+            return Ok(Stream::new(count.div_ceil(each), move |part, row, out| {
+                keys.ends[part * each..count.min((part + 1) * each)]
+                    .iter()
+                    .try_for_each(|&span| self.fetch(keys.key(span), row, env, out))
+            }));
+        }
+        let cuts = parts / ranges.len().max(1);
+        if cuts > 1 {
+            ranges = ranges
+                .iter()
+                .map(|range| env.reader.split(range, cuts))
+                .collect::<Result<Vec<_>, _>>()?
+                .concat();
+        }
+        let each = ranges.len().div_ceil(parts).max(1);
+        Ok(Stream::new(ranges.len().div_ceil(each), move |part, row, out| {
+            ranges[part * each..]
+                .iter()
+                .take(each)
+                .try_for_each(|range| self.read(range, row, env, out))
+        }))
+    }
+
+    /// The keys of the rows that an index points to, in order.
+    fn row_keys<'a>(
+        &self,
+        index: &Index,
+        ranges: &[KeyRange],
+        row: &mut Row,
+        env: &'a Env,
+    ) -> Result<Keys<'a>> {
+        let mut keys = Keys { bytes: Vec::new(), ends: Vec::new(), memory: env.reservation() };
+        let mut add = |entry_key: &[u8], entry_value: &[u8]| {
+            let start = keys.bytes.len();
+            self.scan.table.row_key(index, entry_key, entry_value, &mut keys.bytes)?;
+            keys.ends.push((start, keys.bytes.len()));
+            row.tick(env)?;
+            keys.memory.cover(keys.bytes.len() + size_of_val(keys.ends.as_slice()))
+        };
+        for range in ranges {
+            if self.path.is_unique {
+                env.reader
+                    .get(&range.start)?
+                    .iter()
+                    .try_for_each(|entry| add(&range.start, &entry.value))?;
+                continue;
+            }
+            let mut entries = env.reader.scan(range)?;
+            while let Some(entry) = entries.next()? {
+                add(entry.key, entry.value)?;
+            }
+        }
+        let Keys { bytes, ends, .. } = &mut keys;
+        ends.sort_unstable_by(|a, b| bytes[a.0..a.1].cmp(&bytes[b.0..b.1]));
+        Ok(keys)
+    }
+
+    pub(super) fn cursor(
+        &self,
+        range: &KeyRange,
+        row: &[Value],
+        env: &Env,
+    ) -> Result<Box<dyn Cursor>> {
+        Ok(match &self.scan.versions {
+            Versions::Live => env.reader.scan(range)?,
+            Versions::History => env.reader.history(range)?,
+            Versions::Diff(ends) => env.reader.diff(
+                range,
+                position(&ends[0], row, env)?,
+                position(&ends[1], row, env)?,
+            )?,
+        })
+    }
+
+    fn read(&self, range: &KeyRange, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        row.tick(env)?;
+        let is_whole_key = matches!(self.path.tail, Tail::OneOf(_))
+            && self.path.equal.len() + 1 == self.scan.table.key.len();
+        if is_whole_key && self.scan.versions == Versions::Live {
+            return self.fetch(&range.start, row, env, out);
+        }
+        let mut cursor = self.cursor(range, row, env)?;
+        if !self.stages.iter().any(|(decoder, _)| decoder.wants_until()) {
+            while let Some(version) = cursor.next()? {
+                self.offer(&version, None, row, env, out)?;
+            }
+            return Ok(());
+        }
+        // A version's end is known only from the one after it.
+        let (mut held, mut key, mut value) = (None, Vec::new(), Vec::new());
+        loop {
+            let next = cursor.next()?;
+            if let Some((position, op)) = held {
+                let until = next.filter(|next| next.key == key).map(|next| next.position);
+                self.offer(
+                    &VersionRef { key: &key, position, op, value: &value },
+                    until,
+                    row,
+                    env,
+                    out,
+                )?;
+            }
+            let Some(next) = next else { return Ok(()) };
+            held = Some((next.position, next.op));
+            next.key.clone_into(&mut key);
+            next.value.clone_into(&mut value);
+        }
+    }
+
+    /// Estimates the scan's rows by trying its filter on some. `None` if that cannot be done.
+    pub fn sampled_rows(&self, env: &Env) -> Option<f64> {
+        let own: Slots = self.scan.slots.all().collect();
+        let is_closed =
+            slots_of(&self.filter).is_subset(&own) && slots_of(self.path.exprs()).is_empty();
+        let is_plain = self.path.index.is_none()
+            && !matches!(self.scan.versions, Versions::Diff(_))
+            && !self.filter.iter().any(Expr::has_subquery);
+        if self.filter.is_empty() || !is_closed || !is_plain {
+            return None;
+        }
+        let [range] = self.path.ranges(&[], env).ok()?.try_into().ok()?;
+        let places = env.reader.split(&range, SAMPLE_PLACES).ok()?;
+        let mut row = Row::new(self.scan.slots.first + self.scan.slots.width());
+        let (mut tried, mut passed) = (0.0, 0.0);
+        for place in &places {
+            let mut cursor = self.cursor(place, &row, env).ok()?;
+            for _ in 0..SAMPLE_RUN * SAMPLE_PLACES / places.len() {
+                let Some(version) = cursor.next().ok()? else { break };
+                tried += 1.0;
+                passed += f64::from(self.load(&version, None, &mut row, env).ok()?);
+            }
+        }
+        Some(env.reader.estimate(&range).ok()? as f64 * (passed + 0.5) / (tried + 1.0))
+    }
+}
+
+struct Keys<'a> {
+    bytes: Vec<u8>,
+    /// Where each key starts and ends in `bytes`.
+    ends: Vec<(usize, usize)>,
+    memory: Reservation<'a>,
+}
+
+impl Keys<'_> {
+    fn key(&self, (start, end): (usize, usize)) -> &[u8] {
+        &self.bytes[start..end]
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.ends.iter().map(|&span| self.key(span))
+    }
+}
+
+fn position(expr: &Expr, row: &[Value], env: &Env) -> Result<Position> {
+    match expr.eval(row, env)? {
+        Value::Int(number @ 0..) => Ok(Position::new(number as u64)),
+        Value::Null => {
+            Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a position of diff() is NULL"))
+        }
+        _ => Err(SqlError::invalid_parameter("a position is a whole number, from 0")),
+    }
+}

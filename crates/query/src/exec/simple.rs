@@ -1,0 +1,246 @@
+//! The steps that hold no rows, or few.
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+
+use daybook_value::{Result, SetFunction, SqlError, SqlState, Value};
+
+use super::{Flow, Halt, Out, Row, Stream, open, project};
+use crate::expr::all_true;
+use crate::plan::Planned;
+use crate::tree::{Generator, Source};
+use crate::{Comparison, Env, Expr, Slot};
+
+#[inline]
+fn fill(slots: &[Slot], values: &[Value], row: &mut Row) {
+    slots.iter().zip(values).for_each(|(slot, value)| row[slot.0] = value.clone());
+}
+
+pub(super) fn filter<'a>(input: Stream<'a>, conditions: &'a [Expr], env: &'a Env) -> Stream<'a> {
+    input.each(move |row, out| if all_true(conditions, row, env)? { out(row) } else { Ok(()) })
+}
+
+pub(super) fn compute<'a>(
+    input: Stream<'a>,
+    assignments: &'a [(Slot, Expr)],
+    env: &'a Env,
+) -> Stream<'a> {
+    input.each(move |row, out| {
+        for (slot, expr) in assignments {
+            row[slot.0] = expr.eval(row, env)?;
+        }
+        out(row)
+    })
+}
+
+/// Numbers the rows that `run` gives, from one after `last`.
+fn counting(mut last: i64, slot: Slot, out: &mut Out, run: impl FnOnce(&mut Out) -> Flow) -> Flow {
+    run(&mut |row| {
+        last += 1;
+        row[slot.0] = Value::Int(last);
+        out(row)
+    })
+}
+
+pub(super) fn mark(input: Stream, slot: Slot) -> Stream {
+    Stream::new(input.parts, move |part, row, out| {
+        counting((part as i64) << 40, slot, out, |out| (input.run)(part, row, out))
+    })
+}
+
+pub(super) fn number<'a>(
+    input: Stream<'a>,
+    slot: Slot,
+    carried: &'a [Slot],
+    env: &'a Env,
+) -> Stream<'a> {
+    Stream::new(1, move |_, row, out| {
+        counting(0, slot, out, |out| input.in_order(carried, row, env, out))
+    })
+}
+
+/// The rows to skip and to give.
+pub(super) fn limits(offset: &Expr, count: &Expr, row: &Row, env: &Env) -> Result<(u64, u64)> {
+    let number = |expr: &Expr, default, clause, code| match expr.eval(row, env)?.as_int() {
+        None => Ok(default),
+        Some(number) => u64::try_from(number)
+            .map_err(|_| SqlError::new(code, format!("{clause} must not be negative"))),
+    };
+    let offset = number(offset, 0, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?;
+    Ok((offset, number(count, u64::MAX, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)?))
+}
+
+/// `count` is above zero.
+pub(super) fn limit<'a>(
+    input: Stream<'a>,
+    offset: u64,
+    count: u64,
+    ties: &'a [Expr],
+    carried: &'a [Slot],
+    env: &'a Env,
+) -> Stream<'a> {
+    Stream::new(1, move |_, row, out| {
+        let (mut seen, mut last, mut is_done) = (0_u64, Vec::new(), false);
+        let end = offset.saturating_add(count);
+        let flow = input.in_order(carried, row, env, &mut |row| {
+            seen += 1;
+            if seen == end {
+                last = Expr::eval_all(ties, row, env)?;
+            }
+            let is_past = seen > end && Expr::eval_all(ties, row, env)? != last;
+            if seen > offset && !is_past {
+                out(row)?;
+            }
+            is_done = is_past || seen == end && ties.is_empty();
+            if is_done { Err(Halt::Enough) } else { Ok(()) }
+        });
+        if is_done { Ok(()) } else { flow }
+    })
+}
+
+pub(super) fn append<'a>(
+    slots: &'a [Slot],
+    branches: &'a [Planned],
+    row: &mut Row,
+    env: &'a Env,
+) -> Result<Stream<'a>> {
+    let streams =
+        branches.iter().map(|branch| open(&branch.step, row, env)).collect::<Result<Vec<_>>>()?;
+    let parts: Vec<_> = streams
+        .iter()
+        .enumerate()
+        .flat_map(|(branch, stream)| (0..stream.parts).map(move |part| (branch, part)))
+        .collect();
+    Ok(Stream::new(parts.len(), move |part, row, out| {
+        let (branch, part) = parts[part];
+        (streams[branch].run)(part, row, &mut |row| {
+            for (slot, output) in slots.iter().zip(&branches[branch].outputs) {
+                row[slot.0] = output.eval(row, env)?;
+            }
+            out(row)
+        })
+    }))
+}
+
+pub(super) fn recurse(
+    slots: &[Slot],
+    [seed, round]: [&Planned; 2],
+    work: Slot,
+    distinct: bool,
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+) -> Flow {
+    let (mut seen, mut kept_bytes, mut memory) = (HashSet::new(), 0, env.reservation());
+    let mut branch = seed;
+    loop {
+        let (mut found, mut bytes) = (Vec::new(), kept_bytes);
+        project(&branch.step, &branch.outputs, row, env, &mut |values| {
+            if !distinct || seen.insert(values.to_vec()) {
+                bytes +=
+                    2 * (size_of_val(values) + values.iter().map(Value::heap_bytes).sum::<usize>());
+                found.extend_from_slice(values);
+            }
+            Ok(memory.cover(bytes)?)
+        })?;
+        if found.is_empty() {
+            return Ok(());
+        }
+        for values in found.chunks(slots.len()) {
+            row.tick(env)?;
+            fill(slots, values, row);
+            out(row)?;
+        }
+        (branch, row[work.0], kept_bytes) = (round, found.into(), if distinct { bytes } else { 0 });
+    }
+}
+
+pub(super) fn generate(
+    generator: &Generator,
+    bounds: &[(Comparison, Expr)],
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+) -> Flow {
+    let Generator { source, args, slots } = generator;
+    let mut give = |values: &[Value], row: &mut Row| {
+        row.tick(env)?;
+        fill(slots, values, row);
+        out(row)
+    };
+    match source {
+        Source::Values => args
+            .chunks(slots.len())
+            .try_for_each(|exprs| give(&Expr::eval_all(exprs, row, env)?, row)),
+        Source::Work => {
+            let rows = args[0].eval(row, env)?;
+            rows.as_array()
+                .unwrap_or_default()
+                .chunks(slots.len())
+                .try_for_each(|values| give(values, row))
+        }
+        Source::Functions(functions) => {
+            side_by_side(functions, &Expr::eval_all(args, row, env)?, env, |values| {
+                give(values, row)
+            })
+        }
+        Source::Virtual { table, .. } => {
+            let (args, bounds) =
+                (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
+            let mut flow = Ok(());
+            env.context.host.rows(table.id, &args, bounds, &mut |values| {
+                flow = give(values, row);
+                Ok(flow.is_ok())
+            })?;
+            flow
+        }
+    }
+}
+
+/// Gives the functions' first rows together, then their second, with NULL for one that has ended.
+fn side_by_side(
+    functions: &[SetFunction],
+    mut args: &[Value],
+    env: &Env,
+    mut give: impl FnMut(&[Value]) -> Flow,
+) -> Flow {
+    let mut sources = Vec::new();
+    for function in functions {
+        let own;
+        (own, args) = args.split_at(function.args.len());
+        sources.push(function.rows(own, env.context.settings)?.fuse());
+    }
+    let mut values = vec![Value::Null; sources.len()];
+    loop {
+        let mut any = false;
+        for (source, value) in sources.iter_mut().zip(&mut values) {
+            let next = source.next().transpose()?;
+            any |= next.is_some();
+            *value = next.unwrap_or_default();
+        }
+        if !any {
+            return Ok(());
+        }
+        give(&values)?;
+    }
+}
+
+fn integer_bounds(
+    bounds: &[(Comparison, Expr)],
+    row: &Row,
+    env: &Env,
+) -> Result<RangeInclusive<i64>> {
+    let (mut low, mut high) = (i64::MIN, i64::MAX);
+    for (op, value) in bounds {
+        let Some(value) = value.eval(row, env)?.as_int() else {
+            return Ok(RangeInclusive::new(1, 0));
+        };
+        if !op.holds(std::cmp::Ordering::Less) {
+            low = low.max(value.saturating_add(i64::from(*op == Comparison::Gt)));
+        }
+        if !op.holds(std::cmp::Ordering::Greater) {
+            high = high.min(value.saturating_sub(i64::from(*op == Comparison::Lt)));
+        }
+    }
+    Ok(low..=high)
+}

@@ -1,0 +1,162 @@
+//! Running the subqueries that are still inside expressions.
+//!
+//! Each is planned once for an execution. An uncorrelated one is also run only once.
+
+use std::sync::{Arc, OnceLock};
+
+use daybook_value::{Result, SqlError, SqlState, Value};
+
+use super::{Halt, Row, project};
+use crate::env::Reservation;
+use crate::expr::{SubqueryKind, sorted_set};
+use crate::plan::{Planned, Planner};
+use crate::tree::Branch;
+use crate::{Comparison, Env, Expr, Subquery, with_stack};
+
+/// Threads read it for every row, so it takes no lock.
+#[derive(Default)]
+pub(crate) struct SubqueryCache(OnceLock<Box<boxcar::Vec<Cached>>>);
+
+struct Cached {
+    id: u64,
+    planned: OnceLock<Result<Planned>>,
+    answer: OnceLock<Result<Answer>>,
+}
+
+enum Answer {
+    Value(Value),
+    /// The rows of an ANY over one column, sorted, so that a NULL is last.
+    Set(Arc<[Value]>),
+    /// The rows of an IN over several: those without a NULL, sorted, and the others.
+    Rows {
+        whole: Vec<Vec<Value>>,
+        partial: Vec<Vec<Value>>,
+    },
+}
+
+impl Subquery {
+    fn cached<'e>(&self, env: &'e Env) -> &'e Cached {
+        let all = env.subqueries.0.get_or_init(Box::default);
+        let found = all.iter().map(|(_, cached)| cached).find(|cached| cached.id == self.id);
+        // Two threads may both add one. That only repeats work.
+        found.unwrap_or_else(|| {
+            &all[all.push(Cached {
+                id: self.id,
+                planned: OnceLock::new(),
+                answer: OnceLock::new(),
+            })]
+        })
+    }
+
+    fn planned<'e>(&self, env: &'e Env) -> Result<&'e Planned> {
+        let plan = || {
+            Planner::new(env)
+                .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
+        };
+        self.cached(env).planned.get_or_init(plan).as_ref().map_err(Clone::clone)
+    }
+
+    fn only_answer<'e>(&self, env: &'e Env) -> Result<&'e Answer> {
+        let run = || {
+            let mut memory = env.reservation();
+            self.answer(&[], env, &mut memory).inspect(|_| memory.keep())
+        };
+        self.cached(env).answer.get_or_init(run).as_ref().map_err(Clone::clone)
+    }
+
+    pub(crate) fn estimated_rows(&self, env: &Env) -> Result<f64> {
+        Ok(self.planned(env)?.step.rows)
+    }
+
+    /// The values of an uncorrelated ANY over one column.
+    pub(crate) fn set(&self, env: &Env) -> Result<Arc<[Value]>> {
+        match self.only_answer(env)? {
+            Answer::Set(set) => Ok(Arc::clone(set)),
+            _ => Err(SqlError::internal("the subquery does not give a set")),
+        }
+    }
+
+    pub(crate) fn eval(&self, operands: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
+        let fresh;
+        let answer = if self.free.is_empty() {
+            self.only_answer(env)?
+        } else {
+            fresh = self.answer(row, env, &mut env.reservation())?;
+            &fresh
+        };
+        Ok(match (answer, self.kind) {
+            (Answer::Set(set), SubqueryKind::Any(op)) => {
+                any_of(op, &*operands[0].value(row, env)?, set).into()
+            }
+            (Answer::Set(set), _) => Value::Array(Arc::clone(set)),
+            (Answer::Value(value), _) => value.clone(),
+            (Answer::Rows { whole, partial }, _) => {
+                row_in(&Expr::eval_all(operands, row, env)?, whole, partial).into()
+            }
+        })
+    }
+
+    fn answer(&self, outer: &[Value], env: &Env, memory: &mut Reservation) -> Result<Answer> {
+        env.check()?;
+        let mut row = Row::new(self.width);
+        self.free.iter().for_each(|slot| row[slot.0] = outer[slot.0].clone());
+        let most = match self.kind {
+            SubqueryKind::Exists => 1,
+            SubqueryKind::Scalar => 2,
+            SubqueryKind::Array | SubqueryKind::Any(_) => usize::MAX,
+        };
+        let (mut values, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        with_stack(|| {
+            let Planned { step, outputs } = self.planned(env)?;
+            Halt::finish(project(step, outputs, &mut row, env, &mut |found| {
+                bytes += size_of_val(found) + found.iter().map(Value::heap_bytes).sum::<usize>();
+                memory.cover(bytes)?;
+                values.extend(found.iter_mut().map(std::mem::take));
+                rows += 1;
+                if rows == most { Err(Halt::Enough) } else { Ok(()) }
+            }))
+        })?;
+        Ok(match (self.kind, self.outputs.len()) {
+            (SubqueryKind::Exists, _) => Answer::Value(Value::Bool(rows > 0)),
+            (SubqueryKind::Scalar, _) if rows > 1 => {
+                let message = "more than one row returned by a subquery used as an expression";
+                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+            }
+            (SubqueryKind::Scalar, _) => Answer::Value(values.pop().unwrap_or_default()),
+            (SubqueryKind::Array, _) => Answer::Value(values.into()),
+            (SubqueryKind::Any(_), 1) => Answer::Set(sorted_set(values)),
+            (SubqueryKind::Any(_), width) => {
+                let (partial, mut whole): (_, Vec<_>) = values
+                    .chunks(width)
+                    .map(<[Value]>::to_vec)
+                    .partition(|row| row.iter().any(Value::is_null));
+                whole.sort_unstable();
+                Answer::Rows { whole, partial }
+            }
+        })
+    }
+}
+
+/// `value op ANY (set)`. Unless `op` is `=`, only the least and the greatest item can matter.
+fn any_of(op: Comparison, value: &Value, set: &[Value]) -> Option<bool> {
+    let has_null = set.last().is_some_and(Value::is_null);
+    let items = &set[..set.len() - usize::from(has_null)];
+    let holds = match op {
+        _ if value.is_null() => return set.is_empty().then_some(false),
+        Comparison::Eq => items.binary_search(value).is_ok(),
+        _ => items.first().into_iter().chain(items.last()).any(|item| op.holds(value.cmp(item))),
+    };
+    (holds || !has_null).then_some(holds)
+}
+
+fn row_in(values: &[Value], whole: &[Vec<Value>], partial: &[Vec<Value>]) -> Option<bool> {
+    let has_null = values.iter().any(Value::is_null);
+    if !has_null && whole.binary_search_by(|row| row.as_slice().cmp(values)).is_ok() {
+        return Some(true);
+    }
+    let may_equal = |row: &Vec<Value>| {
+        row.iter().zip(values).all(|(a, b)| a.is_null() || b.is_null() || a == b)
+    };
+    let is_unknown = partial.iter().any(may_equal) || has_null && whole.iter().any(may_equal);
+    (!is_unknown).then_some(false)
+}

@@ -1,0 +1,43 @@
+//! Working out once what is the same for every row.
+
+use std::sync::Arc;
+
+use daybook_value::Value;
+
+use super::{Comparison, Expr, Test};
+use crate::Env;
+
+impl Expr {
+    /// Replaces parameters, and terms made only of constants, with their values in this
+    /// execution. A term that fails is left to fail if a row ever reaches it.
+    pub(crate) fn fold(&mut self, env: &Env) {
+        self.children_mut().for_each(|child| child.fold(env));
+        let is_constant = match &*self {
+            Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } => false,
+            Self::Host { function, .. } if function.volatile => false,
+            other => other.children().all(|child| child.as_const().is_some()),
+        };
+        if is_constant && let Ok(value) = self.eval(&[], env) {
+            *self = Self::constant(value);
+        }
+        self.sort_list();
+    }
+
+    /// Turns a search through a constant list into a binary search.
+    pub(crate) fn sort_list(&mut self) {
+        if let Self::Quantified { test: Test::Compare(op), all, input, array } = self
+            && matches!((*op, *all), (Comparison::Eq, false) | (Comparison::NotEq, true))
+            && let Some(items) = array.as_const().and_then(Value::as_array)
+        {
+            let set = sorted_set(items.to_vec());
+            let input = Box::new(std::mem::replace(&mut **input, Self::NULL));
+            *self = Self::In { input, set }.negated_if(*all);
+        }
+    }
+}
+
+pub(crate) fn sorted_set(mut values: Vec<Value>) -> Arc<[Value]> {
+    values.sort_unstable();
+    values.dedup();
+    values.into()
+}

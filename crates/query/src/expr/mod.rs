@@ -1,0 +1,364 @@
+//! Bound expressions: names and types are resolved, and every conversion is spelt out.
+
+mod display;
+mod eval;
+mod fold;
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_value::{Cast, Dependence, Function, Type, Value};
+
+pub(crate) use eval::all_true;
+pub(crate) use fold::sorted_set;
+
+use crate::HostFunction;
+use crate::tree::Node;
+
+/// A place in a statement's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(pub usize);
+
+pub type Slots = BTreeSet<Slot>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Expr {
+    Slot(Slot),
+    /// `$1` is 0.
+    Param(usize),
+    Const(Constant),
+    /// Both sides have types whose values compare as they are.
+    Compare {
+        op: Comparison,
+        left: Box<Expr>,
+        right: Box<Expr>,
+    },
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Not(Box<Expr>),
+    IsNull(Box<Expr>),
+    /// `IS NOT DISTINCT FROM`.
+    Same(Box<Expr>, Box<Expr>),
+    Cast {
+        cast: Cast,
+        input: Box<Expr>,
+    },
+    Call {
+        function: Function,
+        args: Vec<Expr>,
+    },
+    Host {
+        name: Arc<str>,
+        function: HostFunction,
+        args: Vec<Expr>,
+    },
+    /// Conditions and results in turn, then the result if none holds.
+    Case(Vec<Expr>),
+    Coalesce(Vec<Expr>),
+    /// `GREATEST` or `LEAST`: the argument that compares as `wanted` to the others.
+    Extreme {
+        wanted: Ordering,
+        args: Vec<Expr>,
+    },
+    Array(Vec<Expr>),
+    /// `input test ANY (array)`, or `ALL`.
+    Quantified {
+        test: Test,
+        all: bool,
+        input: Box<Expr>,
+        array: Box<Expr>,
+    },
+    /// `input IN (set)`. Invariant: `set` is sorted, so that a NULL comes last.
+    In {
+        input: Box<Expr>,
+        set: Arc<[Value]>,
+    },
+    /// `operands` are the left side of `IN` or `ANY`.
+    Subquery {
+        query: Arc<Subquery>,
+        operands: Vec<Expr>,
+    },
+    /// A condition tried early, to drop rows sooner. An error counts as true, and is raised by
+    /// the real test only if the row gets that far.
+    Tentative(Box<Expr>),
+}
+
+/// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
+#[derive(Clone, Debug)]
+pub struct Constant(pub Value);
+
+impl PartialEq for Constant {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.is_identical(&other.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Eq,
+    NotEq,
+    Lt,
+    LtEq,
+    Gt,
+    GtEq,
+}
+
+/// A boolean operator between two values.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Test {
+    Compare(Comparison),
+    Call(Function),
+}
+
+/// A query inside an expression.
+#[derive(Debug)]
+pub struct Subquery {
+    /// Unique in the process. Names the subquery in an execution's cache.
+    pub(crate) id: u64,
+    pub(crate) kind: SubqueryKind,
+    pub(crate) node: Node,
+    pub(crate) outputs: Vec<Expr>,
+    /// The outer queries' slots that it reads. Empty if it is uncorrelated.
+    pub(crate) free: Slots,
+    /// A row of this many slots holds all that it reads and fills.
+    pub(crate) width: usize,
+    pub(crate) depth: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SubqueryKind {
+    Scalar,
+    Exists,
+    Array,
+    /// With several operands, the comparison is `=`.
+    Any(Comparison),
+}
+
+impl PartialEq for Subquery {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Comparison {
+    #[inline]
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Eq => ordering.is_eq(),
+            Self::NotEq => ordering.is_ne(),
+            Self::Lt => ordering.is_lt(),
+            Self::LtEq => ordering.is_le(),
+            Self::Gt => ordering.is_gt(),
+            Self::GtEq => ordering.is_ge(),
+        }
+    }
+
+    /// The same test with its sides swapped.
+    pub fn flipped(self) -> Self {
+        match self {
+            Self::Eq | Self::NotEq => self,
+            Self::Lt => Self::Gt,
+            Self::LtEq => Self::GtEq,
+            Self::Gt => Self::Lt,
+            Self::GtEq => Self::LtEq,
+        }
+    }
+
+    pub fn negated(self) -> Self {
+        match self {
+            Self::Eq => Self::NotEq,
+            Self::NotEq => Self::Eq,
+            Self::Lt => Self::GtEq,
+            Self::LtEq => Self::Gt,
+            Self::Gt => Self::LtEq,
+            Self::GtEq => Self::Lt,
+        }
+    }
+
+    pub fn symbol(self) -> &'static str {
+        match self {
+            Self::Eq => "=",
+            Self::NotEq => "<>",
+            Self::Lt => "<",
+            Self::LtEq => "<=",
+            Self::Gt => ">",
+            Self::GtEq => ">=",
+        }
+    }
+
+    pub(crate) fn from_symbol(symbol: &str) -> Option<Self> {
+        let all = [Self::Eq, Self::NotEq, Self::Lt, Self::LtEq, Self::Gt, Self::GtEq];
+        all.into_iter().find(|op| op.symbol() == symbol)
+    }
+}
+
+/// An expression's operands, as up to two boxes and a list, shared or mutable.
+macro_rules! operands {
+    ($expr:expr, $($borrow:tt)+) => {{
+        let (first, second, list) = match $expr {
+            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) => (None, None, None),
+            Expr::Not(input)
+            | Expr::IsNull(input)
+            | Expr::Tentative(input)
+            | Expr::Cast { input, .. }
+            | Expr::In { input, .. } => (Some(input), None, None),
+            Expr::Compare { left, right, .. }
+            | Expr::Same(left, right)
+            | Expr::Quantified { input: left, array: right, .. } => (Some(left), Some(right), None),
+            Expr::And(args)
+            | Expr::Or(args)
+            | Expr::Case(args)
+            | Expr::Coalesce(args)
+            | Expr::Array(args)
+            | Expr::Call { args, .. }
+            | Expr::Host { args, .. }
+            | Expr::Extreme { args, .. }
+            | Expr::Subquery { operands: args, .. } => (None, None, Some(args)),
+        };
+        let boxes = first.into_iter().chain(second);
+        boxes.map(|boxed| $($borrow)+ **boxed).chain(list.into_iter().flatten())
+    }};
+}
+
+impl Expr {
+    pub const NULL: Self = Self::Const(Constant(Value::Null));
+
+    pub fn constant(value: impl Into<Value>) -> Self {
+        Self::Const(Constant(value.into()))
+    }
+
+    pub fn compare(op: Comparison, left: Self, right: Self) -> Self {
+        Self::Compare { op, left: Box::new(left), right: Box::new(right) }
+    }
+
+    pub(crate) fn negated_if(self, negated: bool) -> Self {
+        if negated { Self::Not(Box::new(self)) } else { self }
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Self::Slot(slot) = self { Some(*slot) } else { None }
+    }
+
+    pub fn as_const(&self) -> Option<&Value> {
+        if let Self::Const(Constant(value)) = self { Some(value) } else { None }
+    }
+
+    /// The direct operands. What is inside a subquery is not among them.
+    pub fn children(&self) -> impl Iterator<Item = &Self> {
+        operands!(self, &)
+    }
+
+    pub fn children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
+        operands!(self, &mut)
+    }
+
+    /// This expression and everything in it, parents first, outside subqueries.
+    pub fn terms(&self) -> impl Iterator<Item = &Self> {
+        let mut pending = smallvec::SmallVec::<[&Self; 8]>::from_slice(&[self]);
+        std::iter::from_fn(move || pending.pop().inspect(|expr| pending.extend(expr.children())))
+    }
+
+    /// Whether any of [`Expr::terms`] passes the test.
+    pub fn any(&self, test: impl FnMut(&Self) -> bool) -> bool {
+        self.terms().any(test)
+    }
+
+    /// The slots that it reads, its subqueries' included.
+    pub fn slots(&self) -> Slots {
+        slots_of([self])
+    }
+
+    pub(crate) fn reads_any(&self, slots: &Slots) -> bool {
+        self.any(|term| match term {
+            Self::Slot(slot) => slots.contains(slot),
+            Self::Subquery { query, .. } => !query.free.is_disjoint(slots),
+            _ => false,
+        })
+    }
+
+    /// The conditions that must all hold for this one to.
+    pub fn conjuncts(self) -> Vec<Self> {
+        match self {
+            Self::And(parts) => parts.into_iter().flat_map(Self::conjuncts).collect(),
+            Self::Const(Constant(Value::Bool(true))) => Vec::new(),
+            other => vec![other],
+        }
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.any(|term| matches!(term, Self::Subquery { .. }))
+    }
+
+    pub(crate) fn has_correlated_subquery(&self) -> bool {
+        self.any(|term| matches!(term, Self::Subquery { query, .. } if !query.free.is_empty()))
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.any(|term| matches!(term, Self::Host { function, .. } if function.volatile))
+    }
+
+    /// How much of the settings the result may depend on, besides slots and parameters.
+    /// Subqueries and the host's functions count as depending on everything.
+    pub fn dependence(&self) -> Dependence {
+        self.terms().map(Self::own_dependence).max().unwrap_or_default()
+    }
+
+    fn own_dependence(&self) -> Dependence {
+        match self {
+            Self::Cast { cast, input } => {
+                input.as_const().map_or(cast.dependence(), |value| cast.dependence_for(value))
+            }
+            Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
+                function.dependence
+            }
+            Self::Host { .. } | Self::Subquery { .. } => Dependence::Clock,
+            _ => Dependence::Immutable,
+        }
+    }
+
+    /// Whether some values in `varying` may raise an error that others do not.
+    pub(crate) fn can_fail(&self, varying: &Slots) -> bool {
+        const TOTAL: [&str; 7] = ["~~", "!~~", "~~*", "!~~*", "lower", "upper", "length"];
+        let risky = match self {
+            Self::Tentative(_) => return false,
+            Self::Cast { cast, .. } => !(cast.from.is_integer() && cast.to == Type::NUMERIC),
+            Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
+                !TOTAL.contains(&function.name)
+            }
+            Self::Subquery { query, .. } => !query.free.is_empty(),
+            Self::Host { .. } => true,
+            _ => false,
+        };
+        if risky {
+            self.reads_any(varying)
+        } else {
+            self.children().any(|child| child.can_fail(varying))
+        }
+    }
+
+    /// Replaces each outermost term for which `replacement` gives another.
+    pub fn replace(&mut self, replacement: &mut impl FnMut(&Self) -> Option<Self>) {
+        match replacement(self) {
+            Some(new) => *self = new,
+            None => self.children_mut().for_each(|child| child.replace(replacement)),
+        }
+    }
+
+    pub(crate) fn depth(&self) -> usize {
+        let inner = if let Self::Subquery { query, .. } = self { query.depth } else { 0 };
+        1 + self.children().map(Self::depth).fold(inner, usize::max)
+    }
+}
+
+pub(crate) fn slots_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Slots {
+    let mut slots = Slots::new();
+    for term in exprs.into_iter().flat_map(Expr::terms) {
+        match term {
+            Expr::Slot(slot) => slots.extend([slot]),
+            Expr::Subquery { query, .. } => slots.extend(&query.free),
+            _ => {}
+        }
+    }
+    slots
+}

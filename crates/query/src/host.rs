@@ -1,0 +1,88 @@
+//! Tables and functions that the layer above supplies, such as `daybook.log` and
+//! `current_setting`. They are declared when a statement is bound and called when it runs.
+
+use std::ops::RangeInclusive;
+
+use daybook_value::{Result, SqlError, Type, Value};
+
+/// A table, or a function that gives rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VirtualTable {
+    /// Comes back in [`Host::rows`].
+    pub id: u32,
+    pub parameters: Vec<Type>,
+    pub columns: Vec<(String, Type)>,
+    /// An integer column that never falls from row to row. The host is told its bounds.
+    pub ordered_by: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct HostFunction {
+    /// Comes back in [`Host::call`].
+    pub id: u32,
+    /// An argument is passed as it is where this says [`Type::Unknown`].
+    pub parameters: Vec<Type>,
+    pub result: Type,
+    /// It has an effect, or may block. It is then called once for each row, in the rows' order,
+    /// on the statement's own thread.
+    pub volatile: bool,
+}
+
+/// Names beyond the catalog's. A table in the catalog hides one that has no schema here.
+pub trait Extensions {
+    /// `args` is the number of arguments, or `None` for a name without brackets.
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable>;
+
+    /// Asked before the built-in functions, and for bare words such as `current_user`.
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction>;
+
+    /// The text of a query that the name stands for.
+    fn view(&self, _schema: Option<&str>, _name: &str) -> Option<&str> {
+        None
+    }
+}
+
+/// Runs what [`Extensions`] declared, on any of the statement's threads.
+pub trait Host: Sync {
+    /// NULL arguments are passed too.
+    fn call(&self, id: u32, args: &[Value]) -> Result<Value>;
+
+    /// Gives a table's rows to `emit`, in a fixed order, until it returns false. Rows whose
+    /// `ordered_by` column is outside `bounds` may be left out.
+    fn rows(
+        &self,
+        id: u32,
+        args: &[Value],
+        bounds: RangeInclusive<i64>,
+        emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()>;
+}
+
+/// For statements that may name only what is in the catalog.
+pub struct NoExtensions;
+
+impl Extensions for NoExtensions {
+    fn table(&self, _: Option<&str>, _: &str, _: Option<usize>) -> Option<VirtualTable> {
+        None
+    }
+
+    fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {
+        None
+    }
+}
+
+impl Host for NoExtensions {
+    fn call(&self, _: u32, _: &[Value]) -> Result<Value> {
+        Err(SqlError::unsupported("calling a system function here"))
+    }
+
+    fn rows(
+        &self,
+        _: u32,
+        _: &[Value],
+        _: RangeInclusive<i64>,
+        _: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()> {
+        Err(SqlError::unsupported("reading a system table here"))
+    }
+}

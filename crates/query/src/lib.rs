@@ -1,0 +1,49 @@
+//! Queries: from SQL text to rows.
+//!
+//! ```text
+//! text ─parse─▶ syntax ─bind─▶ tree ─plan─▶ steps ─exec─▶ rows
+//! ```
+//!
+//! Binding needs only the catalog, and gives a [`Plan`] that sessions share. The steps are chosen
+//! for each execution, from the parameters and the store's estimates, except that a lookup's are
+//! chosen once.
+//!
+//! Two ideas run through the crate:
+//!
+//! - **Slots.** Every column that a statement reads or computes has its own [`Slot`] in one wide
+//!   row. Operators fill slots and pass the same row on, and a subquery finds the outer query's
+//!   values where that query left them.
+//! - **The tree fixes the order.** Each node of the bound tree defines the order of its rows (see
+//!   `tree`). Estimates, indexes and threads choose how that order is reached, never what it is.
+
+mod bind;
+mod env;
+mod exec;
+mod expr;
+mod host;
+pub mod limits;
+mod parse;
+mod plan;
+mod statement;
+mod target;
+mod tree;
+
+pub use bind::{Binder, Bound, RelationUse, Typed, type_from};
+pub use env::{Context, Env};
+pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
+pub use host::{Extensions, Host, HostFunction, NoExtensions, VirtualTable};
+pub use limits::Limits;
+pub use parse::{
+    Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query, parse_tokens,
+    tokenize,
+};
+pub use sqlparser::{self, ast};
+pub use statement::{OutputColumn, Plan, Sink};
+pub use target::Target;
+pub use tree::TableSlots;
+
+/// Runs one level of a recursion over a statement, on a new stack if this one is running out.
+#[inline]
+fn with_stack<T>(level: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(1 << 20, 8 << 20, level)
+}

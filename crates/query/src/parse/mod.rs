@@ -1,0 +1,240 @@
+//! SQL text to syntax trees.
+//!
+//! `sqlparser` does the grammar. Daybook's own `AS OF` and `AT LEAST` clauses are taken out of
+//! the token stream first, and the limits on size and nesting are checked there too, before any
+//! tree exists that would be too deep to walk or to drop.
+
+mod read_clause;
+
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+pub use read_clause::{ReadClause, ReadPoint};
+
+use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES, MAX_TOKENS};
+
+const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
+
+/// One statement, and the position that it asks to be read at.
+#[derive(Clone, Debug)]
+pub struct Parsed {
+    pub statement: ast::Statement,
+    pub at: Option<ReadClause>,
+}
+
+/// Parses statements separated by semicolons. Empty statements are left out.
+pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
+    tokenize(sql)?.into_iter().map(parse_tokens).collect()
+}
+
+/// Each statement's tokens, without white space and comments.
+pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
+    if sql.len() > MAX_STATEMENT_BYTES {
+        return Err(SqlError::limit(format!(
+            "the statement has {} bytes and the limit is {MAX_STATEMENT_BYTES}; \
+             send large values as parameters or with COPY",
+            sql.len()
+        )));
+    }
+    check_token_count(sql)?;
+    let tokens = Tokenizer::new(&DIALECT, sql)
+        .tokenize_with_location()
+        .map_err(|error| SqlError::syntax(format!("syntax error: {error}")))?;
+    let mut statements = Vec::new();
+    let mut current = Vec::new();
+    for token in tokens {
+        match token.token {
+            Token::Whitespace(_) | Token::EOF => {}
+            Token::SemiColon => statements.push(std::mem::take(&mut current)),
+            _ => current.push(token),
+        }
+    }
+    statements.push(current);
+    statements.retain(|statement| !statement.is_empty());
+    Ok(statements)
+}
+
+/// Parses one of the statements that [`tokenize`] returned.
+pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
+    let (tokens, at) = read_clause::extract(tokens)?;
+    Ok(Parsed { statement: parse_whole(tokens, Parser::parse_statement)?, at })
+}
+
+/// Parses a stored expression, such as a default or a check.
+pub fn parse_expr(sql: &str) -> Result<ast::Expr> {
+    parse_whole(only_statement(sql)?, Parser::parse_expr)
+}
+
+/// Parses a stored query, such as a view.
+pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    parse_whole(only_statement(sql)?, Parser::parse_query)
+}
+
+/// The name that an identifier stands for: lower case, unless it was quoted.
+pub fn identifier(ident: &ast::Ident) -> String {
+    match ident.quote_style {
+        Some(_) => ident.value.clone(),
+        None => ident.value.to_ascii_lowercase(),
+    }
+}
+
+/// The index that `$1`, `$2`... stands for, from 0.
+pub(crate) fn parameter_index(placeholder: &str) -> Result<usize> {
+    match placeholder.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok()) {
+        Some(number @ 1..) => Ok(usize::from(number) - 1),
+        _ => Err(SqlError::new(
+            SqlState::UNDEFINED_PARAMETER,
+            format!("there is no parameter {placeholder}"),
+        )),
+    }
+}
+
+fn only_statement(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let [tokens] =
+        tokenize(sql)?.try_into().map_err(|_| SqlError::syntax("expected one statement"))?;
+    Ok(tokens)
+}
+
+fn parse_whole<T>(
+    tokens: Vec<TokenWithSpan>,
+    rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+) -> Result<T> {
+    check_shape(&tokens)?;
+    // The parser counts up to three levels for each of ours, as in `(SELECT (`.
+    let mut parser = Parser::new(&DIALECT)
+        .with_recursion_limit(3 * MAX_NESTING + 8)
+        .with_tokens_with_locations(tokens);
+    let tree = rule(&mut parser).map_err(|error| match error {
+        ParserError::RecursionLimitExceeded => too_deep(),
+        ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
+            SqlError::syntax(format!("syntax error: {text}"))
+        }
+    })?;
+    match &parser.peek_token_ref().token {
+        Token::EOF => Ok(tree),
+        token => Err(SqlError::syntax(format!("syntax error at or near \"{token}\""))),
+    }
+}
+
+pub(crate) fn too_deep() -> SqlError {
+    SqlError::limit(format!("the statement is nested more than {MAX_NESTING} levels deep"))
+}
+
+/// A token takes about a hundred bytes and its tree several hundred, so they are counted before
+/// they are made. The count is rough: a word or a quoted string is one, as is any other byte.
+fn check_token_count(sql: &str) -> Result<()> {
+    if sql.len() <= MAX_TOKENS {
+        return Ok(());
+    }
+    let (mut count, mut in_word, mut in_string) = (0, false, false);
+    for byte in sql.bytes() {
+        let is_word = byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
+        count += usize::from(!(in_string || is_word && in_word));
+        in_string ^= byte == b'\'';
+        in_word = is_word;
+    }
+    if count > MAX_TOKENS {
+        return Err(SqlError::limit(format!(
+            "the statement has more than {MAX_TOKENS} words, signs and spaces; split it or use COPY"
+        )));
+    }
+    Ok(())
+}
+
+/// Bounds the depth of the tree that these tokens can make. The parser builds `a + b + c ...`
+/// and `a UNION b UNION c ...` in a loop, so its own recursion limit does not.
+fn check_shape(tokens: &[TokenWithSpan]) -> Result<()> {
+    /// One pair of brackets.
+    #[derive(Default)]
+    struct Level {
+        /// Operators since the last comma, and the depth of the deepest brackets among them.
+        operators: usize,
+        inner: usize,
+        /// The greatest depth of any earlier item of this level's list.
+        deepest: usize,
+        /// These chain across commas.
+        set_operators: usize,
+    }
+    impl Level {
+        fn item_depth(&self) -> usize {
+            self.deepest.max(self.operators + self.inner)
+        }
+        fn depth(&self) -> usize {
+            self.item_depth() + self.set_operators
+        }
+    }
+
+    let mut outer: Vec<Level> = Vec::new();
+    let mut level = Level::default();
+    for token in tokens {
+        match &token.token {
+            Token::LParen | Token::LBracket => {
+                level.operators += usize::from(token.token == Token::LBracket);
+                outer.push(std::mem::take(&mut level));
+            }
+            Token::RParen | Token::RBracket => {
+                let depth = level.depth() + 1;
+                level = outer.pop().unwrap_or_default();
+                level.inner = level.inner.max(depth);
+            }
+            Token::Comma => {
+                (level.deepest, level.operators, level.inner) = (level.item_depth(), 0, 0)
+            }
+            Token::Word(word) => match word.keyword {
+                Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS => {
+                    level.set_operators += 1;
+                }
+                keyword => level.operators += usize::from(is_operator(keyword)),
+            },
+            Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => {}
+            Token::Period => {}
+            _ => level.operators += 1,
+        }
+        if outer.len() > MAX_NESTING {
+            return Err(too_deep());
+        }
+        if level.depth() > MAX_CHAIN {
+            return Err(SqlError::limit(format!(
+                "an expression chains more than {MAX_CHAIN} operators; use IN or = ANY for long lists"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a word can wrap what stands before it in a new node.
+fn is_operator(keyword: Keyword) -> bool {
+    use Keyword as K;
+    matches!(
+        keyword,
+        K::AND
+            | K::OR
+            | K::XOR
+            | K::NOT
+            | K::IS
+            | K::NOTNULL
+            | K::IN
+            | K::BETWEEN
+            | K::LIKE
+            | K::ILIKE
+            | K::SIMILAR
+            | K::RLIKE
+            | K::REGEXP
+            | K::MATCH
+            | K::GLOB
+            | K::MEMBER
+            | K::AT
+            | K::COLLATE
+            | K::OPERATOR
+            | K::OVERLAPS
+            | K::DIV
+            | K::JOIN
+            | K::PIVOT
+            | K::UNPIVOT
+            | K::ARRAY
+    )
+}

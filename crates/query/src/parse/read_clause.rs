@@ -1,0 +1,244 @@
+//! `AS OF POSITION p`, `AS OF TIME t` and `AT LEAST POSITION p`.
+
+use daybook_format::{Position, Timestamp};
+use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, Value, text};
+use sqlparser::ast;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::{parameter_index, parse_whole};
+use crate::type_from;
+
+/// The position that a statement asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadPoint {
+    AsOf(Position),
+    AsOfTime(Timestamp),
+    AtLeast(Position),
+}
+
+/// A statement's clauses, which must all come to the same [`ReadPoint`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadClause {
+    kind: Kind,
+    first: Operand,
+    others: Vec<Operand>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    AsOfPosition,
+    AsOfTime,
+    AtLeastPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Operand {
+    Literal(String),
+    Parameter(usize),
+}
+
+impl ReadClause {
+    /// Gives a type to each of the clause's parameters that has none.
+    pub fn declare(&self, parameters: &mut Vec<Option<Type>>) {
+        for operand in self.others.iter().chain([&self.first]) {
+            if let Operand::Parameter(index) = *operand {
+                parameters.resize(parameters.len().max(index + 1), None);
+                if parameters[index].is_none_or(|ty| ty == Type::Unknown) {
+                    parameters[index] = Some(self.kind.ty());
+                }
+            }
+        }
+    }
+
+    pub fn resolve(&self, params: &[Value], settings: &Context) -> Result<ReadPoint> {
+        let point = self.kind.resolve(&self.first, params, settings)?;
+        for other in &self.others {
+            if self.kind.resolve(other, params, settings)? != point {
+                return Err(two_positions());
+            }
+        }
+        Ok(point)
+    }
+}
+
+impl Kind {
+    const ALL: [(Self, [&str; 3]); 3] = [
+        (Self::AsOfPosition, ["as", "of", "position"]),
+        (Self::AsOfTime, ["as", "of", "time"]),
+        (Self::AtLeastPosition, ["at", "least", "position"]),
+    ];
+
+    fn starting(tokens: &[TokenWithSpan]) -> Option<Self> {
+        let tokens = tokens.first_chunk::<3>()?;
+        let matches =
+            |words: &[&str; 3]| tokens.iter().zip(words).all(|(t, word)| is_word(t, word));
+        Self::ALL.iter().find(|(_, words)| matches(words)).map(|(kind, _)| *kind)
+    }
+
+    fn ty(self) -> Type {
+        if self == Self::AsOfTime { Type::TIMESTAMPTZ } else { Type::Int8 }
+    }
+
+    fn resolve(self, operand: &Operand, params: &[Value], settings: &Context) -> Result<ReadPoint> {
+        let convert = |from, value: &Value| {
+            Cast::resolve(from, self.ty(), Coercion::Assignment)?.apply(value.clone(), settings)
+        };
+        let value = match operand {
+            Operand::Literal(literal) => text::parse(self.ty(), literal, settings)?,
+            Operand::Parameter(index) => match params.get(*index).unwrap_or(&Value::Null) {
+                Value::Text(literal) => text::parse(self.ty(), literal, settings)?,
+                Value::Numeric(number) => text::parse(self.ty(), &number.to_string(), settings)?,
+                value @ Value::Date(_) => convert(Type::Date, value)?,
+                value @ Value::Timestamp(_) => convert(Type::TIMESTAMP, value)?,
+                value => value.clone(),
+            },
+        };
+        match (self, value) {
+            (Self::AsOfTime, Value::TimestampTz(time)) => Ok(ReadPoint::AsOfTime(time.into())),
+            (Self::AsOfPosition, Value::Int(n @ 0..)) => {
+                Ok(ReadPoint::AsOf(Position::new(n as u64)))
+            }
+            (Self::AtLeastPosition, Value::Int(n @ 0..)) => {
+                Ok(ReadPoint::AtLeast(Position::new(n as u64)))
+            }
+            (_, Value::Null) => Err(SqlError::new(
+                SqlState::NULL_VALUE_NOT_ALLOWED,
+                "the position or time to read at is NULL",
+            )),
+            (Self::AsOfTime, _) => Err(SqlError::invalid_parameter("AS OF TIME needs a timestamp")),
+            _ => Err(SqlError::invalid_parameter("a position is a whole number, from 0")),
+        }
+    }
+
+    /// Accepts a literal or a parameter, with brackets and casts that change nothing.
+    fn operand(self, expr: &ast::Expr) -> Result<Operand> {
+        let fits = |data_type| {
+            type_from(data_type)
+                .map(|ty| ty == self.ty() || ty.is_integer() && self != Self::AsOfTime)
+        };
+        let value = match expr {
+            ast::Expr::Nested(inner) => return self.operand(inner),
+            ast::Expr::Cast { expr, data_type, format: None, .. } if fits(data_type)? => {
+                return self.operand(expr);
+            }
+            ast::Expr::TypedString(typed) if fits(&typed.data_type)? => &typed.value.value,
+            ast::Expr::Value(value) => &value.value,
+            _ => return Err(computed()),
+        };
+        match value {
+            ast::Value::Placeholder(name) => parameter_index(name).map(Operand::Parameter),
+            ast::Value::Number(literal, _)
+            | ast::Value::SingleQuotedString(literal)
+            | ast::Value::EscapedStringLiteral(literal) => Ok(Operand::Literal(literal.clone())),
+            _ => Err(computed()),
+        }
+    }
+}
+
+/// Removes the clauses from a statement's tokens.
+pub(super) fn extract(
+    tokens: Vec<TokenWithSpan>,
+) -> Result<(Vec<TokenWithSpan>, Option<ReadClause>)> {
+    if !tokens.windows(3).any(|window| Kind::starting(window).is_some()) {
+        return Ok((tokens, None));
+    }
+    let mut clause: Option<ReadClause> = None;
+    let mut kept = Vec::with_capacity(tokens.len());
+    let mut rest = tokens.as_slice();
+    while let Some((token, after)) = rest.split_first() {
+        let Some(kind) = Kind::starting(rest) else {
+            kept.push(token.clone());
+            rest = after;
+            continue;
+        };
+        if !ends_with_table(&kept) {
+            return Err(SqlError::syntax(
+                "AS OF and AT LEAST stand after a table's name, before any alias",
+            ));
+        }
+        let operand;
+        (operand, rest) = rest[3..].split_at(operand_length(&rest[3..]));
+        let operand = kind.operand(&parse_whole(operand.to_vec(), Parser::parse_expr)?)?;
+        if rest.first().is_some_and(|next| {
+            matches!(
+                next.token,
+                Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::LParen
+            )
+        }) {
+            return Err(computed());
+        }
+        match &mut clause {
+            None => clause = Some(ReadClause { kind, first: operand, others: Vec::new() }),
+            Some(clause) if clause.kind == kind => clause.others.push(operand),
+            Some(_) => return Err(two_positions()),
+        }
+    }
+    Ok((kept, clause))
+}
+
+/// Whether the tokens end with a name, or a call such as `history('rx')`, where a table may be.
+fn ends_with_table(mut tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    while let [before @ .., last] = tokens {
+        match last.token {
+            Token::RParen => depth += 1,
+            Token::LParen if depth > 0 => depth -= 1,
+            _ if depth == 0 => break,
+            _ => {}
+        }
+        tokens = before;
+    }
+    while let [before @ .., period, _] = tokens
+        && period.token == Token::Period
+    {
+        tokens = before;
+    }
+    let [.., lead, name] = tokens else { return false };
+    let leads = ["from", "join", "only", "using", "table", "lateral", "copy"];
+    matches!(name.token, Token::Word(_))
+        && (matches!(lead.token, Token::Comma | Token::LParen)
+            || leads.iter().any(|word| is_word(lead, word)))
+}
+
+/// How many tokens make the operand: one term, and its casts.
+fn operand_length(tokens: &[TokenWithSpan]) -> usize {
+    let mut depth = 0_usize;
+    let mut length = 0;
+    while let Some(token) = tokens.get(length) {
+        length += 1;
+        match token.token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth = depth.saturating_sub(1),
+            // A type's or a function's name, before the term itself.
+            Token::Word(_) | Token::Minus => continue,
+            _ => {}
+        }
+        if depth == 0 {
+            break;
+        }
+    }
+    while let [cast, _, after @ ..] = &tokens[length..]
+        && cast.token == Token::DoubleColon
+    {
+        let zoned = after.len() >= 3
+            && after.iter().zip(["with", "time", "zone"]).all(|(t, word)| is_word(t, word));
+        length += if zoned { 5 } else { 2 };
+    }
+    length
+}
+
+fn is_word(token: &TokenWithSpan, expected: &str) -> bool {
+    matches!(&token.token, Token::Word(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+}
+
+fn computed() -> SqlError {
+    SqlError::unsupported("an expression after AS OF or AT LEAST")
+        .with_hint("Give a literal or a parameter: a bigint from 0, or a timestamptz.")
+}
+
+fn two_positions() -> SqlError {
+    SqlError::unsupported("reading at two different positions in one statement")
+        .with_hint("One clause governs the whole statement. To compare positions, use diff().")
+}

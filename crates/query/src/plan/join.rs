@@ -1,0 +1,260 @@
+//! Planning a join: sorting out its conditions, and building the steps of the order chosen.
+//!
+//! A condition that can fail, such as a division, is tested for real only on finished rows, which
+//! are the same in every plan. Earlier it is [`Expr::Tentative`].
+
+use daybook_value::Result;
+
+use super::join_order::{Access, Choice, Graph, Link, Relation};
+use super::scan::scan_step;
+use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
+use crate::expr::slots_of;
+use crate::tree::{Join, JoinKind, Member, Node, SortKey, Versions};
+use crate::{Comparison, Expr, Slot, Slots};
+
+/// A join that seems to cost more than this is worth sampling its tables for.
+const SAMPLING_COST: f64 = 20e6;
+
+impl Planner<'_> {
+    pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
+        join.filter.append(&mut wanted.filter);
+        let Join { mut members, mut filter } = self.flatten(join)?;
+        let filled: Vec<_> = members.iter().map(|member| member.node.filled()).collect();
+        let varying = filled.iter().flatten().copied().collect();
+        match members.as_slice() {
+            [] => return Ok(Step::new(Op::OneRow, 1.0, 0.0).filtered(filter)),
+            [only] if only.kind == JoinKind::Inner => {
+                filter.sort_by_cached_key(|condition| {
+                    condition.is_volatile() || condition.can_fail(&varying)
+                });
+                return self.plan(members.remove(0).node, Wanted { filter, ..wanted });
+            }
+            _ => {}
+        }
+        let carried = Vec::from_iter(&wanted.slots & &varying);
+        let mut slots = wanted.slots;
+        slots.extend(slots_of(members.iter().flat_map(|member| &member.on).chain(&filter)));
+        slots.extend(members.iter().flat_map(|member| member.node.free(&[])));
+        let sorter = Sorter { filled: &filled, varying: &varying };
+        let (links, last) = sorter.sort_out(filter);
+        let graph = self.graph(members, links, &sorter, &slots, wanted.ordered)?;
+        let (choices, in_order) = graph.choose(wanted.ordered);
+        let (step, identities) = self.build(graph, choices, slots, !in_order)?;
+        let step = step.filtered(last);
+        if in_order {
+            return Ok(step);
+        }
+        let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();
+        Ok(step.sorted(keys, None, carried, wanted.first))
+    }
+
+    fn graph(
+        self,
+        members: Vec<Member>,
+        mut links: Vec<Link>,
+        sorter: &Sorter,
+        slots: &Slots,
+        ordered: bool,
+    ) -> Result<Graph> {
+        let mut relations = Vec::new();
+        for (index, Member { node, kind, on, ordinal }) in members.into_iter().enumerate() {
+            let (mut on, last) = sorter.sort_out(on);
+            let lateral = sorter.members_of(&node.free(&[]));
+            let mut after = lateral.clone();
+            after.extend(
+                on.iter()
+                    .flat_map(|link| link.members.clone())
+                    .chain(sorter.members_of(&slots_of(&last))),
+            );
+            after.retain(|&other| other != index);
+            let own_links = if kind == JoinKind::Inner { &mut links } else { &mut on };
+            let local: Vec<_> = own_links
+                .extract_if(.., |link| link.members == [index])
+                .map(|link| link.condition)
+                .collect();
+            let ordered = ordered && matches!(kind, JoinKind::Inner | JoinKind::Left);
+            let wanted =
+                Wanted { slots: slots.clone(), filter: local.clone(), ordered, first: None };
+            let alone = self.plan(node.clone(), wanted.clone())?;
+            let driven = self.driven(&node, index, own_links, wanted)?;
+            let versions = if let Node::Scan(scan) = &node {
+                self.table_versions(scan)?
+            } else {
+                alone.rows.max(1.0)
+            };
+            let (filled, is_lateral) = (sorter.filled[index].clone(), !lateral.is_empty());
+            relations.push(Relation {
+                node,
+                kind,
+                ordinal,
+                filled,
+                after,
+                is_lateral,
+                local,
+                on,
+                last,
+                alone,
+                driven,
+                versions,
+            });
+        }
+        if let Some(env) = self
+            .env
+            .filter(|_| relations.iter().any(|relation| relation.alone.cost > SAMPLING_COST))
+        {
+            for Relation { alone, .. } in &mut relations {
+                alone.rows =
+                    alone.as_scan().and_then(|scan| scan.sampled_rows(env)).unwrap_or(alone.rows);
+            }
+        }
+        Ok(Graph { relations, links })
+    }
+
+    /// Plans a subquery in FROM a second way: to be run for each row of the members before it,
+    /// with the join's equalities inside it.
+    fn driven(
+        self,
+        node: &Node,
+        index: usize,
+        links: &[Link],
+        mut wanted: Wanted,
+    ) -> Result<Option<(Step, Vec<usize>)>> {
+        let is_key = |link: &&Link| {
+            link.members.last() == Some(&index)
+                && matches!(link.condition, Expr::Compare { op: Comparison::Eq, .. })
+        };
+        let keys: Vec<_> = links.iter().filter(is_key).collect();
+        if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
+            return Ok(None);
+        }
+        wanted.filter.extend(keys.iter().map(|link| link.condition.clone()));
+        let after = keys
+            .iter()
+            .flat_map(|link| &link.members)
+            .copied()
+            .filter(|&other| other != index)
+            .collect();
+        Ok(Some((Self { is_second_try: true, ..self }.plan(node.clone(), wanted)?, after)))
+    }
+
+    /// With `numbered`, also gives the slots to sort by to reach the order as written.
+    fn build(
+        self,
+        graph: Graph,
+        choices: Vec<Choice>,
+        mut slots: Slots,
+        numbered: bool,
+    ) -> Result<(Step, Vec<Slot>)> {
+        let mut identities = vec![Vec::new(); graph.relations.len()];
+        for choice in choices.iter().filter(|choice| numbered && !choice.follows_from_earlier) {
+            identities[choice.member] = identity(&graph.relations[choice.member]);
+        }
+        slots.extend(identities.iter().flatten());
+        let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
+        let mut outer: Option<Step> = None;
+        for Choice { member, access, mut conditions, afterwards, rows, cost, .. } in choices {
+            let relation = relations[member].take().expect("each member is chosen once");
+            let (kind, ordinal) = (relation.kind, relation.ordinal);
+            let mut carried = Vec::from_iter(&slots & &relation.filled);
+            conditions.extend(relation.last.iter().cloned());
+            let (mut inner, method) = self.inner_side(relation, access, &slots, numbered)?;
+            if identities[member] == [ordinal] {
+                inner = inner.then(cost::ROW, |input| Op::Mark { input, slot: ordinal });
+                carried.push(ordinal);
+            }
+            let step = match outer {
+                None if kind == JoinKind::Inner && matches!(method, Method::Loop) => {
+                    inner.filtered(conditions)
+                }
+                _ => {
+                    let outer = outer.unwrap_or_else(|| Step::new(Op::OneRow, 1.0, 0.0));
+                    let (order, cost) = (outer.order.clone(), outer.cost + cost);
+                    let join = JoinStep { outer, inner, kind, method, conditions, carried };
+                    Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
+                }
+            };
+            outer = Some(step.filtered(afterwards));
+        }
+        Ok((outer.expect("the join has members"), identities.concat()))
+    }
+
+    fn inner_side(
+        self,
+        relation: Relation,
+        access: Access,
+        slots: &Slots,
+        numbered: bool,
+    ) -> Result<(Step, Method)> {
+        let Relation { node, local, alone, driven, .. } = relation;
+        let whole = |node, local| match (node, alone.as_scan()) {
+            // The same path again, now also reading the row's identity.
+            (Node::Scan(scan), Some(plan)) if numbered => Step {
+                rows: alone.rows,
+                ..scan_step(scan, plan.path.clone(), local, slots, 0.0, alone.cost)
+            },
+            _ => alone,
+        };
+        Ok(match (access, node) {
+            (Access::Keyed { path, merges, versions, cost }, Node::Scan(scan)) => (
+                scan_step(scan, *path, local, slots, versions, cost),
+                if merges { Method::Merge } else { Method::Loop },
+            ),
+            (Access::Driven, _) if let Some((step, _)) = driven => (step, Method::Loop),
+            (Access::Hash { outer_keys, inner_keys }, node) => {
+                (whole(node, local), Method::Hash { outer_keys, inner_keys })
+            }
+            (_, node) => (whole(node, local), Method::Loop),
+        })
+    }
+}
+
+/// The slots that put a member's rows in their order.
+fn identity(relation: &Relation) -> Vec<Slot> {
+    let Node::Scan(scan) = &relation.node else { return vec![relation.ordinal] };
+    let mut slots: Vec<_> = scan.table.key.iter().map(|&place| scan.slots.column(place)).collect();
+    slots.extend(scan.table.key.is_empty().then(|| scan.slots.key()));
+    slots.extend((scan.versions == Versions::History).then(|| scan.slots.position()));
+    slots
+}
+
+/// Tells which members a condition is about, and when it may be tested.
+struct Sorter<'a> {
+    filled: &'a [Slots],
+    varying: &'a Slots,
+}
+
+impl Sorter<'_> {
+    fn members_of(&self, slots: &Slots) -> Vec<usize> {
+        (0..self.filled.len()).filter(|&member| !self.filled[member].is_disjoint(slots)).collect()
+    }
+
+    /// The conditions to test as early as possible, and those to test last.
+    fn sort_out(&self, conditions: Vec<Expr>) -> (Vec<Link>, Vec<Expr>) {
+        let (mut links, mut last) = (Vec::new(), Vec::new());
+        for condition in conditions {
+            let members = self.members_of(&condition.slots());
+            if condition.is_volatile()
+                || condition.has_correlated_subquery() && !self.is_key(&condition)
+            {
+                last.push(condition);
+            } else if condition.can_fail(self.varying) && !self.is_key(&condition) {
+                links.push(Link {
+                    condition: Expr::Tentative(Box::new(condition.clone())),
+                    members,
+                });
+                last.push(condition);
+            } else {
+                links.push(Link { condition, members });
+            }
+        }
+        links.sort_by_key(|link| matches!(link.condition, Expr::Tentative(_)));
+        (links, last)
+    }
+
+    /// Whether it is an equality between different members, which a join can hash or look up.
+    fn is_key(&self, condition: &Expr) -> bool {
+        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return false };
+        let [left, right] = [left, right].map(|side| self.members_of(&side.slots()));
+        !(left.is_empty() || right.is_empty() || left.iter().any(|member| right.contains(member)))
+    }
+}

@@ -1,0 +1,323 @@
+//! Choosing the order of a join's members, and how each is reached.
+//!
+//! Each likely member is tried as the first, and the others are added greedily. An order whose
+//! rows would not come as written pays for the sort that puts them back.
+
+use super::path::paths;
+use super::scan::path_cost;
+use super::step::selectivity;
+use super::{Path, Step, Tail, cost};
+use crate::tree::{JoinKind, Node, Scan, Versions};
+use crate::{Comparison, Expr, Slot, Slots};
+
+/// How many members are weighed against each other at each turn.
+const CONTENDERS: usize = 8;
+
+/// A merge holds the versions that share a prefix in memory, so they must be few.
+const LARGEST_MERGED_GROUP: f64 = 1_000.0;
+
+pub(super) struct Graph {
+    /// In the order written.
+    pub relations: Vec<Relation>,
+    /// The conditions that are not one inner member's own.
+    pub links: Vec<Link>,
+}
+
+pub(super) struct Link {
+    pub condition: Expr,
+    /// Those whose slots it reads, in rising order.
+    pub members: Vec<usize>,
+}
+
+pub(super) struct Relation {
+    pub node: Node,
+    pub kind: JoinKind,
+    pub ordinal: Slot,
+    pub filled: Slots,
+    /// The members that must come before it.
+    pub after: Vec<usize>,
+    pub is_lateral: bool,
+    /// The conditions on its slots alone.
+    pub local: Vec<Expr>,
+    /// The rest of an outer, semi or anti join's own conditions: early ones, and last ones.
+    pub on: Vec<Link>,
+    pub last: Vec<Expr>,
+    /// Its steps under `local` alone.
+    pub alone: Step,
+    /// Its steps for one row of these other members.
+    pub driven: Option<(Step, Vec<usize>)>,
+    /// Its size before any condition.
+    pub versions: f64,
+}
+
+pub(super) enum Access {
+    /// Runs `alone` for each outer row.
+    Repeated,
+    Driven,
+    /// A scan through a path that takes values from the outer row. Its `ensured` counts `local`.
+    Keyed {
+        path: Box<Path>,
+        merges: bool,
+        versions: f64,
+        cost: f64,
+    },
+    Hash {
+        outer_keys: Vec<Expr>,
+        inner_keys: Vec<Expr>,
+    },
+}
+
+/// One member's turn.
+pub(super) struct Choice {
+    pub member: usize,
+    pub access: Access,
+    /// What a match must pass, beyond what `access` ensures.
+    pub conditions: Vec<Expr>,
+    /// What the joined rows must pass.
+    pub afterwards: Vec<Expr>,
+    /// The rows after this turn, and what the turn costs.
+    pub rows: f64,
+    pub cost: f64,
+    /// It gives at most one row, decided by members written before it, so it cannot change the order.
+    pub follows_from_earlier: bool,
+}
+
+/// The members joined so far.
+struct Progress {
+    joined: Vec<bool>,
+    choices: Vec<Choice>,
+    rows: f64,
+    /// Slots that are all equal, and that the rows rise in.
+    leading: Vec<Slot>,
+}
+
+/// An equality between the outer rows and the member being added.
+struct Key<'a> {
+    /// Its place among the turn's conditions.
+    place: usize,
+    outer: &'a Expr,
+    inner: &'a Expr,
+}
+
+impl Graph {
+    /// The turns, and whether they need no sort afterwards.
+    pub fn choose(&self, ordered: bool) -> (Vec<Choice>, bool) {
+        let can_lead = |&member: &usize| {
+            self.relations[member].kind == JoinKind::Inner
+                && self.relations[member].after.is_empty()
+        };
+        let mut firsts: Vec<_> = (1..self.relations.len()).filter(can_lead).collect();
+        firsts.sort_by(|&a, &b| {
+            self.relations[a].alone.rows.total_cmp(&self.relations[b].alone.rows)
+        });
+        firsts.truncate(CONTENDERS);
+        let tries = [(0, 1), (0, CONTENDERS)]
+            .into_iter()
+            .chain(firsts.into_iter().map(|first| (first, CONTENDERS)));
+        let weighed = tries.map(|(first, contenders)| {
+            let Progress { choices, rows, .. } = self.grow(first, contenders);
+            let in_order = !ordered
+                || choices
+                    .iter()
+                    .filter(|c| !c.follows_from_earlier)
+                    .is_sorted_by_key(|c| c.member);
+            // A sort also holds back the first row, and holds all of them in memory.
+            let sorting = if in_order { 0.0 } else { 3.0 * rows * cost::SORT + cost::GET };
+            (choices.iter().map(|choice| choice.cost).sum::<f64>() + sorting, choices, in_order)
+        });
+        let (_, choices, in_order) =
+            weighed.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is always a try");
+        (choices, in_order)
+    }
+
+    fn grow(&self, first: usize, contenders: usize) -> Progress {
+        let count = self.relations.len();
+        let leading = self.relations[first].alone.order.first().copied().into_iter().collect();
+        let mut progress =
+            Progress { joined: vec![false; count], choices: Vec::new(), rows: 1.0, leading };
+        let mut next = Some(self.turn(&progress, first));
+        while let Some(choice) = next {
+            progress.joined[choice.member] = true;
+            progress.rows = choice.rows;
+            for link in &self.links {
+                if progress.has(&link.members)
+                    && let Expr::Compare { op: Comparison::Eq, left, right } = &link.condition
+                    && let (Some(left), Some(right)) = (left.as_slot(), right.as_slot())
+                    && progress.leading.contains(&left) != progress.leading.contains(&right)
+                {
+                    progress.leading.extend([left, right]);
+                }
+            }
+            progress.choices.push(choice);
+            let ready = (0..count).filter(|&member| {
+                !progress.joined[member] && progress.has(&self.relations[member].after)
+            });
+            let burden = |choice: &Choice| choice.cost + choice.rows * cost::GET;
+            next = ready
+                .take(contenders)
+                .map(|member| self.turn(&progress, member))
+                .min_by(|a, b| burden(a).total_cmp(&burden(b)));
+        }
+        progress
+    }
+
+    /// The cheapest way to add `member` next.
+    fn turn(&self, progress: &Progress, member: usize) -> Choice {
+        let relation = &self.relations[member];
+        let becomes_ready = |link: &&Link| {
+            (link.members.contains(&member) || progress.choices.is_empty())
+                && link.members.iter().all(|&other| other == member || progress.joined[other])
+        };
+        let ready: Vec<_> = self.links.iter().filter(becomes_ready).collect();
+        let (links, afterwards) = if relation.kind == JoinKind::Inner {
+            (ready, Vec::new())
+        } else {
+            (relation.on.iter().collect(), ready)
+        };
+        let conditions: Vec<_> = links.iter().map(|link| link.condition.clone()).collect();
+        let keys = keys_of(&conditions, &relation.filled);
+
+        let others =
+            (0..conditions.len()).filter(|place| keys.iter().all(|key| key.place != *place));
+        let fan_out = self.fan_out(relation, &keys);
+        let matches =
+            fan_out * others.map(|place| selectivity(&conditions[place])).product::<f64>();
+        let kept = match relation.kind {
+            JoinKind::Inner => matches,
+            JoinKind::Left => matches.max(1.0),
+            JoinKind::Semi => matches.min(0.7),
+            JoinKind::Anti => 0.5,
+        };
+        let from_earlier =
+            keys.iter().filter(|key| links[key.place].members.last() == Some(&member));
+        let follows_from_earlier = matches!(relation.kind, JoinKind::Semi | JoinKind::Anti)
+            || relation.alone.is_point()
+                && !relation.is_lateral
+                && relation.alone.as_scan().is_some()
+            || matches!(&relation.node, Node::Scan(scan) if scan.versions != Versions::History && covers_key(scan, from_earlier.map(|key| key.inner)));
+
+        let (access, ensured, cost) = access(progress, relation, &conditions, &keys, fan_out);
+        let conditions = conditions
+            .into_iter()
+            .enumerate()
+            .filter(|(place, _)| !ensured.contains(place))
+            .map(|(_, c)| c)
+            .collect();
+        let afterwards = afterwards.into_iter().map(|link| link.condition.clone()).collect();
+        let rows = (progress.rows * kept).clamp(0.1, 1e30);
+        Choice { member, access, conditions, afterwards, rows, cost, follows_from_earlier }
+    }
+
+    /// How many of a member's rows one outer row's keys are likely to match.
+    fn fan_out(&self, relation: &Relation, keys: &[Key]) -> f64 {
+        let is_keyed_by = |relation: &Relation, side: for<'k> fn(&Key<'k>) -> &'k Expr| matches!(&relation.node, Node::Scan(scan) if covers_key(scan, keys.iter().map(side)));
+        let sources = self
+            .relations
+            .iter()
+            .filter(|other| keys.iter().any(|key| key.outer.reads_any(&other.filled)));
+        let distinct_keys = if keys.is_empty() {
+            1.0
+        } else if is_keyed_by(relation, |key| key.inner) {
+            relation.versions
+        } else if let Some(parent) =
+            sources.clone().find(|other| is_keyed_by(other, |key| key.outer))
+        {
+            parent.versions
+        } else {
+            sources.map(|other| other.versions).fold(relation.versions, f64::min).powf(0.8)
+        };
+        relation.alone.rows / distinct_keys.max(1.0)
+    }
+}
+
+impl Progress {
+    fn has(&self, members: &[usize]) -> bool {
+        members.iter().all(|&member| self.joined[member])
+    }
+}
+
+/// The cheapest access, the conditions that it ensures, and its cost for all the outer rows.
+fn access(
+    progress: &Progress,
+    relation: &Relation,
+    conditions: &[Expr],
+    keys: &[Key],
+    fan_out: f64,
+) -> (Access, Vec<usize>, f64) {
+    let (outer_rows, alone) = (progress.rows.max(1.0), &relation.alone);
+    let mut options = vec![(Access::Repeated, Vec::new(), outer_rows * (alone.cost + cost::SCAN))];
+    if !(relation.is_lateral || progress.choices.is_empty()) {
+        let (outer_keys, inner_keys) =
+            keys.iter().map(|key| (key.outer.clone(), key.inner.clone())).unzip();
+        // Large tables miss the caches, and may not fit the memory limit.
+        let strain = 1.0 + alone.rows / 1e6;
+        let cost = alone.cost
+            + strain * alone.rows * cost::HASH_BUILD
+            + outer_rows * (cost::HASH_PROBE + fan_out * cost::ROW);
+        options.push((
+            Access::Hash { outer_keys, inner_keys },
+            keys.iter().map(|key| key.place).collect(),
+            cost,
+        ));
+    }
+    if let Some((step, _)) = relation.driven.as_ref().filter(|(_, after)| progress.has(after)) {
+        options.push((Access::Driven, Vec::new(), outer_rows * (step.cost + cost::SEEK)));
+    }
+    if let (Node::Scan(scan), false) = (&relation.node, conditions.is_empty())
+        && !matches!(scan.versions, Versions::Diff(_))
+    {
+        let local = relation.local.len();
+        for path in paths(scan, &[relation.local.as_slice(), conditions].concat()) {
+            let ensured: Vec<_> =
+                path.ensured.iter().filter_map(|place| place.checked_sub(local)).collect();
+            if ensured.is_empty() {
+                continue;
+            }
+            let versions = match keys.iter().filter(|key| ensured.contains(&key.place)).count() {
+                _ if path.is_unique => 1.0,
+                0 if matches!(path.tail, Tail::OneOf(_)) => 10.0,
+                0 => relation.versions * 0.03,
+                used if used == keys.len() => {
+                    (fan_out * relation.versions / alone.rows.max(1e-3)).max(1.0)
+                }
+                _ => relation.versions.sqrt(),
+            };
+            let each = path_cost(scan, &path, versions, 1.0);
+            let first_varying =
+                path.equal.iter().find(|part| part.as_const().is_none()).and_then(Expr::as_slot);
+            let can_merge = path.index.is_none()
+                && matches!(path.tail, Tail::Any)
+                && versions < LARGEST_MERGED_GROUP
+                && first_varying.is_some_and(|slot| progress.leading.contains(&slot));
+            let merging = relation.versions * cost::SCAN * 0.7
+                + outer_rows * (cost::ROW + versions * cost::SCAN * 0.3);
+            let merges = can_merge && merging < outer_rows * each;
+            let total = if merges { merging } else { outer_rows * each };
+            options.push((
+                Access::Keyed { path: Box::new(path), merges, versions, cost: each },
+                ensured,
+                total,
+            ));
+        }
+    }
+    options.into_iter().min_by(|a, b| a.2.total_cmp(&b.2)).expect("a member can always be repeated")
+}
+
+fn keys_of<'a>(conditions: &'a [Expr], own: &Slots) -> Vec<Key<'a>> {
+    let key = |(place, condition): (usize, &'a Expr)| {
+        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
+        let is_inner = |side: &Expr| side.reads_any(own) && side.slots().is_subset(own);
+        let (outer, inner) = [(left, right), (right, left)]
+            .into_iter()
+            .find(|(outer, inner)| is_inner(inner) && !outer.reads_any(own))?;
+        Some(Key { place, outer, inner })
+    };
+    conditions.iter().enumerate().filter_map(key).collect()
+}
+
+/// Whether `exprs` include every column of the table's key.
+fn covers_key<'a>(scan: &Scan, exprs: impl Iterator<Item = &'a Expr>) -> bool {
+    let slots: Slots = exprs.filter_map(Expr::as_slot).collect();
+    !scan.table.key.is_empty()
+        && scan.table.key.iter().all(|&place| slots.contains(&scan.slots.column(place)))
+}

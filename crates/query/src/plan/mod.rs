@@ -1,0 +1,310 @@
+//! Tree to steps: where conditions are tested, which index is read, in what order tables join.
+//!
+//! One pass goes down the tree, carrying what the node above wants ([`Wanted`]).
+
+mod explain;
+mod join;
+mod join_order;
+mod path;
+mod scan;
+mod step;
+mod unnest;
+
+use daybook_value::{Result, Value};
+
+pub(crate) use explain::explain;
+pub(crate) use path::{Path, Tail};
+pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
+
+use crate::expr::slots_of;
+use crate::tree::{Branch, Generator, Grouping, Node, SortKey, Source, Window};
+use crate::{Env, Expr, Slot, Slots, with_stack};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Planner<'a> {
+    /// Without one, there are no estimates, and the steps suit any execution.
+    env: Option<&'a Env<'a>>,
+    /// Set while planning a second way to run a join's member, whose own members then get none.
+    /// Otherwise nested subqueries would take exponential time to plan.
+    is_second_try: bool,
+}
+
+/// What a node's consumer needs of it.
+#[derive(Clone)]
+pub(crate) struct Wanted {
+    slots: Slots,
+    /// Only rows that pass these, which are tried in this order.
+    filter: Vec<Expr>,
+    /// Whether the order of the rows can be seen.
+    ordered: bool,
+    /// No more than this many rows will be taken.
+    first: Option<usize>,
+}
+
+impl Wanted {
+    pub fn in_order(slots: Slots) -> Self {
+        Self { slots, filter: Vec::new(), ordered: true, first: None }
+    }
+
+    /// Removes the conditions that a node must test itself, rather than pass to its input.
+    fn hold_back(&mut self, can_pass: impl Fn(&Expr) -> bool) -> Vec<Expr> {
+        let held: Vec<_> = self
+            .filter
+            .extract_if(.., |condition| condition.is_volatile() || !can_pass(condition))
+            .collect();
+        self.slots.extend(slots_of(&held));
+        self.first = self.first.filter(|_| held.is_empty());
+        held
+    }
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(env: &'a Env<'a>) -> Self {
+        Self { env: Some(env), is_second_try: false }
+    }
+
+    pub fn blind() -> Self {
+        Self { env: None, is_second_try: false }
+    }
+
+    pub fn branch(self, branch: Branch) -> Result<Planned> {
+        self.branch_for(branch, Wanted::in_order(Slots::new()))
+    }
+
+    fn branch_for(self, branch: Branch, mut wanted: Wanted) -> Result<Planned> {
+        let Branch { node, mut outputs } = branch;
+        self.fold(&mut outputs);
+        wanted.slots = slots_of(&outputs);
+        Ok(Planned { step: self.plan(node, wanted)?, outputs })
+    }
+
+    fn fold<'e>(self, exprs: impl IntoIterator<Item = &'e mut Expr>) {
+        if let Some(env) = self.env {
+            exprs.into_iter().for_each(|expr| expr.fold(env));
+        }
+    }
+
+    pub fn plan(self, node: Node, mut wanted: Wanted) -> Result<Step> {
+        with_stack(|| match node {
+            Node::Scan(scan) => self.scan(scan, wanted),
+            Node::Generate(generator) => Ok(self.generate(generator, wanted.filter)),
+            Node::Join(join) => self.join(join, wanted),
+            Node::Compute { input, assignments } => self.compute(*input, assignments, wanted),
+            Node::Group { input, grouping } => self.group(*input, grouping, wanted),
+            Node::Window { input, window } => self.window(*input, window, wanted),
+            Node::Sort { input, keys, distinct_on } => self.sort(*input, keys, distinct_on, wanted),
+            Node::Limit { input, offset, count, ties } => {
+                self.limit(*input, [offset, count], ties, wanted)
+            }
+            Node::Append { slots, branches } => self.append(slots, branches, wanted),
+            Node::Number { input, slot } => {
+                let held = wanted.hold_back(|_| false);
+                let carried = carried(&input, &wanted.slots);
+                let input = self.plan(*input, Wanted::in_order(wanted.slots))?;
+                Ok(input
+                    .then(cost::ROW, |input| Op::Number { input, slot, carried })
+                    .filtered(held))
+            }
+            Node::Recursive { slots, seed, round, work, distinct } => {
+                let (seed, round) = (Box::new(self.branch(*seed)?), Box::new(self.branch(*round)?));
+                let (rows, cost) = (
+                    seed.step.rows + 10.0 * round.step.rows,
+                    seed.step.cost + 10.0 * round.step.cost,
+                );
+                Ok(Step::new(Op::Recursive { slots, seed, round, work, distinct }, rows, cost)
+                    .filtered(wanted.filter))
+            }
+        })
+    }
+
+    fn generate(self, mut generator: Generator, filter: Vec<Expr>) -> Step {
+        self.fold(&mut generator.args);
+        let (mut bounds, mut order) = (Vec::new(), Vec::new());
+        let rows = match (&generator.source, generator.args.as_slice()) {
+            (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
+            (Source::Virtual { table, .. }, _) => {
+                if let Some(slot) = table.ordered_by.map(|column| generator.slots[column]) {
+                    let own = generator.slots.iter().copied().collect();
+                    let found =
+                        filter.iter().filter_map(|condition| path::bound_on(slot, condition, &own));
+                    bounds.extend(found.map(|(op, value)| (op, value.clone())));
+                    order.push(slot);
+                }
+                1000.0
+            }
+            (_, [from, to])
+                if let (Some(Value::Int(from)), Some(Value::Int(to))) =
+                    (from.as_const(), to.as_const()) =>
+            {
+                (*to as f64 - *from as f64 + 1.0).max(1.0)
+            }
+            _ => 10.0,
+        };
+        Step { order, ..Step::new(Op::Generate { generator, bounds }, rows, rows * cost::ROW) }
+            .filtered(filter)
+    }
+
+    fn compute(
+        self,
+        input: Node,
+        mut assignments: Vec<(Slot, Expr)>,
+        mut wanted: Wanted,
+    ) -> Result<Step> {
+        self.fold(assignments.iter_mut().map(|(_, expr)| expr));
+        let held = substitute(&mut wanted, &assignments);
+        assignments.retain(|(slot, expr)| wanted.slots.contains(slot) || expr.is_volatile());
+        wanted.slots.extend(slots_of(assignments.iter().map(|(_, expr)| expr)));
+        let input = self.plan(input, wanted)?;
+        if assignments.is_empty() {
+            return Ok(input.filtered(held));
+        }
+        let each = assignments.iter().map(|(_, expr)| cost::of(expr)).sum();
+        Ok(input.then(each, |input| Op::Compute { input, assignments }).filtered(held))
+    }
+
+    fn group(self, input: Node, mut grouping: Grouping, mut wanted: Wanted) -> Result<Step> {
+        let results = grouping.calls.iter().map(|(slot, _)| *slot).collect();
+        let can_pass = !(grouping.keys.is_empty() || grouping.has_spellings);
+        let held = wanted.hold_back(|condition| can_pass && !condition.reads_any(&results));
+        grouping.calls.retain(|(slot, _)| wanted.slots.contains(slot));
+        self.fold(
+            grouping
+                .calls
+                .iter_mut()
+                .flat_map(|(_, call)| call.args.iter_mut().chain(&mut call.filter)),
+        );
+        let mut slots = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
+        slots.extend(&grouping.keys);
+        let carried = carried(&input, &slots);
+        let sees_order =
+            |call: &crate::tree::AggregateCall| !call.merges() && call.function.name != "count";
+        let ordered =
+            grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));
+        let input =
+            self.plan(input, Wanted { slots, filter: wanted.filter, ordered, first: None })?;
+        let rows = if grouping.keys.is_empty() { 1.0 } else { input.rows.powf(0.75) };
+        let order = grouping.keys.clone();
+        let step = input.then(cost::HASH_BUILD, |input| Op::Group { input, grouping, carried });
+        Ok(Step { rows, order, ..step }.filtered(held))
+    }
+
+    fn window(self, input: Node, mut window: Window, mut wanted: Wanted) -> Result<Step> {
+        let mut varying = input.filled();
+        varying.extend(window.calls.iter().map(|(slot, _)| *slot));
+        let varying = &varying - &window.partition.iter().filter_map(Expr::as_slot).collect();
+        // A comparison cannot tell apart two spellings of one partition's value.
+        let is_comparison = |term: &Expr| {
+            !matches!(
+                term,
+                Expr::Call { .. } | Expr::Cast { .. } | Expr::Subquery { .. } | Expr::Host { .. }
+            )
+        };
+        let held = wanted.hold_back(|condition| {
+            !condition.reads_any(&varying) && condition.terms().all(is_comparison)
+        });
+        window.calls.retain(|(slot, _)| wanted.slots.contains(slot));
+        self.fold(window.calls.iter_mut().flat_map(|(_, call)| &mut call.args));
+        wanted.slots.extend(slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs())));
+        let carried = carried(&input, &wanted.slots);
+        wanted.slots.extend(slots_of(window.exprs()));
+        let input = self.plan(input, Wanted { ordered: true, first: None, ..wanted })?;
+        let step = input.then(2.0 * cost::SORT, |input| Op::Window { input, window, carried });
+        Ok(Step { order: Vec::new(), ..step }.filtered(held))
+    }
+
+    fn sort(
+        self,
+        input: Node,
+        mut keys: Vec<SortKey>,
+        distinct_on: Option<usize>,
+        mut wanted: Wanted,
+    ) -> Result<Step> {
+        self.fold(keys.iter_mut().map(|key| &mut key.expr));
+        let held = wanted.hold_back(|_| distinct_on.is_none());
+        let (carried, first) = (carried(&input, &wanted.slots), wanted.first);
+        wanted.slots.extend(slots_of(keys.iter().map(|key| &key.expr)));
+        let input = self.plan(input, Wanted { ordered: true, first: None, ..wanted })?;
+        if distinct_on.is_none() && input.is_sorted_by(&keys) {
+            return Ok(input.filtered(held));
+        }
+        Ok(input.sorted(keys, distinct_on, carried, first).filtered(held))
+    }
+
+    fn limit(
+        self,
+        input: Node,
+        mut numbers: [Expr; 2],
+        ties: Vec<SortKey>,
+        mut wanted: Wanted,
+    ) -> Result<Step> {
+        self.fold(&mut numbers);
+        let held = wanted.hold_back(|_| false);
+        let ties: Vec<_> = ties.into_iter().map(|key| key.expr).collect();
+        wanted.slots.extend(slots_of(&ties));
+        let [offset, count] = numbers;
+        let known = |expr: &Expr| usize::try_from(expr.as_const()?.as_int()?).ok();
+        let skipped = if offset == Expr::NULL { Some(0) } else { known(&offset) };
+        let first = known(&count)
+            .zip(skipped)
+            .and_then(|(count, skipped)| count.checked_add(skipped))
+            .filter(|_| ties.is_empty());
+        let carried = carried(&input, &wanted.slots);
+        let input = self.plan(input, Wanted { first, ..Wanted::in_order(wanted.slots) })?;
+        let rows = known(&count).map_or(input.rows, |count| input.rows.min(count as f64));
+        let step = input.then(0.0, |input| Op::Limit { input, offset, count, ties, carried });
+        Ok(Step { rows, ..step }.filtered(held))
+    }
+
+    fn append(self, slots: Vec<Slot>, branches: Vec<Branch>, mut wanted: Wanted) -> Result<Step> {
+        let outputs = branches.iter().flat_map(|branch| slots.iter().zip(&branch.outputs));
+        let costly = outputs.filter(|(_, expr)| !is_cheap(expr)).map(|(slot, _)| *slot).collect();
+        let held = wanted
+            .hold_back(|condition| !(condition.has_subquery() || condition.reads_any(&costly)));
+        let mut planned = Vec::new();
+        for Branch { node, outputs } in branches {
+            let mut assignments: Vec<_> = slots.iter().copied().zip(outputs).collect();
+            let mut below = wanted.clone();
+            below.filter.iter_mut().for_each(|condition| inline(condition, &assignments));
+            assignments.retain(|(slot, _)| wanted.slots.contains(slot));
+            let outputs = assignments.into_iter().map(|(_, expr)| expr).collect();
+            planned.push(self.branch_for(Branch { node, outputs }, below)?);
+        }
+        let rows = planned.iter().map(|branch| branch.step.rows).sum();
+        let cost = planned.iter().map(|branch| branch.step.cost).sum();
+        let slots = slots.into_iter().filter(|slot| wanted.slots.contains(slot)).collect();
+        Ok(Step::new(Op::Append { slots, branches: planned }, rows, cost).filtered(held))
+    }
+}
+
+/// The wanted slots that `input` fills, and that a step must therefore store with its rows.
+fn carried(input: &Node, wanted: &Slots) -> Vec<Slot> {
+    Vec::from_iter(wanted & &input.filled())
+}
+
+/// Whether an expression may be copied into a condition.
+fn is_cheap(expr: &Expr) -> bool {
+    expr.terms().nth(8).is_none() && !expr.has_subquery() && !expr.is_volatile()
+}
+
+fn inline(condition: &mut Expr, assignments: &[(Slot, Expr)]) {
+    condition.replace(&mut |term| {
+        let slot = term.as_slot()?;
+        assignments.iter().find(|(assigned, _)| *assigned == slot).map(|(_, expr)| expr.clone())
+    });
+}
+
+/// Rewrites conditions on computed slots as conditions on their inputs, and returns the rest.
+fn substitute(wanted: &mut Wanted, assignments: &[(Slot, Expr)]) -> Vec<Expr> {
+    // Copies of copies would otherwise grow without bound through nested subqueries.
+    const LARGEST_CONDITION: usize = 64;
+    let assigned = assignments.iter().map(|(slot, _)| *slot).collect();
+    let costly =
+        assignments.iter().filter(|(_, expr)| !is_cheap(expr)).map(|(slot, _)| *slot).collect();
+    let held = wanted.hold_back(|condition| {
+        let is_plain =
+            !condition.has_subquery() && condition.terms().nth(LARGEST_CONDITION).is_none();
+        !condition.reads_any(&assigned) || is_plain && !condition.reads_any(&costly)
+    });
+    wanted.filter.iter_mut().for_each(|condition| inline(condition, assignments));
+    held
+}

@@ -1,0 +1,219 @@
+//! Access paths: which keys of a table, or of an index, can hold the rows that pass conditions.
+
+use daybook_catalog::Index;
+use daybook_format::{KeyRange, Space};
+use daybook_value::{Result, Value, key, like_prefix};
+
+use crate::expr::sorted_set;
+use crate::tree::{Scan, Versions};
+use crate::{Comparison, Constant, Env, Expr, Slot, Slots, Test};
+
+/// Values for the first columns of a key, then a limit on the next one.
+#[derive(Clone, Debug)]
+pub(crate) struct Path {
+    /// `None` for the table's own key.
+    pub index: Option<Index>,
+    space: Space,
+    pub equal: Vec<Expr>,
+    pub tail: Tail,
+    /// Whether `equal` gives every column of a key that no two rows share.
+    pub is_unique: bool,
+    /// The conditions, by their place in the list given, that the keys read are sure to pass.
+    pub ensured: Vec<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Tail {
+    Any,
+    /// One or more comparisons.
+    Within(Vec<(Comparison, Expr)>),
+    /// The items of an array.
+    OneOf(Expr),
+    /// What a LIKE pattern starts with.
+    Like(Expr),
+}
+
+/// Whether an expression has one value throughout a scan that fills `own`.
+fn is_fixed(expr: &Expr, own: &Slots) -> bool {
+    !expr.reads_any(own) && !expr.is_volatile()
+}
+
+/// A condition of the form `slot op value`, either way round.
+pub(super) fn bound_on<'e>(
+    slot: Slot,
+    condition: &'e Expr,
+    own: &Slots,
+) -> Option<(Comparison, &'e Expr)> {
+    let Expr::Compare { op, left, right } = condition else { return None };
+    [(left, *op, right), (right, op.flipped(), left)]
+        .into_iter()
+        .find(|(side, op, value)| {
+            side.as_slot() == Some(slot) && *op != Comparison::NotEq && is_fixed(value, own)
+        })
+        .map(|(_, op, value)| (op, &**value))
+}
+
+/// The table's own path, then one for each index that the conditions narrow.
+pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> Vec<Path> {
+    let own = scan.slots.all().collect();
+    let path = |index: Option<&Index>| {
+        let places = index.map_or(&scan.table.key, |index| &index.columns);
+        let slots: Vec<_> = places.iter().map(|&place| scan.slots.column(place)).collect();
+        Path::through(index, scan.table.id, &slots, conditions, &own)
+    };
+    // An index knows nothing of the versions from before it was built.
+    let indexes = scan.table.valid_indexes().filter(|_| scan.versions == Versions::Live);
+    [path(None)].into_iter().chain(indexes.map(Some).map(path).filter(Path::narrows)).collect()
+}
+
+impl Path {
+    fn through(
+        index: Option<&Index>,
+        table: Space,
+        slots: &[Slot],
+        conditions: &[Expr],
+        own: &Slots,
+    ) -> Self {
+        let (mut equal, mut ensured, mut tail) = (Vec::new(), Vec::new(), Tail::Any);
+        for &slot in slots {
+            let bounds = conditions
+                .iter()
+                .enumerate()
+                .filter_map(|(place, c)| Some((place, bound_on(slot, c, own)?)));
+            if let Some((place, (_, value))) =
+                bounds.clone().find(|(_, (op, _))| *op == Comparison::Eq)
+            {
+                equal.push(value.clone());
+                ensured.push(place);
+                continue;
+            }
+            let lists = conditions
+                .iter()
+                .enumerate()
+                .find_map(|(place, c)| Some((place, list_on(slot, c, own)?)));
+            if let Some((place, array)) = lists {
+                ensured.push(place);
+                tail = Tail::OneOf(array);
+            } else if bounds.clone().next().is_some() {
+                ensured.extend(bounds.clone().map(|(place, _)| place));
+                tail = Tail::Within(bounds.map(|(_, (op, value))| (op, value.clone())).collect());
+            } else if let Some(pattern) = conditions.iter().find_map(|c| pattern_on(slot, c, own)) {
+                tail = Tail::Like(pattern.clone());
+            }
+            break;
+        }
+        let is_unique = !slots.is_empty()
+            && equal.len() == slots.len()
+            && index.is_none_or(|index| index.unique);
+        Self {
+            index: index.cloned(),
+            space: index.map_or(table, |index| index.space),
+            equal,
+            tail,
+            is_unique,
+            ensured,
+        }
+    }
+
+    pub fn narrows(&self) -> bool {
+        !(self.equal.is_empty() && matches!(self.tail, Tail::Any))
+    }
+
+    pub fn exprs(&self) -> Vec<&Expr> {
+        let tail = match &self.tail {
+            Tail::Any => Vec::new(),
+            Tail::Within(bounds) => bounds.iter().map(|(_, value)| value).collect(),
+            Tail::OneOf(expr) | Tail::Like(expr) => vec![expr],
+        };
+        self.equal.iter().chain(tail).collect()
+    }
+
+    /// Appends the space and the `equal` values. False if one is NULL, which nothing equals.
+    #[inline]
+    pub fn put_prefix(&self, prefix: &mut Vec<u8>, row: &[Value], env: &Env) -> Result<bool> {
+        prefix.extend_from_slice(&self.space.prefix());
+        for part in &self.equal {
+            let value = part.value(row, env)?;
+            if value.is_null() {
+                return Ok(false);
+            }
+            key::put(prefix, &value);
+        }
+        Ok(true)
+    }
+
+    /// The ranges to read, in order. None is empty, and no two overlap.
+    pub fn ranges(&self, row: &[Value], env: &Env) -> Result<Vec<KeyRange>> {
+        let mut prefix = Vec::with_capacity(64);
+        if !self.put_prefix(&mut prefix, row, env)? {
+            return Ok(Vec::new());
+        }
+        let of_value = |value: &Value| {
+            let mut key = prefix.clone();
+            key::put(&mut key, value);
+            KeyRange::prefixed(&key)
+        };
+        Ok(match &self.tail {
+            Tail::Any if self.is_unique => vec![KeyRange::single(&prefix)],
+            Tail::Any => vec![KeyRange::prefixed(&prefix)],
+            Tail::OneOf(array) => {
+                let set =
+                    sorted_set(array.value(row, env)?.as_array().unwrap_or_default().to_vec());
+                set.iter().filter(|item| !item.is_null()).map(of_value).collect()
+            }
+            Tail::Like(pattern) => {
+                let pattern = pattern.value(row, env)?;
+                let Some(pattern) = pattern.as_str() else { return Ok(Vec::new()) };
+                key::put_text_prefix(&mut prefix, &like_prefix(pattern));
+                vec![KeyRange::prefixed(&prefix)]
+            }
+            Tail::Within(bounds) => {
+                let mut range =
+                    KeyRange { start: prefix.clone(), end: of_value(&Value::Null).start };
+                for (op, value) in bounds {
+                    let value = value.value(row, env)?;
+                    if value.is_null() {
+                        return Ok(Vec::new());
+                    }
+                    let KeyRange { start: at, end: after } = of_value(&value);
+                    match op {
+                        Comparison::Gt => range.start = range.start.max(after),
+                        Comparison::GtEq => range.start = range.start.max(at),
+                        Comparison::Lt => range.end = range.end.min(at),
+                        _ => range.end = range.end.min(after),
+                    }
+                }
+                (!range.is_empty()).then_some(range).into_iter().collect()
+            }
+        })
+    }
+}
+
+/// The array of a condition `slot = ANY (array)`.
+fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
+    match condition {
+        Expr::In { input, set } if input.as_slot() == Some(slot) => {
+            Some(Expr::Const(Constant(Value::Array(set.clone()))))
+        }
+        Expr::Quantified { test: Test::Compare(Comparison::Eq), all: false, input, array } => {
+            (input.as_slot() == Some(slot) && is_fixed(array, own)).then(|| Expr::clone(array))
+        }
+        Expr::Or(parts) => {
+            let equal = |part| bound_on(slot, part, own).filter(|(op, _)| *op == Comparison::Eq);
+            parts
+                .iter()
+                .map(|part| Some(equal(part)?.1.clone()))
+                .collect::<Option<_>>()
+                .map(Expr::Array)
+        }
+        _ => None,
+    }
+}
+
+/// The pattern of a condition `slot LIKE pattern`.
+fn pattern_on<'e>(slot: Slot, condition: &'e Expr, own: &Slots) -> Option<&'e Expr> {
+    let Expr::Call { function, args } = condition else { return None };
+    let [input, pattern] = args.as_slice() else { return None };
+    let is_like = function.name == "~~" && function.args[0].is_string();
+    (is_like && input.as_slot() == Some(slot) && is_fixed(pattern, own)).then_some(pattern)
+}

@@ -1,0 +1,131 @@
+//! Choosing how to read one table.
+
+use daybook_value::Result;
+
+use super::path::paths;
+use super::step::selectivity;
+use super::{Op, Path, Planner, Step, Tail, Wanted, cost};
+use crate::exec::ScanPlan;
+use crate::tree::{Scan, Versions};
+use crate::{Expr, Slots};
+
+/// The versions that a table is taken to have when there is no store to ask.
+const BLIND_VERSIONS: f64 = 1e6;
+
+/// A list's size is estimated from this many of its items.
+const ESTIMATED_RANGES: usize = 8;
+
+/// What reading a path is likely to take.
+#[derive(Clone, Copy)]
+struct Reach {
+    versions: f64,
+    ranges: f64,
+}
+
+/// What it costs to read `versions` through a path that has `ranges` ranges.
+pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) -> f64 {
+    let opening =
+        if path.is_unique && scan.versions == Versions::Live { cost::GET } else { cost::SEEK };
+    ranges * opening + versions * if path.index.is_some() { cost::GET } else { cost::SCAN }
+}
+
+impl Planner<'_> {
+    pub(super) fn scan(self, mut scan: Scan, wanted: Wanted) -> Result<Step> {
+        if let Versions::Diff(ends) = &mut scan.versions {
+            self.fold(ends.iter_mut());
+        }
+        let mut best: Option<(f64, f64, Path)> = None;
+        for path in paths(&scan, &wanted.filter) {
+            let Reach { versions, ranges } = self.reach(&scan, &path)?;
+            let mut cost = path_cost(&scan, &path, versions, ranges);
+            if let (Some(first), None, true) =
+                (wanted.first, &path.index, path.ensured.len() == wanted.filter.len())
+            {
+                cost = cost.min(path_cost(&scan, &path, first as f64, 1.0));
+            }
+            let is_point = path.is_unique && path.index.is_none();
+            if best.as_ref().is_none_or(|(least, ..)| cost < *least) {
+                best = Some((cost, versions, path));
+            }
+            if is_point {
+                break;
+            }
+        }
+        let (cost, versions, path) = best.expect("the table's own key is always a path");
+        Ok(scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost))
+    }
+
+    /// Roughly how many versions the whole table has.
+    pub(super) fn table_versions(self, scan: &Scan) -> Result<f64> {
+        let Some(env) = self.env else { return Ok(BLIND_VERSIONS) };
+        Ok((env.reader.estimate(&scan.table.id.range())? as f64).max(1.0))
+    }
+
+    fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {
+        if path.is_unique {
+            return Ok(Reach { versions: 1.0, ranges: 1.0 });
+        }
+        let is_known = path.exprs().into_iter().all(|expr| expr.slots().is_empty());
+        let known =
+            self.env.filter(|_| is_known).and_then(|env| Some((env, path.ranges(&[], env).ok()?)));
+        let mut reach = match known {
+            Some((env, ranges)) => {
+                let sample = &ranges[..ranges.len().min(ESTIMATED_RANGES)];
+                let versions: u64 =
+                    sample.iter().map(|range| env.reader.estimate(range)).sum::<Result<_, _>>()?;
+                let each = (versions as f64 / sample.len().max(1) as f64).max(1.0);
+                let is_key_list = matches!(path.tail, Tail::OneOf(_))
+                    && path.index.is_none()
+                    && path.equal.len() + 1 == scan.table.key.len();
+                Reach {
+                    versions: ranges.len() as f64 * if is_key_list { 1.0 } else { each },
+                    ranges: ranges.len() as f64,
+                }
+            }
+            None => {
+                let all = self.table_versions(scan)?;
+                let matching = (0..path.equal.len()).fold(all, |rows, _| rows.powf(0.25));
+                match path.tail {
+                    Tail::Any => Reach { versions: matching, ranges: 1.0 },
+                    Tail::OneOf(_) => Reach { versions: 5.0 * matching.powf(0.25), ranges: 5.0 },
+                    Tail::Within(_) | Tail::Like(_) => {
+                        Reach { versions: matching * 0.03, ranges: 1.0 }
+                    }
+                }
+            }
+        };
+        if let (Versions::Diff(ends), Some(env)) = (&scan.versions, self.env)
+            && let [Some(from), Some(to)] = ends.each_ref().map(|end| end.as_const()?.as_int())
+        {
+            let retained = env.reader.position().since(env.reader.horizon()).max(1);
+            reach.versions *= ((to as f64 - from as f64) / retained as f64).clamp(0.0, 1.0);
+        }
+        Ok(reach)
+    }
+}
+
+/// Reads through `path`, and tests the `conditions` that the path does not ensure.
+pub(super) fn scan_step(
+    scan: Scan,
+    path: Path,
+    conditions: Vec<Expr>,
+    wanted: &Slots,
+    versions: f64,
+    cost: f64,
+) -> Step {
+    let rest =
+        conditions.into_iter().enumerate().filter(|(place, _)| !path.ensured.contains(place));
+    let filter: Vec<_> = rest.map(|(_, condition)| condition).collect();
+    let rows = versions * filter.iter().map(selectivity).product::<f64>();
+    let cost = cost + versions * filter.iter().map(cost::of).sum::<f64>();
+    let fixed = if path.index.is_none() { path.equal.len() } else { 0 };
+    let mut order: Vec<_> =
+        scan.table.key[fixed..].iter().map(|&place| scan.slots.column(place)).collect();
+    if scan.versions == Versions::History && !scan.table.key.is_empty() {
+        order.push(scan.slots.position());
+    }
+    Step {
+        order,
+        ..Step::new(Op::Scan(Box::new(ScanPlan::new(scan, path, filter, wanted))), rows, cost)
+    }
+}

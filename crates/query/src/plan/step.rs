@@ -1,0 +1,244 @@
+//! What the planner gives the executor.
+
+use std::sync::atomic::AtomicU64;
+
+use crate::exec::ScanPlan;
+use crate::tree::{Generator, Grouping, JoinKind, SortKey, Source, Window};
+use crate::{Comparison, Env, Expr, Slot};
+
+/// Rough nanoseconds of one core, for each row. Only their ratios choose a plan; their sum
+/// chooses the number of threads.
+pub(crate) mod cost {
+    use crate::Expr;
+
+    pub const ROW: f64 = 20.0;
+    pub const SCAN: f64 = 100.0;
+    /// One key.
+    pub const GET: f64 = 2_000.0;
+    /// Opening a cursor.
+    pub const SEEK: f64 = 6_000.0;
+    pub const HASH_BUILD: f64 = 150.0;
+    pub const HASH_PROBE: f64 = 60.0;
+    pub const SORT: f64 = 300.0;
+    /// The least work that is worth handing to another thread.
+    pub const PART: f64 = 300_000.0;
+
+    pub fn of(expr: &Expr) -> f64 {
+        if expr.has_correlated_subquery() { SEEK } else { ROW }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub op: Op,
+    pub rows: f64,
+    /// Of this step and all below it.
+    pub cost: f64,
+    /// Slots that the rows are known to rise in, the first most slowly, NULL last.
+    pub order: Vec<Slot>,
+    /// The rows given so far, when EXPLAIN ANALYZE counts them.
+    pub seen: AtomicU64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Planned {
+    pub step: Step,
+    pub outputs: Vec<Expr>,
+}
+
+/// `carried` are the slots that a step stores with each row, or passes between threads.
+#[derive(Debug)]
+pub(crate) enum Op {
+    OneRow,
+    Scan(Box<ScanPlan>),
+    /// `bounds` are on a virtual table's ordered column.
+    Generate {
+        generator: Generator,
+        bounds: Vec<(Comparison, Expr)>,
+    },
+    Filter {
+        input: Box<Step>,
+        conditions: Vec<Expr>,
+    },
+    Compute {
+        input: Box<Step>,
+        assignments: Vec<(Slot, Expr)>,
+    },
+    Join(Box<JoinStep>),
+    Group {
+        input: Box<Step>,
+        grouping: Grouping,
+        carried: Vec<Slot>,
+    },
+    Window {
+        input: Box<Step>,
+        window: Window,
+        carried: Vec<Slot>,
+    },
+    /// With `first`, rows after that many may be left out.
+    Sort {
+        input: Box<Step>,
+        keys: Vec<SortKey>,
+        distinct_on: Option<usize>,
+        carried: Vec<Slot>,
+        first: Option<usize>,
+    },
+    Limit {
+        input: Box<Step>,
+        offset: Expr,
+        count: Expr,
+        ties: Vec<Expr>,
+        carried: Vec<Slot>,
+    },
+    Number {
+        input: Box<Step>,
+        slot: Slot,
+        carried: Vec<Slot>,
+    },
+    /// Gives the rows rising numbers with gaps, which threads can do independently.
+    Mark {
+        input: Box<Step>,
+        slot: Slot,
+    },
+    Append {
+        slots: Vec<Slot>,
+        branches: Vec<Planned>,
+    },
+    Recursive {
+        slots: Vec<Slot>,
+        seed: Box<Planned>,
+        round: Box<Planned>,
+        work: Slot,
+        distinct: bool,
+    },
+}
+
+/// For each outer row in order, its matches in the inner side's order.
+#[derive(Debug)]
+pub(crate) struct JoinStep {
+    pub outer: Step,
+    pub inner: Step,
+    pub kind: JoinKind,
+    pub method: Method,
+    /// What a pair must also pass to be a match.
+    pub conditions: Vec<Expr>,
+    /// The inner side's wanted slots.
+    pub carried: Vec<Slot>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Method {
+    /// Runs the inner side again for each outer row.
+    Loop,
+    /// The same for a scan by the start of the table's key, with one cursor that moves forward
+    /// for as long as the outer rows do.
+    Merge,
+    /// Runs the inner side once. With no keys, every pair is tried.
+    Hash { outer_keys: Vec<Expr>, inner_keys: Vec<Expr> },
+}
+
+/// A guess at the share of rows that pass a condition.
+pub(super) fn selectivity(condition: &Expr) -> f64 {
+    match condition {
+        Expr::Compare { op: Comparison::Eq, .. } | Expr::Same(..) | Expr::IsNull(_) => 0.05,
+        Expr::In { set, .. } => (0.05 * set.len() as f64).min(0.5),
+        Expr::Tentative(inner) => selectivity(inner),
+        Expr::Not(inner) => 1.0 - selectivity(inner),
+        Expr::And(parts) => parts.iter().map(selectivity).product(),
+        _ => 0.4,
+    }
+}
+
+impl Step {
+    pub(super) fn new(op: Op, rows: f64, cost: f64) -> Self {
+        // Products of many guesses must stay finite.
+        let (rows, cost) = (rows.min(1e30), cost.min(1e35));
+        Self { op, rows, cost, order: Vec::new(), seen: AtomicU64::new(0) }
+    }
+
+    /// A step above this one that keeps its rows and their order, and costs `each` for a row.
+    pub(super) fn then(self, each: f64, op: impl FnOnce(Box<Self>) -> Op) -> Self {
+        let (rows, cost, order) = (self.rows, self.cost + self.rows * each, self.order.clone());
+        Self { order, ..Self::new(op(Box::new(self)), rows, cost) }
+    }
+
+    pub(super) fn filtered(self, conditions: Vec<Expr>) -> Self {
+        if conditions.is_empty() {
+            return self;
+        }
+        let rows = self.rows * conditions.iter().map(selectivity).product::<f64>();
+        Self {
+            rows,
+            ..self.then(conditions.iter().map(cost::of).sum(), |input| Op::Filter {
+                input,
+                conditions,
+            })
+        }
+    }
+
+    pub(super) fn sorted(
+        self,
+        keys: Vec<SortKey>,
+        distinct_on: Option<usize>,
+        carried: Vec<Slot>,
+        first: Option<usize>,
+    ) -> Self {
+        let (order, first) =
+            (keys.iter().map_while(rising_slot).collect(), first.filter(|_| distinct_on.is_none()));
+        Self {
+            order,
+            ..self.then(cost::SORT, |input| Op::Sort { input, keys, distinct_on, carried, first })
+        }
+    }
+
+    pub(super) fn is_sorted_by(&self, keys: &[SortKey]) -> bool {
+        keys.len() <= self.order.len()
+            && keys.iter().zip(&self.order).all(|(key, slot)| rising_slot(key) == Some(*slot))
+    }
+
+    pub fn as_scan(&self) -> Option<&ScanPlan> {
+        if let Op::Scan(scan) = &self.op { Some(scan) } else { None }
+    }
+
+    /// A scan that is not worth threads, and so can be run without being opened.
+    pub fn as_small_scan(&self, env: &Env) -> Option<&ScanPlan> {
+        let is_small = self.cost < 2.0 * cost::PART || env.cores() == 1;
+        self.as_scan().filter(|_| is_small && env.mode != crate::env::Mode::Analyze)
+    }
+
+    /// The step that the rows come from, through steps that have one input.
+    fn source(&self) -> &Op {
+        match &self.op {
+            Op::Filter { input, .. }
+            | Op::Compute { input, .. }
+            | Op::Group { input, .. }
+            | Op::Window { input, .. }
+            | Op::Sort { input, .. }
+            | Op::Limit { input, .. } => input.source(),
+            other => other,
+        }
+    }
+
+    /// Whether it reads at most one stored row.
+    pub fn is_point(&self) -> bool {
+        match self.source() {
+            Op::OneRow => true,
+            Op::Scan(scan) => scan.is_point,
+            _ => false,
+        }
+    }
+
+    /// Whether it reads only keys that start with given values.
+    pub fn is_lookup(&self) -> bool {
+        match self.source() {
+            Op::OneRow
+            | Op::Generate { generator: Generator { source: Source::Values, .. }, .. } => true,
+            Op::Scan(scan) => scan.is_lookup(),
+            _ => false,
+        }
+    }
+}
+
+fn rising_slot(key: &SortKey) -> Option<Slot> {
+    key.expr.as_slot().filter(|_| !(key.descending || key.nulls_first))
+}

@@ -1,0 +1,96 @@
+//! Making one flat join out of nested ones, and out of EXISTS and IN.
+
+use daybook_value::Result;
+
+use super::Planner;
+use crate::expr::SubqueryKind;
+use crate::tree::{Join, JoinKind, Member, Node};
+use crate::{Comparison, Expr, Slot, Subquery};
+
+/// An IN over a subquery that seems no larger than this is worked out first, so that its values
+/// can be looked up by key.
+const LISTED_ROWS: f64 = 20_000.0;
+
+impl Planner<'_> {
+    /// Afterwards no inner member is a join or has conditions of its own.
+    pub(super) fn flatten(self, join: Join) -> Result<Join> {
+        let mut flat = Join::default();
+        self.splice(join, &mut flat)?;
+        Ok(flat)
+    }
+
+    fn splice(self, join: Join, flat: &mut Join) -> Result<()> {
+        for member in join.members {
+            self.add_member(member, flat)?;
+        }
+        join.filter.into_iter().try_for_each(|condition| self.add_condition(condition, flat))
+    }
+
+    fn add_member(self, mut member: Member, flat: &mut Join) -> Result<()> {
+        if member.kind == JoinKind::Inner {
+            let on = std::mem::take(&mut member.on);
+            match member.node {
+                Node::Join(inner) => crate::with_stack(|| self.splice(inner, flat))?,
+                _ => flat.members.push(member),
+            }
+            return on.into_iter().try_for_each(|condition| self.add_condition(condition, flat));
+        }
+        while let Node::Join(inner) = &mut member.node {
+            // A condition on the outer side is the join's, so that the rest can be run once.
+            let own = Node::Join(inner.clone()).filled();
+            let is_alone = matches!(&inner.members[..], [only] if only.kind == JoinKind::Inner);
+            let lifted = inner
+                .filter
+                .extract_if(.., |condition| is_alone || !condition.slots().is_subset(&own));
+            member.on.splice(0..0, lifted);
+            if !is_alone {
+                break;
+            }
+            let only = inner.members.remove(0);
+            member.on.splice(0..0, only.on);
+            member.node = only.node;
+        }
+        self.fold(&mut member.on);
+        flat.members.push(member);
+        Ok(())
+    }
+
+    fn add_condition(self, mut condition: Expr, flat: &mut Join) -> Result<()> {
+        self.fold([&mut condition]);
+        let (kind, tested) = match &condition {
+            Expr::Not(inner) => (JoinKind::Anti, &**inner),
+            other => (JoinKind::Semi, other),
+        };
+        match tested {
+            Expr::Subquery { query, .. }
+                if query.kind == SubqueryKind::Exists && !query.free.is_empty() =>
+            {
+                self.add_member(member_of(query, kind, Vec::new()), flat)
+            }
+            Expr::Subquery { query, operands }
+                if query.kind == SubqueryKind::Any(Comparison::Eq) && kind == JoinKind::Semi =>
+            {
+                if let (Some(env), [operand], true) =
+                    (self.env, operands.as_slice(), query.free.is_empty())
+                    && query.estimated_rows(env)? <= LISTED_ROWS
+                {
+                    flat.filter
+                        .push(Expr::In { input: Box::new(operand.clone()), set: query.set(env)? });
+                    return Ok(());
+                }
+                let pairs = operands.iter().cloned().zip(query.outputs.iter().cloned());
+                let on =
+                    pairs.map(|(left, right)| Expr::compare(Comparison::Eq, left, right)).collect();
+                self.add_member(member_of(query, kind, on), flat)
+            }
+            _ => {
+                flat.filter.extend(condition.conjuncts());
+                Ok(())
+            }
+        }
+    }
+}
+
+fn member_of(query: &Subquery, kind: JoinKind, on: Vec<Expr>) -> Member {
+    Member { node: query.node.clone(), kind, on, ordinal: Slot(query.width - 1) }
+}

@@ -1,0 +1,141 @@
+//! A bound query, ready to run any number of times.
+
+use std::time::Instant;
+
+use daybook_value::{Result, Text, Type, Value};
+
+use crate::env::Mode;
+use crate::exec::{self, Halt, Row};
+use crate::plan::{self, Planner, Step};
+use crate::tree::{Branch, Generator, Node, Source};
+use crate::{Env, Expr};
+
+/// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
+pub type Sink<'a> = dyn FnMut(&[Value]) -> Result<()> + 'a;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: String,
+    pub ty: Type,
+}
+
+/// It depends on one catalog, and on no role, setting or position.
+#[derive(Debug)]
+pub struct Plan {
+    columns: Vec<OutputColumn>,
+    query: Branch,
+    /// Every slot's name, for EXPLAIN. Its length is the row's width.
+    names: Vec<Text>,
+    is_volatile: bool,
+    /// Steps chosen without estimates, for a query that is likely to be a short lookup.
+    direct: Option<Step>,
+    /// Whether the outputs are the row's first slots, as for `SELECT *`.
+    outputs_in_place: bool,
+}
+
+impl Plan {
+    pub(crate) fn new(
+        columns: Vec<OutputColumn>,
+        query: Branch,
+        names: Vec<Text>,
+        is_volatile: bool,
+    ) -> Result<Self> {
+        let mut direct = None;
+        if !is_volatile && is_simple(&query) {
+            direct = Some(Planner::blind().branch(query.clone())?.step).filter(Step::is_lookup);
+        }
+        let in_place =
+            |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
+        let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
+        Ok(Self { columns, query, names, is_volatile, direct, outputs_in_place })
+    }
+
+    pub fn columns(&self) -> &[OutputColumn] {
+        &self.columns
+    }
+
+    /// Whether [`Plan::try_direct`] is likely to succeed: the query reads no table, or one table
+    /// by the start of its key or of an index.
+    pub fn is_direct(&self) -> bool {
+        self.direct.is_some()
+    }
+
+    /// Runs the query if that takes no more than about a thousand versions and one thread, and
+    /// returns its number of rows. Otherwise the sink gets nothing: call [`Plan::execute`].
+    pub fn try_direct(&self, env: &Env, sink: &mut Sink) -> Result<Option<u64>> {
+        let Some(step) = &self.direct else { return Ok(None) };
+        if step.is_point() {
+            return self.run(step, &self.query.outputs, env, sink).map(Some);
+        }
+        let brief = env.in_mode(Mode::Brief);
+        let mut values = Vec::new();
+        let outcome = self.run(step, &self.query.outputs, &brief, &mut |row| {
+            values.extend_from_slice(row);
+            Ok(())
+        });
+        if brief.gave_up() {
+            return Ok(None);
+        }
+        let (count, width) = (outcome?, self.columns.len());
+        (0..count as usize).try_for_each(|index| sink(&values[index * width..][..width]))?;
+        Ok(Some(count))
+    }
+
+    /// Runs the query to its end, on as many threads as are worth it, and counts its rows.
+    pub fn execute(&self, env: &Env, sink: &mut Sink) -> Result<u64> {
+        if let Some(count) = self.try_direct(env, sink)? {
+            return Ok(count);
+        }
+        let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
+        let planned = Planner::new(env).branch(self.query.clone())?;
+        self.run(&planned.step, &planned.outputs, env, sink)
+    }
+
+    /// The steps that this execution would take, one to a line. With `analyze` it takes them.
+    pub fn explain(&self, env: &Env, analyze: bool) -> Result<Vec<String>> {
+        let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Analyze });
+        let started = Instant::now();
+        let planned = Planner::new(env).branch(self.query.clone())?;
+        let mut totals = Vec::new();
+        if analyze {
+            let planning = started.elapsed();
+            let count = self.run(&planned.step, &planned.outputs, env, &mut |_| Ok(()))?;
+            let times = [("Planning", planning), ("Execution", started.elapsed() - planning)];
+            totals.push(format!("Rows: {count}"));
+            totals
+                .extend(times.map(|(what, time)| {
+                    format!("{what} Time: {:.3} ms", time.as_secs_f64() * 1e3)
+                }));
+        }
+        let counted = analyze && env.mode == Mode::Analyze;
+        Ok([plan::explain(&planned.step, &self.names, counted), totals].concat())
+    }
+
+    fn run(&self, step: &Step, outputs: &[Expr], env: &Env, sink: &mut Sink) -> Result<u64> {
+        let mut row = Row::new(self.names.len());
+        let mut count = 0;
+        let mut emit = |values: &[Value]| {
+            count += 1;
+            Ok(sink(values)?)
+        };
+        let flow = match step.as_small_scan(env) {
+            Some(scan) if self.outputs_in_place => {
+                scan.run(&mut row, env, &mut |row| emit(&row[..outputs.len()]))
+            }
+            _ => exec::project(step, outputs, &mut row, env, &mut |values| emit(values)),
+        };
+        Halt::finish(flow).map(|()| count)
+    }
+}
+
+/// Whether a query has at most one source of rows, and nothing whose cost is hard to foresee.
+fn is_simple(query: &Branch) -> bool {
+    let is_plain = |node: &Node| match node {
+        Node::Join(join) => join.members.len() <= 1,
+        Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
+        Node::Append { .. } | Node::Recursive { .. } => false,
+        _ => true,
+    };
+    let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);
+    query.node.nodes().all(is_plain) && !exprs.any(Expr::has_subquery)
+}

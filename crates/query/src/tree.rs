@@ -1,0 +1,382 @@
+//! A bound query: what its rows are, and **in what order**.
+//!
+//! Each node's comment defines its order. That is part of the answer: it decides ties in a sort,
+//! which rows a LIMIT keeps and what `string_agg` builds. The planner may reach it any way it
+//! likes, and may ignore it only where nothing above could tell.
+
+use std::sync::Arc;
+
+use daybook_catalog::Table;
+use daybook_value::{Aggregate, Function, SetFunction, Text};
+
+use crate::expr::slots_of;
+use crate::{Expr, Slot, Slots, VirtualTable};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Node {
+    /// In key order, then position order.
+    Scan(Scan),
+    /// In the order made.
+    Generate(Generator),
+    /// As nested loops over the members would give them, the first member outermost.
+    Join(Join),
+    /// Fills more slots. Keeps the order.
+    Compute { input: Box<Node>, assignments: Vec<(Slot, Expr)> },
+    /// In order of the keys.
+    Group { input: Box<Node>, grouping: Grouping },
+    /// In order of partition, then of the window's order. Ties keep theirs.
+    Window { input: Box<Node>, window: Window },
+    /// Ties keep their order. With `distinct_on`, only the first of the rows that agree in that
+    /// many leading keys is kept.
+    Sort { input: Box<Node>, keys: Vec<SortKey>, distinct_on: Option<usize> },
+    /// Keeps the order. `ties` are the sort keys, for `WITH TIES`.
+    Limit { input: Box<Node>, offset: Expr, count: Expr, ties: Vec<SortKey> },
+    /// Numbers the rows from 1, keeping their order.
+    Number { input: Box<Node>, slot: Slot },
+    /// One branch after another.
+    Append { slots: Vec<Slot>, branches: Vec<Branch> },
+    /// The seed's rows, then each round's. A round finds the last one's rows in `work`.
+    Recursive {
+        slots: Vec<Slot>,
+        seed: Box<Branch>,
+        round: Box<Branch>,
+        work: Slot,
+        distinct: bool,
+    },
+}
+
+/// A query and the values that it gives.
+#[derive(Clone, Debug)]
+pub(crate) struct Branch {
+    pub node: Node,
+    pub outputs: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scan {
+    pub table: Arc<Table>,
+    pub slots: TableSlots,
+    pub versions: Versions,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Versions {
+    Live,
+    History,
+    Diff(Box<[Expr; 2]>),
+}
+
+/// Where a table's columns are in a row: its own in order, then the hidden ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableSlots {
+    pub(crate) first: usize,
+    pub(crate) columns: usize,
+}
+
+impl TableSlots {
+    pub(crate) const HIDDEN: [&str; 7] =
+        ["_position", "_time", "_actor", "_reason", "_until", "_op", "_key"];
+
+    pub fn column(self, place: usize) -> Slot {
+        Slot(self.first + place)
+    }
+
+    /// The place of the table's own column that is in `slot`.
+    pub fn place(self, slot: Slot) -> Option<usize> {
+        slot.0.checked_sub(self.first).filter(|&place| place < self.columns)
+    }
+
+    /// NULL in a row that the reading transaction wrote, as are its time and actor.
+    pub fn position(self) -> Slot {
+        self.column(self.columns)
+    }
+
+    pub fn time(self) -> Slot {
+        self.column(self.columns + 1)
+    }
+
+    pub fn actor(self) -> Slot {
+        self.column(self.columns + 2)
+    }
+
+    pub fn reason(self) -> Slot {
+        self.column(self.columns + 3)
+    }
+
+    pub(crate) fn until(self) -> Slot {
+        self.column(self.columns + 4)
+    }
+
+    pub(crate) fn op(self) -> Slot {
+        self.column(self.columns + 5)
+    }
+
+    /// The row's stored key, which SQL cannot name.
+    pub(crate) fn key(self) -> Slot {
+        self.column(self.columns + 6)
+    }
+
+    /// How many slots the table takes.
+    pub fn width(self) -> usize {
+        self.columns + Self::HIDDEN.len()
+    }
+
+    pub(crate) fn all(self) -> impl Iterator<Item = Slot> {
+        (self.first..self.first + self.width()).map(Slot)
+    }
+}
+
+/// Rows that come from no table.
+#[derive(Clone, Debug)]
+pub(crate) struct Generator {
+    pub source: Source,
+    pub args: Vec<Expr>,
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Source {
+    /// The arguments themselves, row after row.
+    Values,
+    /// One function for each slot, side by side, each taking its share of the arguments.
+    Functions(Vec<SetFunction>),
+    Virtual {
+        name: Text,
+        table: VirtualTable,
+    },
+    /// The items of the one argument, an array, row after row.
+    Work,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Join {
+    /// With none, there is one row.
+    pub members: Vec<Member>,
+    pub filter: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Member {
+    /// It may read the slots of the members before it.
+    pub node: Node,
+    pub kind: JoinKind,
+    pub on: Vec<Expr>,
+    /// Spare, for the planner to number the member's rows in.
+    pub ordinal: Slot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum JoinKind {
+    Inner,
+    Left,
+    /// Keeps the rows so far that have a match.
+    Semi,
+    /// Keeps those that have none.
+    Anti,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct SortKey {
+    pub expr: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn ascending(expr: Expr) -> Self {
+        Self { expr, descending: false, nulls_first: false }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Grouping {
+    /// Slots of the input, which hold each group's values afterwards. With none, there is exactly
+    /// one group.
+    pub keys: Vec<Slot>,
+    /// Some key's type has equal values that are written differently. A group shows its first.
+    pub has_spellings: bool,
+    pub calls: Vec<(Slot, AggregateCall)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct AggregateCall {
+    pub function: Aggregate,
+    pub args: Vec<Expr>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order: Vec<SortKey>,
+}
+
+impl AggregateCall {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.args.iter().chain(&self.filter).chain(self.order.iter().map(|key| &key.expr))
+    }
+
+    /// Whether parts of a group may be summed up apart, and merged in any order.
+    pub fn merges(&self) -> bool {
+        !(self.function.order_dependent || self.distinct) && self.order.is_empty()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<(Slot, WindowCall)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct WindowCall {
+    pub function: WindowFunction,
+    pub args: Vec<Expr>,
+    /// An aggregate's `FILTER`.
+    pub filter: Option<Expr>,
+    pub frame: Frame,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    /// These two always have three arguments.
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Frame {
+    pub start: Edge,
+    pub end: Edge,
+}
+
+/// One end of a window frame. Distances are the same for every row.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Edge {
+    Unbounded,
+    Rows {
+        distance: Expr,
+        preceding: bool,
+    },
+    /// Counts groups of peers.
+    Groups {
+        distance: Expr,
+        preceding: bool,
+    },
+    /// Where `key` passes `shift(key, distance)`.
+    Range {
+        key: Expr,
+        distance: Expr,
+        shift: Function,
+    },
+}
+
+impl WindowCall {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let edges = [&self.frame.start, &self.frame.end].into_iter().flat_map(|edge| match edge {
+            Edge::Unbounded => [None, None],
+            Edge::Rows { distance, .. } | Edge::Groups { distance, .. } => [Some(distance), None],
+            Edge::Range { key, distance, .. } => [Some(distance), Some(key)],
+        });
+        self.args.iter().chain(&self.filter).chain(edges.flatten())
+    }
+}
+
+impl Window {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let calls = self.calls.iter().flat_map(|(_, call)| call.exprs());
+        self.partition.iter().chain(self.order.iter().map(|key| &key.expr)).chain(calls)
+    }
+}
+
+/// What one stage adds to [`Node::depth`], where one operator of an expression adds 1.
+pub(crate) const STAGE_DEPTH: usize = 8;
+
+impl Node {
+    fn inputs(&self) -> Vec<&Self> {
+        match self {
+            Self::Scan(_) | Self::Generate(_) => Vec::new(),
+            Self::Join(join) => join.members.iter().map(|member| &member.node).collect(),
+            Self::Compute { input, .. }
+            | Self::Group { input, .. }
+            | Self::Window { input, .. }
+            | Self::Sort { input, .. }
+            | Self::Limit { input, .. }
+            | Self::Number { input, .. } => vec![input],
+            Self::Append { branches, .. } => branches.iter().map(|branch| &branch.node).collect(),
+            Self::Recursive { seed, round, .. } => vec![&seed.node, &round.node],
+        }
+    }
+
+    /// This node's own expressions.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter().collect(),
+            Self::Scan(_) | Self::Number { .. } => Vec::new(),
+            Self::Generate(generator) => generator.args.iter().collect(),
+            Self::Join(join) => {
+                join.members.iter().flat_map(|m| &m.on).chain(&join.filter).collect()
+            }
+            Self::Compute { assignments, .. } => assignments.iter().map(|(_, expr)| expr).collect(),
+            Self::Group { grouping, .. } => {
+                grouping.calls.iter().flat_map(|(_, call)| call.exprs()).collect()
+            }
+            Self::Window { window, .. } => window.exprs().collect(),
+            Self::Sort { keys, .. } => keys.iter().map(|key| &key.expr).collect(),
+            Self::Limit { offset, count, .. } => vec![offset, count],
+            Self::Append { branches, .. } => {
+                branches.iter().flat_map(|branch| &branch.outputs).collect()
+            }
+            Self::Recursive { seed, round, .. } => {
+                seed.outputs.iter().chain(&round.outputs).collect()
+            }
+        }
+    }
+
+    /// This node and all below it, outside subqueries.
+    pub fn nodes(&self) -> impl Iterator<Item = &Self> {
+        let mut pending = vec![self];
+        std::iter::from_fn(move || pending.pop().inspect(|node| pending.extend(node.inputs())))
+    }
+
+    /// The slots that it or anything below it fills.
+    pub fn filled(&self) -> Slots {
+        let mut filled = Slots::new();
+        for node in self.nodes() {
+            match node {
+                Self::Scan(scan) => filled.extend(scan.slots.all()),
+                Self::Generate(Generator { slots, .. }) | Self::Append { slots, .. } => {
+                    filled.extend(slots)
+                }
+                Self::Join(join) => filled.extend(join.members.iter().map(|member| member.ordinal)),
+                Self::Compute { assignments, .. } => filled.extend(assignments.iter().map(|a| a.0)),
+                Self::Group { grouping, .. } => filled.extend(grouping.calls.iter().map(|c| c.0)),
+                Self::Window { window, .. } => filled.extend(window.calls.iter().map(|c| c.0)),
+                Self::Number { slot, .. } => filled.extend([slot]),
+                Self::Recursive { slots, work, .. } => filled.extend(slots.iter().chain([work])),
+                Self::Sort { .. } | Self::Limit { .. } => {}
+            }
+        }
+        filled
+    }
+
+    /// The slots that it, or `outputs` above it, read and that something outside must fill.
+    pub fn free(&self, outputs: &[Expr]) -> Slots {
+        &slots_of(self.nodes().flat_map(Self::exprs).chain(outputs)) - &self.filled()
+    }
+
+    /// Bounds the recursion of anything that walks or runs it.
+    pub fn depth(&self) -> usize {
+        let stages = if let Self::Join(join) = self { join.members.len().max(1) } else { 1 };
+        let inputs = self.inputs().into_iter().map(Self::depth);
+        let below = inputs.chain(self.exprs().into_iter().map(Expr::depth)).max();
+        stages * STAGE_DEPTH + below.unwrap_or(0)
+    }
+}
