@@ -30,6 +30,13 @@ impl Relation {
         }
     }
 
+    pub fn rename(&mut self, name: String) {
+        match self {
+            Self::Table(table) => Arc::make_mut(table).name = name,
+            Self::View(view) => Arc::make_mut(view).name = name,
+        }
+    }
+
     pub fn as_table(&self) -> Option<&Arc<Table>> {
         if let Self::Table(table) = self { Some(table) } else { None }
     }

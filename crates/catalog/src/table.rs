@@ -36,6 +36,8 @@ pub struct Column {
     pub not_null: bool,
     /// An SQL expression.
     pub default: Option<String>,
+    /// The time zone that the constants in `default` were written in.
+    pub default_zone: String,
     pub identity: Option<Identity>,
     /// The cell of a row written before the column was added, in the column's first type.
     pub missing: Option<Vec<u8>>,
@@ -90,6 +92,8 @@ pub struct Check {
     pub name: String,
     /// An SQL expression over the table's columns, by today's names.
     pub expression: String,
+    /// The time zone that its constants were written in.
+    pub zone: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +126,7 @@ impl Column {
             ty,
             not_null: false,
             default: None,
+            default_zone: String::new(),
             identity: None,
             missing: None,
             earlier: Vec::new(),
@@ -175,6 +180,15 @@ impl Table {
         let primary = Some(Constraint::PrimaryKey);
         let index = self.indexes.iter().find(|index| index.constraint == primary)?;
         Some((&index.name, index.space, &index.columns))
+    }
+
+    /// The table's key and valid unique indexes that have exactly these places, in any order.
+    pub fn unique_keys_over(&self, places: &[usize]) -> impl Iterator<Item = (Space, &[usize])> {
+        let indexes = self.valid_indexes().filter(|index| index.unique);
+        let keys = indexes.map(|index| (index.space, index.columns.as_slice()));
+        [(self.id, self.key.as_slice())].into_iter().chain(keys).filter(move |(_, key)| {
+            !key.is_empty() && key.len() == places.len() && key.iter().all(|p| places.contains(p))
+        })
     }
 
     /// Appends a column in a new cell, and returns its place.

@@ -1,0 +1,171 @@
+//! `ALTER TABLE`: its operations, one after another.
+
+use std::ops::ControlFlow;
+
+use daybook_catalog::{Relation, Table};
+use daybook_format::Space;
+use daybook_query::{identifier, parse_expr};
+use daybook_value::{Result, SqlError};
+use sqlparser::ast::{self, AlterTableOperation as Op};
+
+use super::columns::check_column_name;
+use super::constraints::given_name;
+use super::{Editor, stored_text};
+use crate::errors::refuse_if;
+use crate::names;
+
+impl Editor<'_, '_> {
+    pub(super) fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
+        // No table inherits from another, so ONLY is always so.
+        let ast::AlterTable {
+            name,
+            if_exists,
+            only: _,
+            operations,
+            location: None,
+            on_cluster: None,
+            table_type: None,
+            end_token: _,
+        } = alter
+        else {
+            return Err(SqlError::unsupported("this form of ALTER TABLE"));
+        };
+        let name = names::in_public(name)?;
+        let Some(id) = self.catalog.relation(&name).map(Relation::id) else {
+            return self.skip_if(*if_exists, names::no_relation(&name));
+        };
+        self.require_owner(id, &name)?;
+        // An index that is built after the commit could not take other operations back with it.
+        self.run.alone &= operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
+        operations.iter().try_for_each(|operation| self.alter(id, operation))
+    }
+
+    fn alter(&mut self, id: Space, operation: &Op) -> Result<()> {
+        let relation = self.catalog.relation_by_id(id).expect("no operation drops it").clone();
+        let cascades = |behavior: &Option<_>| *behavior == Some(ast::DropBehavior::Cascade);
+        match operation {
+            Op::RenameTable { table_name: ast::RenameTableNameKind::To(new) } => {
+                self.rename_relation(&relation, new)
+            }
+            Op::OwnerTo { new_owner } => self.change_owner(&relation, new_owner),
+            _ if relation.as_table().is_none() => Err(names::wrong_kind(relation.name(), "a table")),
+            Op::AddColumn { column_keyword: _, if_not_exists, column_def, column_position: None } => {
+                let (table, name) = (self.table(id), identifier(&column_def.name));
+                if table.place(&name).is_some() {
+                    let taken = check_column_name(&table, &name);
+                    return taken.or_else(|error| self.skip_if(*if_not_exists, error));
+                }
+                let constraints = self.add_column(id, column_def)?;
+                constraints.iter().try_for_each(|constraint| self.add_constraint(id, constraint))
+            }
+            Op::DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
+                column_names.iter().try_for_each(|name| {
+                    match names::place(&self.table(id), &identifier(name)) {
+                        Ok(place) => self.drop_column(id, place, cascades(drop_behavior)),
+                        Err(error) => self.skip_if(*if_exists, error),
+                    }
+                })
+            }
+            Op::RenameColumn { old_column_name, new_column_name } => {
+                self.rename_column(id, old_column_name, new_column_name)
+            }
+            Op::AlterColumn { column_name, op } => self.alter_column(id, column_name, op),
+            Op::AddConstraint { constraint, not_valid: false } => self.add_constraint(id, constraint),
+            Op::DropConstraint { if_exists, name, drop_behavior } => {
+                self.drop_constraint(id, &identifier(name), *if_exists, cascades(drop_behavior))
+            }
+            Op::RenameConstraint { old_name, new_name } => {
+                self.rename_constraint(id, &identifier(old_name), new_name)
+            }
+            other => Err(SqlError::unsupported(format_args!("ALTER TABLE ... {other}"))),
+        }
+    }
+
+    fn rename_column(&mut self, id: Space, old: &ast::Ident, new: &ast::Ident) -> Result<()> {
+        let mut table = self.table(id);
+        let old = identifier(old);
+        let place = names::place(&table, &old)?;
+        check_column_name(&table, &identifier(new))?;
+        table.columns[place].name = identifier(new);
+        for check in &mut table.checks {
+            let mut test = parse_expr(&check.expression)?;
+            rename_in(&mut test, &old, new);
+            check.expression = stored_text(&test, parse_expr)?;
+        }
+        table.checks.iter().try_for_each(|check| self.validate_check(&table, check, false))?;
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    fn drop_column(&mut self, id: Space, place: usize, cascade: bool) -> Result<()> {
+        let table = self.table(id);
+        if table.key.contains(&place) {
+            return Err(key_is_fixed("dropping a column of the primary key"));
+        }
+        refuse_if(table.columns.len() == 1, "a table without columns")?;
+        let (cell, name) = (table.columns[place].cell, &table.columns[place].name);
+        let change = format!("drop column {name} of table {}", table.name);
+        for index in table.indexes.iter().filter(|index| index.columns.contains(&place)) {
+            self.drop_references(|foreign| foreign.parent_key == index.space, &change, cascade)?;
+        }
+        let mut table = self.table(id);
+        let reading = self.checks_reading(&table, place)?;
+        table.checks.retain(|check| !reading.contains(check));
+        table.remove_column(place);
+        self.catalog.put_relation(table);
+        self.mend_views(id, &change, cascade, |view| super::views::may_name(view, id, cell))
+    }
+
+    fn drop_constraint(&mut self, id: Space, name: &str, if_exists: bool, cascade: bool) -> Result<()> {
+        let mut table = self.table(id);
+        if table.key_name == name {
+            return Err(key_is_fixed("dropping the primary key"));
+        }
+        if let Some(index) = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name) {
+            return self.remove_index(id, index, cascade);
+        }
+        let count = |table: &Table| table.checks.len() + table.foreign_keys.len();
+        let before = count(&table);
+        table.checks.retain(|check| check.name != name);
+        table.foreign_keys.retain(|foreign| foreign.name != name);
+        if count(&table) == before {
+            return self.skip_if(if_exists, names::no_constraint(&table, name));
+        }
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    fn rename_constraint(&mut self, id: Space, old: &str, new: &ast::Ident) -> Result<()> {
+        let mut table = self.table(id);
+        let (new, missing) = (given_name(&table, new)?, names::no_constraint(&table, old));
+        let indexes = table.indexes.iter_mut().filter(|index| index.constraint.is_some());
+        let indexed = indexes.map(|index| &mut index.name).chain([&mut table.key_name]);
+        let checks = table.checks.iter_mut().map(|check| &mut check.name);
+        let others = checks.chain(table.foreign_keys.iter_mut().map(|foreign| &mut foreign.name));
+        let mut names = indexed.map(|name| (name, true)).chain(others.map(|name| (name, false)));
+        let (name, is_index) = names.find(|(name, _)| *name == old).ok_or(missing)?;
+        if is_index {
+            self.check_free(&new)?;
+        }
+        *name = new;
+        table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+}
+
+/// A check has no subquery, so every name in it is a column of its table.
+fn rename_in(test: &mut ast::Expr, old: &str, new: &ast::Ident) {
+    let _ = ast::visit_expressions_mut(test, |part| {
+        if matches!(part, ast::Expr::Identifier(name) if identifier(name) == old) {
+            *part = ast::Expr::Identifier(new.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn key_is_fixed(change: &str) -> SqlError {
+    SqlError::unsupported(change)
+        .with_detail("The key that a table was created with names each row's history.")
+}
+

@@ -1,0 +1,160 @@
+//! Filling a new index.
+//!
+//! Once the entry that adds the index has committed, every write maintains it. The rows that were
+//! there before get their entries in small transactions, and a last entry marks the index valid.
+//!
+//! Those transactions do not depend on the rows that they read, or one busy row would fail them
+//! for ever. They depend on the entry keys that they write. A statement that changes a row's
+//! indexed columns, or deletes it, always writes a delete to the old entry key, present or not, so
+//! it fails exactly the batch that would write a stale entry. It also writes the row's new entry,
+//! which the next try finds and skips. So each row costs at most one conflict.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use daybook_catalog::{Catalog, Index, Table};
+use daybook_format::{KeyRange, Label, Position, Space};
+use daybook_projection::Transaction;
+use daybook_store::{Reader, VersionRef};
+use daybook_value::{Result, SqlError, SqlState};
+
+use crate::errors::too_large;
+use crate::limits::{self, MAX_KEY_BYTES};
+use crate::{Run, Writer, keys};
+
+/// One transaction stops at whichever it reaches first.
+const BATCH_ROWS: usize = 4096;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// An index that is maintained, but not yet valid.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Build {
+    pub table: Space,
+    pub index: Space,
+}
+
+/// Fills an index in the statement's own transaction.
+pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<()> {
+    let index = table.index(index).expect("the caller has added the index");
+    let mut rows = run.txn.scan(&table.id.range())?;
+    while let Some(row) = rows.next()? {
+        if let Some((key, value)) = missing_entry(run.txn, table, index, row)? {
+            let advice = "Create the index, or add the constraint, in a statement of its own.";
+            run.txn.insert(key, value).map_err(|error| too_large(error).with_hint(advice))?;
+        }
+    }
+    Ok(())
+}
+
+/// A row's entry, unless `reader` has it already.
+fn missing_entry(
+    reader: &dyn Reader,
+    table: &Table,
+    index: &Index,
+    row: VersionRef<'_>,
+) -> Result<Option<(Vec<u8>, Vec<u8>)>> {
+    let wanted: Vec<_> = (0..table.columns.len()).map(|p| index.columns.contains(&p)).collect();
+    let (mut values, mut key) = (Vec::new(), Vec::new());
+    table.decode(row.key, row.value, Some(&wanted), &mut values)?;
+    let value = index.encode_entry(&values, row.key, &mut key);
+    limits::check(key.len(), MAX_KEY_BYTES, "an index entry", "bytes")?;
+    Ok(is_missing(reader, index, &key, value)?.then(|| (key, value.to_vec())))
+}
+
+fn is_missing(reader: &dyn Reader, index: &Index, key: &[u8], value: &[u8]) -> Result<bool> {
+    match reader.get(key)? {
+        Some(entry) if entry.value != value => {
+            let message = format!("could not create unique index \"{}\"", index.name);
+            Err(SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+                .with_detail("Two rows have the same values in its columns.")
+                .with_constraint(&index.name))
+        }
+        entry => Ok(entry.is_none()),
+    }
+}
+
+impl Build {
+    /// Fills the index and marks it valid. If the rows do not allow it, drops it. If anything else
+    /// stops the work, the index stays maintained and unused, and the work can be done again.
+    pub async fn finish(
+        self,
+        writer: &Writer,
+        added: Position,
+        label: Label<'_>,
+        wait_limit: Duration,
+        cancel: &AtomicBool,
+    ) -> Result<Position> {
+        let mut left = Some(self.table.range());
+        let mut filled = Ok(());
+        while let Some(range) = left.take() {
+            if cancel.load(Ordering::Relaxed) {
+                let message = "canceling statement due to user request";
+                return Err(interrupted(SqlError::new(SqlState::QUERY_CANCELED, message)));
+            }
+            let batch = |txn: &mut Transaction| self.fill(writer, txn, &range);
+            match writer.transact(added, label, wait_limit, batch).await {
+                Ok((rest, _)) => left = rest,
+                Err(error) if is_final(&error) => filled = Err(error),
+                Err(error) => return Err(interrupted(error)),
+            }
+        }
+        let end = |txn: &mut Transaction| self.end(writer, txn, filled.is_ok());
+        let ended = writer.transact(added, label, wait_limit, end).await;
+        filled?;
+        Ok(ended.map_err(interrupted)?.1)
+    }
+
+    /// Gives the first rows of `range` their entries, and returns the rest of it.
+    fn fill(self, writer: &Writer, txn: &mut Transaction, range: &KeyRange) -> Result<Option<KeyRange>> {
+        let catalog = writer.catalogs.of(txn.snapshot())?;
+        let (table, index) = self.find(&catalog)?;
+        let mut rows = txn.snapshot().scan(range)?;
+        let mut count = 0;
+        while let Some(row) = rows.next()? {
+            if count == BATCH_ROWS || txn.written_bytes() >= BATCH_BYTES {
+                return Ok(Some(KeyRange { start: row.key.to_vec(), end: range.end.clone() }));
+            }
+            count += 1;
+            // An entry that is there stays right without us, so that read is not recorded.
+            if let Some((key, value)) = missing_entry(txn.snapshot(), table, index, row)?
+                && is_missing(txn, index, &key, &value)?
+            {
+                txn.insert(key, value).map_err(too_large)?;
+            }
+        }
+        Ok(None)
+    }
+
+    fn end(self, writer: &Writer, txn: &mut Transaction, is_filled: bool) -> Result<()> {
+        let before = writer.catalogs.of(txn.snapshot())?;
+        let mut table = self.find(&before)?.0.clone();
+        table.indexes.retain_mut(|index| {
+            index.valid |= is_filled && index.space == self.index;
+            index.valid || index.space != self.index
+        });
+        let mut catalog = Catalog::clone(&before);
+        catalog.put_relation(table);
+        keys::write_catalog(txn, &before, &catalog)
+    }
+
+    fn find(self, catalog: &Catalog) -> Result<(&Table, &Index)> {
+        let table = catalog.table_by_id(self.table);
+        table.and_then(|table| Some((&**table, table.index(self.index)?))).ok_or_else(|| {
+            SqlError::new(SqlState::UNDEFINED_OBJECT, "the index was dropped while it was being built")
+        })
+    }
+}
+
+/// Whether another try would fail in the same way.
+fn is_final(error: &SqlError) -> bool {
+    use SqlState as S;
+    matches!(error.code, S::UNIQUE_VIOLATION | S::PROGRAM_LIMIT_EXCEEDED | S::UNDEFINED_OBJECT)
+}
+
+/// The statement's first entry has committed, so no code that promises otherwise may be given.
+fn interrupted(mut error: SqlError) -> SqlError {
+    if matches!(error.code, SqlState::WAIT_LIMIT | SqlState::SERIALIZATION_FAILURE) {
+        error.code = SqlState::STATEMENT_COMPLETION_UNKNOWN;
+    }
+    error.with_hint("The index is unfinished and unused. Run CREATE INDEX again, or drop it.")
+}

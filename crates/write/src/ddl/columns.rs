@@ -1,0 +1,304 @@
+//! Adding a column, and changing its default, identity, nullability and type.
+//!
+//! No change rewrites a row: old rows are read through [`Column::missing`] and
+//! [`Column::earlier`], so they keep their position, time and actor.
+
+use daybook_catalog::{Column, EarlierType, Identity, Table};
+use daybook_format::{Space, row};
+use daybook_query::{Expr, identifier, parse_expr, type_from};
+use daybook_store::Reader;
+use daybook_value::{Precision, Result, SqlError, SqlState, Type, Value, cell, key};
+use sqlparser::ast::{self, ColumnOption, TableConstraint};
+
+use super::{Editor, stored_text};
+use crate::dml::bind_default;
+use crate::errors::refuse_if;
+use crate::limits::{self, MAX_COLUMNS};
+use crate::{identity, names};
+
+/// The hidden columns, and those that `history()` and `diff()` add.
+const RESERVED: [&str; 6] = ["_position", "_until", "_time", "_actor", "_reason", "_op"];
+
+impl Editor<'_, '_> {
+    /// Adds a column, and returns the constraints written on it for the caller to add.
+    pub(super) fn add_column(
+        &mut self,
+        id: Space,
+        definition: &ast::ColumnDef,
+    ) -> Result<Vec<TableConstraint>> {
+        let mut table = self.table(id);
+        let name = identifier(&definition.name);
+        check_column_name(&table, &name)?;
+        check_room(&table)?;
+        let serial = serial_type(&definition.data_type);
+        let ty = serial.map_or_else(|| storable_type(&definition.data_type), Ok)?;
+        let mut column = Column::new(name, ty);
+        if serial.is_some() {
+            self.make_identity(&mut column, false, &[])?;
+        }
+        let (mut constraints, mut nullable) = (Vec::new(), false);
+        for ast::ColumnOptionDef { name, option } in &definition.options {
+            match option {
+                ColumnOption::Null => nullable = true,
+                ColumnOption::NotNull => column.not_null = true,
+                ColumnOption::Default(default) => {
+                    check_no_default(&column)?;
+                    self.set_default(&mut column, default)?;
+                }
+                ColumnOption::Generated {
+                    generated_as, sequence_options, generation_expr: None, ..
+                } => {
+                    let always = *generated_as == ast::GeneratedAs::Always;
+                    let options = sequence_options.as_deref().unwrap_or_default();
+                    self.make_identity(&mut column, always, options)?;
+                }
+                other => constraints.push(as_table_constraint(&definition.name, name, other)?),
+            }
+        }
+        if nullable && column.not_null {
+            let name = &column.name;
+            let message = format!("conflicting NULL/NOT NULL declarations for column \"{name}\"");
+            return Err(SqlError::syntax(message));
+        }
+        if !self.is_new(id) {
+            self.fill_existing_rows(&table, &mut column)?;
+        }
+        table.add_column(column);
+        self.catalog.put_relation(table);
+        Ok(constraints)
+    }
+
+    /// Fixes what a new column reads as in the rows that are already there.
+    fn fill_existing_rows(&self, table: &Table, column: &mut Column) -> Result<()> {
+        let is_empty = || Ok::<_, SqlError>(self.run.txn.scan(&table.id.range())?.next()?.is_none());
+        let default = bind_default(&self.catalog, self.run.extensions, column)?;
+        if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
+            let clause = "adding an identity column or a volatile default to a table with rows";
+            return refuse_if(!is_empty()?, clause);
+        }
+        let value = default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;
+        if value.is_null() && column.not_null && !is_empty()? {
+            return Err(contains_nulls(table, &column.name));
+        }
+        let mut stored = Vec::new();
+        cell::put(&mut stored, column.ty, &value)?;
+        column.missing = row::cells(&stored).next().transpose()?.flatten().map(<[u8]>::to_vec);
+        Ok(())
+    }
+
+    pub(super) fn alter_column(
+        &mut self,
+        id: Space,
+        name: &ast::Ident,
+        operation: &ast::AlterColumnOperation,
+    ) -> Result<()> {
+        use ast::AlterColumnOperation as Op;
+        let mut table = self.table(id);
+        let place = names::place(&table, &identifier(name))?;
+        let is_primary = table.primary_key().is_some_and(|(_, _, key)| key.contains(&place));
+        let column = &mut table.columns[place];
+        match operation {
+            Op::SetNotNull => self.set_not_null(&mut table, place)?,
+            Op::DropNotNull if is_primary || column.identity.is_some() => {
+                let message = format!("column \"{}\" is a primary key or an identity", column.name);
+                return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+            }
+            Op::DropNotNull => column.not_null = false,
+            Op::SetDefault { .. } | Op::DropDefault if column.identity.is_some() => {
+                return Err(SqlError::unsupported("changing the default of an identity column"));
+            }
+            Op::SetDefault { value } => self.set_default(column, value)?,
+            Op::DropDefault => column.default = None,
+            Op::AddGenerated { generated_as, sequence_options } => {
+                let always = *generated_as == Some(ast::GeneratedAs::Always);
+                self.make_identity(column, always, sequence_options.as_deref().unwrap_or_default())?;
+                column.not_null = false;
+                self.set_not_null(&mut table, place)?;
+            }
+            Op::SetDataType { data_type, using: None, had_set: _ } => {
+                return self.change_type(table, place, storable_type(data_type)?);
+            }
+            other => return Err(SqlError::unsupported(format_args!("ALTER COLUMN ... {other}"))),
+        }
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    pub(super) fn set_not_null(&self, table: &mut Table, place: usize) -> Result<()> {
+        if !table.columns[place].not_null && !self.is_new(table.id) {
+            self.run.for_each_row(table, |_, row| match row[place] {
+                Value::Null => Err(contains_nulls(table, &table.columns[place].name)),
+                _ => Ok(()),
+            })?;
+        }
+        table.columns[place].not_null = true;
+        Ok(())
+    }
+
+    fn set_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
+        column.default = Some(stored_text(default, parse_expr)?);
+        column.default_zone = self.zone();
+        bind_default(&self.catalog, self.run.extensions, column).map(drop)
+    }
+
+    fn make_identity(
+        &mut self,
+        column: &mut Column,
+        always: bool,
+        options: &[ast::SequenceOptions],
+    ) -> Result<()> {
+        check_no_default(column)?;
+        let Some((least, greatest)) = column.ty.integer_range() else {
+            let message = "identity column type must be smallint, integer, or bigint";
+            return Err(SqlError::invalid_parameter(message));
+        };
+        let mut new = Identity { counter: self.new_counter()?, always, start: 1, increment: 1 };
+        let number = |written: &ast::Expr| {
+            let refusal = |_| SqlError::syntax(format!("{written} is not a whole number"));
+            written.to_string().parse::<i64>().map_err(refusal)
+        };
+        for option in options {
+            match option {
+                ast::SequenceOptions::StartWith(start, _) => new.start = number(start)?,
+                ast::SequenceOptions::IncrementBy(step, _) => new.increment = number(step)?,
+                ast::SequenceOptions::MinValue(None)
+                | ast::SequenceOptions::MaxValue(None)
+                | ast::SequenceOptions::Cycle(true) => {}
+                other => return Err(SqlError::unsupported(format_args!("the option{other}"))),
+            }
+        }
+        refuse_if(new.increment < 0, "an identity that counts down")?;
+        if new.increment == 0 || !(least..=greatest).contains(&new.start) {
+            return Err(SqlError::invalid_parameter("INCREMENT is zero, or START is out of range"));
+        }
+        (column.identity, column.not_null) = (Some(new), true);
+        Ok(())
+    }
+
+    pub(super) fn new_counter(&mut self) -> Result<Space> {
+        let counter = self.catalog.new_space();
+        identity::create(self.run.txn, counter)?;
+        Ok(counter)
+    }
+
+    fn change_type(&mut self, mut table: Table, place: usize, to: Type) -> Result<()> {
+        let (from, id) = (table.columns[place].ty, table.id);
+        let name = table.columns[place].name.clone();
+        let change = format!("changing column \"{name}\" from {from} to {to}");
+        let in_place = from == to || cell::widens_in_place(from, to);
+        if !in_place && !loses_nothing(from, to) {
+            return Err(SqlError::unsupported(change)
+                .with_detail("Every past version must stay readable, so a type can only widen.")
+                .with_hint("Add a new column, fill it with UPDATE, and drop the old one."));
+        }
+        let same_keys = in_place || from.base() == to.base();
+        let in_key = table.key.contains(&place);
+        let is_compared = table.indexes.iter().any(|index| index.columns.contains(&place))
+            || table.foreign_keys.iter().any(|foreign| foreign.columns.contains(&place));
+        if (in_key && !(in_place && key::round_trips(from) == key::round_trips(to)))
+            || (is_compared && !same_keys)
+        {
+            return Err(SqlError::unsupported(change)
+                .with_detail("It is in the table's key, an index or a foreign key."));
+        }
+        refuse_if(table.columns[place].identity.is_some() && !to.is_integer(), &change)?;
+        if !in_place {
+            check_room(&table)?;
+            // An unused cell makes every later row longer than every earlier one.
+            table.columns[place].earlier.push(EarlierType { width: table.width, ty: from });
+            table.width += 1;
+        }
+        table.columns[place].ty = to;
+        bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
+        for check in self.checks_reading(&table, place)? {
+            self.validate_check(&table, &check, !in_place)?;
+        }
+        self.catalog.put_relation(table);
+        self.mend_views(id, &format!("alter the type of column {name}"), false, |_| false)
+    }
+}
+
+/// Whether a cast that changes the stored bytes keeps every value, whatever the settings.
+fn loses_nothing(from: Type, to: Type) -> bool {
+    let whole_digits = |Precision { digits, scale }| i32::from(digits) - i32::from(scale);
+    match (from, to) {
+        (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
+            from.scale <= to.scale && whole_digits(from) <= whole_digits(to)
+        }
+        (Type::Numeric(_), Type::Numeric(None)) | (Type::Date, Type::Timestamp(_)) => true,
+        (_, Type::Numeric(to)) => from.integer_range().is_some_and(|(_, greatest)| {
+            to.is_none_or(|to| whole_digits(to) > greatest.ilog10() as i32)
+        }),
+        (Type::TimestampTz(_), _) => false,
+        (_, to) => to == Type::Text || to == Type::VARCHAR,
+    }
+}
+
+pub(super) fn check_column_name(table: &Table, name: &str) -> Result<()> {
+    names::check_new(name)?;
+    let message = if RESERVED.contains(&name) {
+        format!("column name \"{name}\" conflicts with a system column name")
+    } else if table.place(name).is_some() {
+        format!("column \"{name}\" of relation \"{}\" already exists", table.name)
+    } else {
+        return Ok(());
+    };
+    Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message))
+}
+
+fn check_room(table: &Table) -> Result<()> {
+    limits::check(usize::from(table.width) + 1, MAX_COLUMNS, "a table", "columns")
+}
+
+fn check_no_default(column: &Column) -> Result<()> {
+    if column.default.is_some() || column.identity.is_some() {
+        let message = format!("multiple default values specified for column \"{}\"", column.name);
+        return Err(SqlError::syntax(message));
+    }
+    Ok(())
+}
+
+fn contains_nulls(table: &Table, column: &str) -> SqlError {
+    let message =
+        format!("column \"{column}\" of relation \"{}\" contains null values", table.name);
+    SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_table(&table.name).with_column(column)
+}
+
+fn serial_type(written: &ast::DataType) -> Option<Type> {
+    let ast::DataType::Custom(name, modifiers) = written else { return None };
+    match names::bare(name).ok().filter(|_| modifiers.is_empty())?.as_str() {
+        "smallserial" | "serial2" => Some(Type::Int2),
+        "serial" | "serial4" => Some(Type::Int4),
+        "bigserial" | "serial8" => Some(Type::Int8),
+        _ => None,
+    }
+}
+
+fn storable_type(written: &ast::DataType) -> Result<Type> {
+    let ty = type_from(written)?;
+    if !ty.is_storable() {
+        return Err(SqlError::unsupported(format_args!("a column of type {ty}")).with_hint(
+            "Use text, varchar, smallint, integer, bigint, boolean, numeric, date, timestamp, \
+             timestamptz, uuid, bytea or jsonb.",
+        ));
+    }
+    Ok(ty)
+}
+
+/// A constraint written on a column, as it would be written on the table.
+fn as_table_constraint(
+    column: &ast::Ident,
+    name: &Option<ast::Ident>,
+    option: &ColumnOption,
+) -> Result<TableConstraint> {
+    let (name, columns) = (name.clone(), vec![ast::IndexColumn::from(column.clone())]);
+    Ok(match option.clone() {
+        ColumnOption::PrimaryKey(key) => ast::PrimaryKeyConstraint { name, columns, ..key }.into(),
+        ColumnOption::Unique(key) => ast::UniqueConstraint { name, columns, ..key }.into(),
+        ColumnOption::Check(check) => ast::CheckConstraint { name, ..check }.into(),
+        ColumnOption::ForeignKey(key) => {
+            ast::ForeignKeyConstraint { name, columns: vec![column.clone()], ..key }.into()
+        }
+        other => return Err(SqlError::unsupported(format_args!("the column option {other}"))),
+    })
+}

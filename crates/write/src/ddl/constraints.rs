@@ -1,0 +1,288 @@
+//! Adding constraints. Each is tested against the rows already there, in the same transaction,
+//! so every constraint in a catalog holds for every live row at that position.
+
+use std::ops::ControlFlow;
+
+use daybook_catalog::{Action, Check, Constraint, ForeignKey, Privileges, Table};
+use daybook_format::Space;
+use daybook_query::{identifier, parse_expr};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use sqlparser::ast::{self, TableConstraint};
+
+use super::indexes::Wanted;
+use super::{Editor, stored_text};
+use crate::dml::{bind_check, parent_key, require_parent};
+use crate::errors::refuse_if;
+use crate::limits::{self, MAX_INDEXES};
+use crate::names;
+
+impl Editor<'_, '_> {
+    pub(super) fn add_constraint(&mut self, id: Space, constraint: &TableConstraint) -> Result<()> {
+        match constraint {
+            TableConstraint::PrimaryKey(ast::PrimaryKeyConstraint {
+                name,
+                index_name: None,
+                index_type: None,
+                columns,
+                include,
+                index_options,
+                characteristics,
+            }) if include.is_empty() && index_options.is_empty() => {
+                check_immediate(characteristics.as_ref())?;
+                self.add_key(id, Constraint::PrimaryKey, name.as_ref(), columns)
+            }
+            TableConstraint::Unique(ast::UniqueConstraint {
+                name,
+                index_name: None,
+                index_type_display: _,
+                index_type: None,
+                columns,
+                include,
+                index_options,
+                characteristics,
+                nulls_distinct: ast::NullsDistinctOption::None | ast::NullsDistinctOption::Distinct,
+            }) if include.is_empty() && index_options.is_empty() => {
+                check_immediate(characteristics.as_ref())?;
+                self.add_key(id, Constraint::Unique, name.as_ref(), columns)
+            }
+            TableConstraint::Check(ast::CheckConstraint {
+                name,
+                expr,
+                no_inherit: false,
+                enforced: None | Some(true),
+            }) => self.add_check(id, name.as_ref(), expr),
+            TableConstraint::ForeignKey(foreign) => self.add_foreign_key(id, foreign),
+            other => Err(SqlError::unsupported(format_args!("the constraint {other}"))),
+        }
+    }
+
+    fn add_key(
+        &mut self,
+        id: Space,
+        kind: Constraint,
+        name: Option<&ast::Ident>,
+        columns: &[ast::IndexColumn],
+    ) -> Result<()> {
+        let mut table = self.table(id);
+        let mut wanted = Wanted::over(&table, columns)?;
+        let is_primary = kind == Constraint::PrimaryKey;
+        let (named_after, suffix) =
+            if is_primary { (&[][..], "pkey") } else { (&wanted.columns[..], "key") };
+        let name = match name {
+            Some(name) => given_name(&table, name)?,
+            None => names::invent(&table, named_after, suffix, |name| {
+                self.is_taken(name) || has_constraint(&table, name)
+            }),
+        };
+        self.check_free(&name)?;
+        if is_primary {
+            if table.primary_key().is_some() {
+                let name = &table.name;
+                let message = format!("multiple primary keys for table \"{name}\" are not allowed");
+                return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+            }
+            // A build that fails later removes the index, and could not undo NOT NULL.
+            wanted.at_once = wanted.columns.iter().any(|&place| !table.columns[place].not_null);
+            wanted.columns.iter().try_for_each(|&place| self.set_not_null(&mut table, place))?;
+        }
+        if is_primary && self.is_new(id) {
+            refuse_if(!wanted.descending.is_empty(), "DESC in a primary key")?;
+            (table.key, table.key_name) = (wanted.columns, name);
+            self.catalog.put_relation(table);
+            return Ok(());
+        }
+        self.add_index(table, name, Wanted { unique: true, constraint: Some(kind), ..wanted })
+    }
+
+    fn add_check(&mut self, id: Space, name: Option<&ast::Ident>, test: &ast::Expr) -> Result<()> {
+        let mut table = self.table(id);
+        limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
+        let expression = stored_text(test, parse_expr)?;
+        let mut check = Check { name: String::new(), expression, zone: self.zone() };
+        bind_check(&self.catalog, self.run.extensions, &table, &check)?;
+        check.expression = stored_text(&unqualified(test), parse_expr)?;
+        let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
+        let named_after = if read.len() == 1 { &read[..] } else { &[] };
+        check.name = constraint_name(&table, name, named_after, "check")?;
+        self.validate_check(&table, &check, !self.is_new(id))?;
+        table.checks.push(check);
+        table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    /// Binds a check, and if asked tests every row against it.
+    pub(super) fn validate_check(&self, table: &Table, check: &Check, on_rows: bool) -> Result<()> {
+        let bound = bind_check(&self.catalog, self.run.extensions, table, check)?;
+        if !on_rows {
+            return Ok(());
+        }
+        let env = self.run.env();
+        self.run.for_each_row(table, |_, row| {
+            if bound.test.eval(row, &env)? != Value::Bool(false) {
+                return Ok(());
+            }
+            let (name, table) = (&check.name, &table.name);
+            let message = format!(
+                "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
+            );
+            Err(SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(name))
+        })
+    }
+
+    pub(super) fn checks_reading(&self, table: &Table, place: usize) -> Result<Vec<Check>> {
+        let mut reading = Vec::new();
+        for check in &table.checks {
+            if bind_check(&self.catalog, self.run.extensions, table, check)?.places.contains(&place) {
+                reading.push(check.clone());
+            }
+        }
+        Ok(reading)
+    }
+
+    fn add_foreign_key(&mut self, id: Space, written: &ast::ForeignKeyConstraint) -> Result<()> {
+        let ast::ForeignKeyConstraint {
+            name,
+            index_name: None,
+            columns,
+            foreign_table,
+            referred_columns,
+            on_delete,
+            on_update,
+            match_kind: None | Some(ast::ConstraintReferenceMatchKind::Simple),
+            characteristics,
+        } = written
+        else {
+            return Err(SqlError::unsupported(format_args!("the constraint {written}")));
+        };
+        check_immediate(characteristics.as_ref())?;
+        let mut table = self.table(id);
+        limits::check(table.foreign_keys.len() + 1, MAX_INDEXES, "a table", "foreign keys")?;
+        let parent = names::table(&self.catalog, foreign_table)?;
+        self.catalog.check(self.run.role, parent.id, &parent.name, Privileges::REFERENCES)?;
+        let own = names::places(&table, columns.iter().map(identifier))?;
+        let referred = names::places(parent, referred_columns.iter().map(identifier))?;
+        let (space, columns) = pair_up(&table, &own, parent, &referred)?;
+        let foreign = ForeignKey {
+            name: constraint_name(&table, name.as_ref(), &own, "fkey")?,
+            columns,
+            parent: parent.id,
+            parent_key: space,
+            on_delete: action(*on_delete)?,
+            on_update: action(*on_update)?,
+        };
+        if !self.is_new(id) {
+            self.run.for_each_row(&table, |_, row| match parent_key(&foreign, row) {
+                Some(key) => require_parent(self.run, &self.catalog, &table, &foreign, &key),
+                None => Ok(()),
+            })?;
+        }
+        table.foreign_keys.push(foreign);
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+}
+
+/// A check without its table's name, which may change.
+fn unqualified(test: &ast::Expr) -> ast::Expr {
+    let mut test = test.clone();
+    let _ = ast::visit_expressions_mut(&mut test, |part| {
+        if let ast::Expr::CompoundIdentifier(parts) = part
+            && let Some(column) = parts.pop()
+        {
+            *part = ast::Expr::Identifier(column);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    test
+}
+
+/// The parent's key or unique index that has the `referred` columns, and the child's places in
+/// its order. No `referred` columns mean the primary key.
+fn pair_up(
+    child: &Table,
+    own: &[usize],
+    parent: &Table,
+    referred: &[usize],
+) -> Result<(Space, Vec<usize>)> {
+    let invalid = |message| SqlError::new(SqlState::INVALID_FOREIGN_KEY, message);
+    let referred = match parent.primary_key() {
+        Some((_, _, primary)) if referred.is_empty() => primary,
+        _ => referred,
+    };
+    let (space, places) = parent.unique_keys_over(referred).next().ok_or_else(|| {
+        let name = &parent.name;
+        invalid(format!("there is no unique constraint matching given keys for table \"{name}\""))
+    })?;
+    if own.len() != referred.len() {
+        return Err(invalid("the numbers of referencing and referenced columns differ".to_owned()));
+    }
+    let pairs = || own.iter().zip(referred);
+    for (&own, &theirs) in pairs() {
+        let (own, theirs) = (&child.columns[own], &parent.columns[theirs]);
+        if !same_keys(own.ty, theirs.ty) {
+            let message = format!(
+                "key columns \"{}\" and \"{}\" are of incompatible types: {} and {}",
+                own.name, theirs.name, own.ty, theirs.ty
+            );
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+    }
+    let paired = |place: &usize| pairs().find(|(_, theirs)| *theirs == place).map(|(own, _)| *own);
+    Ok((space, places.iter().filter_map(paired).collect()))
+}
+
+/// Whether equal values of the two types have equal key bytes.
+fn same_keys(a: Type, b: Type) -> bool {
+    a.base() == b.base() || (a.is_integer() && b.is_integer()) || (a.is_string() && b.is_string())
+}
+
+fn action(written: Option<ast::ReferentialAction>) -> Result<Action> {
+    Ok(match written {
+        None | Some(ast::ReferentialAction::NoAction) => Action::NoAction,
+        Some(ast::ReferentialAction::Restrict) => Action::Restrict,
+        Some(ast::ReferentialAction::Cascade) => Action::Cascade,
+        Some(ast::ReferentialAction::SetNull) => Action::SetNull,
+        Some(other) => return Err(SqlError::unsupported(format_args!("the action {other}"))),
+    })
+}
+
+fn check_immediate(characteristics: Option<&ast::ConstraintCharacteristics>) -> Result<()> {
+    let is_lax = characteristics.is_some_and(|given| {
+        given.deferrable == Some(true)
+            || given.initially == Some(ast::DeferrableInitial::Deferred)
+            || given.enforced == Some(false)
+    });
+    refuse_if(is_lax, "a deferrable or unenforced constraint")
+}
+
+fn has_constraint(table: &Table, name: &str) -> bool {
+    table.key_name == name
+        || table.indexes.iter().any(|index| index.constraint.is_some() && index.name == name)
+        || table.checks.iter().any(|check| check.name == name)
+        || table.foreign_keys.iter().any(|foreign| foreign.name == name)
+}
+
+/// A name that the statement gives to a constraint of `table`.
+pub(super) fn given_name(table: &Table, name: &ast::Ident) -> Result<String> {
+    let name = identifier(name);
+    names::check_new(&name)?;
+    if has_constraint(table, &name) {
+        let message =
+            format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+        return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+    }
+    Ok(name)
+}
+
+fn constraint_name(
+    table: &Table,
+    given: Option<&ast::Ident>,
+    places: &[usize],
+    suffix: &str,
+) -> Result<String> {
+    match given {
+        Some(name) => given_name(table, name),
+        None => Ok(names::invent(table, places, suffix, |name| has_constraint(table, name))),
+    }
+}

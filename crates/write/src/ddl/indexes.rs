@@ -1,0 +1,172 @@
+//! Creating and renaming indexes.
+
+use daybook_catalog::{Constraint, Index, Table};
+use daybook_format::Space;
+use daybook_query::identifier;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast;
+
+use super::backfill::{self, Build};
+use super::{Editor, already_exists};
+use crate::errors::refuse_if;
+use crate::limits::{self, MAX_INDEXES, MAX_KEY_COLUMNS};
+use crate::names;
+
+/// A table of about this many versions, or fewer, is indexed by the statement itself.
+const SMALL_TABLE: u64 = 1000;
+
+/// An index that a statement asks for.
+#[derive(Default)]
+pub(super) struct Wanted {
+    pub columns: Vec<usize>,
+    pub descending: Vec<usize>,
+    pub unique: bool,
+    pub constraint: Option<Constraint>,
+    /// Build it in the statement's transaction, however large the table.
+    pub at_once: bool,
+    /// Build it after the commit, however small the table.
+    pub concurrently: bool,
+}
+
+impl Wanted {
+    pub fn over(table: &Table, written: &[ast::IndexColumn]) -> Result<Self> {
+        limits::check(written.len(), MAX_KEY_COLUMNS, "a key or an index", "columns")?;
+        let (mut columns, mut descending) = (Vec::new(), Vec::new());
+        for column in written {
+            let ast::IndexColumn {
+                column:
+                    ast::OrderByExpr {
+                        expr: ast::Expr::Identifier(name),
+                        options:
+                            ast::OrderByOptions {
+                                sort: sort @ (None | Some(ast::OrderBySort::Asc | ast::OrderBySort::Desc)),
+                                nulls_first: None,
+                            },
+                        with_fill: None,
+                    },
+                operator_class: None,
+            } = column
+            else {
+                return Err(SqlError::unsupported(format_args!("indexing {column}"))
+                    .with_hint("Only plain columns can be indexed."));
+            };
+            if *sort == Some(ast::OrderBySort::Desc) {
+                descending.push(names::place(table, &identifier(name))?);
+            }
+            columns.push(identifier(name));
+        }
+        Ok(Self { columns: names::places(table, columns)?, descending, ..Self::default() })
+    }
+
+    fn is_unfinished(&self, index: &Index) -> bool {
+        !index.valid && index.columns == self.columns && index.unique == self.unique
+    }
+}
+
+impl Editor<'_, '_> {
+    pub(super) fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
+        let ast::CreateIndex {
+            name,
+            table_name,
+            using: None | Some(ast::IndexType::BTree),
+            columns,
+            unique,
+            concurrently,
+            r#async: false,
+            if_not_exists,
+            include,
+            nulls_distinct: None | Some(true),
+            with,
+            predicate: None,
+            index_options,
+            alter_options,
+        } = create
+        else {
+            let kinds = "a partial index, NULLS NOT DISTINCT, or a method other than btree";
+            return Err(SqlError::unsupported(kinds));
+        };
+        let is_plain = with.is_empty() && index_options.is_empty() && alter_options.is_empty();
+        refuse_if(!is_plain || !include.is_empty(), "INCLUDE or an index option")?;
+        if *concurrently && !self.run.alone {
+            let message = "CREATE INDEX CONCURRENTLY cannot run inside a transaction block";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        let table = Table::clone(names::table(&self.catalog, table_name)?);
+        self.require_owner(table.id, &table.name)?;
+        let (unique, concurrently) = (*unique, *concurrently);
+        let wanted = Wanted { unique, concurrently, ..Wanted::over(&table, columns)? };
+        let name = name.as_ref().map(names::bare).transpose()?;
+
+        // The same statement again finishes a build that was interrupted.
+        let is_named = |index: &Index| name.as_ref().is_none_or(|name| *name == index.name);
+        if let Some(index) = table.indexes.iter().find(|i| is_named(i) && wanted.is_unfinished(i)) {
+            let space = index.space;
+            return self.build(table, space, &wanted);
+        }
+        let name = name.unwrap_or_else(|| {
+            names::invent(&table, &wanted.columns, "idx", |name| self.is_taken(name))
+        });
+        if self.is_taken(&name) {
+            return self.skip_if(*if_not_exists, already_exists(&name));
+        }
+        names::check_new(&name)?;
+        self.add_index(table, name, wanted)
+    }
+
+    pub(super) fn add_index(&mut self, mut table: Table, name: String, wanted: Wanted) -> Result<()> {
+        limits::check(table.indexes.len() + 1, MAX_INDEXES, "a table", "indexes")?;
+        let space = self.catalog.new_space();
+        table.indexes.push(Index {
+            space,
+            name,
+            columns: wanted.columns.clone(),
+            descending: wanted.descending.clone(),
+            unique: wanted.unique,
+            constraint: wanted.constraint,
+            valid: false,
+        });
+        self.build(table, space, &wanted)
+    }
+
+    /// Fills an index now, or leaves it for after the commit, and puts its table in the catalog.
+    fn build(&mut self, mut table: Table, space: Space, wanted: &Wanted) -> Result<()> {
+        // Other statements of the transaction may rely on uniqueness, or must fail with it.
+        let at_once = self.is_new(table.id) || wanted.at_once || (wanted.unique && !self.run.alone);
+        let is_small = self.run.txn.estimate(&table.id.range())? <= SMALL_TABLE;
+        if at_once || (is_small && !wanted.concurrently) {
+            if !self.is_new(table.id) {
+                backfill::at_once(self.run, &table, space)?;
+            }
+            table.indexes.iter_mut().for_each(|index| index.valid |= index.space == space);
+        } else {
+            self.follow_up().builds.push(Build { table: table.id, index: space });
+        }
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    pub(super) fn alter_index(
+        &mut self,
+        name: &ast::ObjectName,
+        operation: &ast::AlterIndexOperation,
+    ) -> Result<()> {
+        let ast::AlterIndexOperation::RenameIndex { index_name } = operation;
+        let (old, new) = (names::in_public(name)?, names::bare(index_name)?);
+        let mut table = self.table_with_index(&old).ok_or_else(|| names::no_relation(&old))?;
+        self.require_owner(table.id, &old)?;
+        self.check_free(&new)?;
+        let indexes = table.indexes.iter_mut().map(|index| &mut index.name);
+        for name in indexes.chain([&mut table.key_name]).filter(|name| **name == old) {
+            name.clone_from(&new);
+        }
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
+    /// A copy of the table whose index or key has this name.
+    pub(super) fn table_with_index(&self, name: &str) -> Option<Table> {
+        let keyed = || self.catalog.tables().find(|t| !t.key.is_empty() && t.key_name == name);
+        self.catalog.index(name).map(|(table, _)| table).or_else(keyed).map(|t| Table::clone(t))
+    }
+}

@@ -1,0 +1,199 @@
+//! Statements that change the catalog.
+//!
+//! Each edits a copy of the catalog and writes the difference, in the client's transaction.
+//! Every other transaction has read the schema's version, so none that ran under the old
+//! definitions can commit after the new ones. Nothing here removes a version of any row.
+
+mod alter_table;
+pub(crate) mod backfill;
+mod columns;
+mod constraints;
+mod create_table;
+mod drop;
+mod grants;
+mod indexes;
+mod roles;
+mod truncate;
+mod views;
+
+use std::fmt::Display;
+
+use daybook_catalog::{Catalog, Privileges, Relation, Table, spaces};
+use daybook_format::Space;
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast::{self, Statement};
+
+use crate::errors::denied;
+use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
+use crate::{FollowUp, Outcome, Run, keys, names};
+
+/// The command tag of a statement that this module runs.
+pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
+    use ast::ObjectType as Kind;
+    Some(match statement {
+        Statement::CreateTable(_) => "CREATE TABLE",
+        Statement::CreateIndex(_) => "CREATE INDEX",
+        Statement::CreateView(_) => "CREATE VIEW",
+        Statement::CreateRole(_) => "CREATE ROLE",
+        Statement::AlterTable(_) => "ALTER TABLE",
+        Statement::AlterIndex { .. } => "ALTER INDEX",
+        Statement::AlterView(_) => "ALTER VIEW",
+        Statement::AlterRole { .. } => "ALTER ROLE",
+        Statement::Drop { object_type: Kind::Table, .. } => "DROP TABLE",
+        Statement::Drop { object_type: Kind::Index, .. } => "DROP INDEX",
+        Statement::Drop { object_type: Kind::View, .. } => "DROP VIEW",
+        Statement::Drop { object_type: Kind::Role | Kind::User | Kind::Group, .. } => "DROP ROLE",
+        Statement::Truncate(_) => "TRUNCATE TABLE",
+        Statement::Grant(_) => "GRANT",
+        Statement::Revoke(_) => "REVOKE",
+        Statement::GrantRole(_) => "GRANT ROLE",
+        Statement::RevokeRole(_) => "REVOKE ROLE",
+        _ => return None,
+    })
+}
+
+pub(crate) fn execute(
+    statement: &Statement,
+    command: &'static str,
+    before: &Catalog,
+    run: &mut Run<'_>,
+) -> Result<Outcome> {
+    let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
+    editor.edit(statement)?;
+    keys::write_catalog(editor.run.txn, before, &editor.catalog)?;
+    Ok(editor.outcome)
+}
+
+/// One statement's work in progress.
+struct Editor<'e, 'r> {
+    run: &'e mut Run<'r>,
+    before: &'e Catalog,
+    catalog: Catalog,
+    outcome: Outcome,
+}
+
+impl Editor<'_, '_> {
+    fn edit(&mut self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::CreateTable(create) => self.create_table(create),
+            Statement::CreateIndex(create) => self.create_index(create),
+            Statement::CreateView(create) => self.create_view(create),
+            Statement::CreateRole(create) => self.create_role(create),
+            Statement::AlterTable(alter) => self.alter_table(alter),
+            Statement::AlterIndex { name, operation } => self.alter_index(name, operation),
+            Statement::AlterView(alter) => self.alter_view(alter),
+            Statement::AlterRole { name, operation } => self.alter_role(name, operation),
+            Statement::Drop {
+                object_type,
+                if_exists,
+                names,
+                cascade,
+                restrict: _,
+                purge: false,
+                temporary: false,
+                table: None,
+            } => self.drop_objects(*object_type, names, *if_exists, *cascade),
+            Statement::Truncate(truncate) => self.truncate(truncate),
+            Statement::Grant(grant) => self.grant(grant),
+            Statement::Revoke(revoke) => self.revoke(revoke),
+            Statement::GrantRole(grant) => self.grant_role(grant),
+            Statement::RevokeRole(revoke) => self.revoke_role(revoke),
+            _ => Err(SqlError::unsupported(format_args!("this form of {}", self.outcome.command))),
+        }
+    }
+
+    fn follow_up(&mut self) -> &mut FollowUp {
+        self.outcome.follow_up.get_or_insert_default()
+    }
+
+    /// `IF EXISTS` and `IF NOT EXISTS` turn an error into a notice.
+    fn skip_if(&mut self, tolerated: bool, error: SqlError) -> Result<()> {
+        if !tolerated {
+            return Err(error);
+        }
+        self.outcome.notices.push(format!("{}, skipping", error.message));
+        Ok(())
+    }
+
+    fn require_superuser(&self, action: &str) -> Result<()> {
+        self.run.require_superuser(self.before, action)
+    }
+
+    fn require_owner(&self, id: Space, name: &str) -> Result<()> {
+        if self.catalog.owns(self.run.role, id) {
+            return Ok(());
+        }
+        Err(denied(format!("must be owner of relation {name}")))
+    }
+
+    fn require_create(&self) -> Result<()> {
+        if self.catalog.allows(self.run.role, spaces::PUBLIC_SCHEMA, Privileges::CREATE) {
+            return Ok(());
+        }
+        Err(denied("permission denied for schema public"))
+    }
+
+    /// Tables, views and indexes share their names.
+    fn is_taken(&self, name: &str) -> bool {
+        let has_index = |table: &Table| {
+            table.key_name == name || table.indexes.iter().any(|index| index.name == name)
+        };
+        self.catalog.relation(name).is_some() || self.catalog.tables().any(|t| has_index(t))
+    }
+
+    fn check_free(&self, name: &str) -> Result<()> {
+        names::check_new(name)?;
+        if self.is_taken(name) { Err(already_exists(name)) } else { Ok(()) }
+    }
+
+    /// The id of a new table or view, which the current role owns.
+    fn new_relation(&mut self, name: &str) -> Result<Space> {
+        self.check_free(name)?;
+        let count = self.catalog.relations().count() + 1;
+        limits::check(count, MAX_RELATIONS, "a cluster", "tables and views")?;
+        let id = self.catalog.new_space();
+        self.catalog.access_mut(id).owner = self.run.role;
+        Ok(id)
+    }
+
+    fn rename_relation(&mut self, relation: &Relation, new: &ast::ObjectName) -> Result<()> {
+        let name = names::bare(new)?;
+        self.check_free(&name)?;
+        let mut relation = relation.clone();
+        relation.rename(name);
+        self.catalog.put_relation(relation);
+        Ok(())
+    }
+
+    fn zone(&self) -> String {
+        self.run.context.settings.zone.name().to_owned()
+    }
+
+    /// A copy of a table, to edit and put back.
+    fn table(&self, id: Space) -> Table {
+        Table::clone(self.catalog.table_by_id(id).expect("the statement has not dropped the table"))
+    }
+
+    /// Whether this statement made the table, which then has no rows.
+    fn is_new(&self, id: Space) -> bool {
+        self.before.relation_by_id(id).is_none()
+    }
+}
+
+fn already_exists(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
+/// The text to store for a syntax tree, which `parse` must turn back into the same tree.
+fn stored_text<T: Display + PartialEq>(
+    tree: &T,
+    parse: impl FnOnce(&str) -> Result<T>,
+) -> Result<String> {
+    let text = tree.to_string();
+    limits::check(text.len(), MAX_DEFINITION_BYTES, "a definition", "bytes")?;
+    if parse(&text).ok().as_ref() != Some(tree) {
+        return Err(SqlError::unsupported(format_args!("storing the definition {text}"))
+            .with_hint("Write its string constants with dollar quotes, and add parentheses."));
+    }
+    Ok(text)
+}

@@ -1,0 +1,258 @@
+//! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
+
+use daybook_catalog::{Catalog, Role, RoleId, Verifier};
+use daybook_query::identifier;
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast;
+
+use super::Editor;
+use crate::errors::{denied, refuse_if};
+use crate::limits::{self, MAX_PASSWORD_BYTES, MAX_ROLES};
+use crate::names;
+
+const RESERVED: [&str; 5] =
+    ["public", "none", "current_role", "current_user", "session_user"];
+
+impl Editor<'_, '_> {
+    pub(super) fn create_role(&mut self, create: &ast::CreateRole) -> Result<()> {
+        let ast::CreateRole {
+            keyword: _,
+            names: written,
+            if_not_exists,
+            login,
+            inherit,
+            bypassrls,
+            password,
+            superuser,
+            create_db,
+            create_role,
+            replication,
+            connection_limit,
+            valid_until,
+            in_role,
+            in_group,
+            role: members,
+            user: users,
+            admin,
+            authorization_owner: None,
+        } = create
+        else {
+            return Err(SqlError::unsupported("CREATE ROLE ... AUTHORIZATION"));
+        };
+        self.require_superuser("create a role")?;
+        refuse_if(!admin.is_empty(), "the ADMIN option")?;
+        let [name] = written.as_slice() else {
+            return Err(SqlError::syntax("CREATE ROLE takes one name"));
+        };
+        let name = names::bare(name)?;
+        names::check_new(&name)?;
+        if RESERVED.contains(&name.as_str()) || name.starts_with("pg_") {
+            let message = format!("role name \"{name}\" is reserved");
+            return Err(SqlError::new(SqlState::RESERVED_NAME, message));
+        }
+        if self.catalog.role_named(&name).is_some() {
+            let message = format!("role \"{name}\" already exists");
+            return self.skip_if(*if_not_exists, SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        limits::check(self.catalog.roles().count() + 1, MAX_ROLES, "a cluster", "roles")?;
+
+        use ast::RoleOption as O;
+        let options = [
+            login.map(O::Login),
+            inherit.map(O::Inherit),
+            bypassrls.map(O::BypassRLS),
+            password.clone().map(O::Password),
+            superuser.map(O::SuperUser),
+            create_db.map(O::CreateDB),
+            create_role.map(O::CreateRole),
+            replication.map(O::Replication),
+            connection_limit.clone().map(O::ConnectionLimit),
+            valid_until.clone().map(O::ValidUntil),
+        ];
+        let id = self.catalog.new_role_id();
+        let mut role = Role::new(id, name);
+        options.iter().flatten().try_for_each(|option| self.set_option(&mut role, option))?;
+        self.catalog.put_role(role);
+        for group in in_role.iter().chain(in_group) {
+            self.join(id, self.role(group)?.id)?;
+        }
+        for member in members.iter().chain(users) {
+            self.join(self.role(member)?.id, id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn alter_role(
+        &mut self,
+        name: &ast::Ident,
+        operation: &ast::AlterRoleOperation,
+    ) -> Result<()> {
+        let options = match operation {
+            ast::AlterRoleOperation::WithOptions { options } => options,
+            ast::AlterRoleOperation::RenameRole { .. } => {
+                return Err(SqlError::unsupported("renaming a role")
+                    .with_detail("Past entries name their actor by the role's name."));
+            }
+            _ => return Err(SqlError::unsupported("this form of ALTER ROLE")),
+        };
+        let mut role = self.role(name)?.clone();
+        let only_password = options.iter().all(|o| matches!(o, ast::RoleOption::Password(_)));
+        if !(only_password && role.id == self.run.role) {
+            self.require_superuser("alter a role, except for its own password")?;
+        }
+        options.iter().try_for_each(|option| self.set_option(&mut role, option))?;
+        let is_whole = role.login && role.superuser && role.sealed_verifier.is_some();
+        if role.id == RoleId::ADMINISTRATOR && !is_whole {
+            return Err(denied("the administrator must keep LOGIN, SUPERUSER and a password"));
+        }
+        self.catalog.put_role(role);
+        self.follow_up().everywhere = true;
+        Ok(())
+    }
+
+    fn set_option(&self, role: &mut Role, option: &ast::RoleOption) -> Result<()> {
+        use ast::RoleOption as O;
+        match option {
+            O::Login(login) => role.login = *login,
+            O::SuperUser(superuser) => role.superuser = *superuser,
+            O::Password(password) => {
+                let key = &self.run.writer.key;
+                role.sealed_verifier = verifier(password)?.map(|new| key.seal(&role.name, &new));
+            }
+            // Every role is like this already.
+            O::Inherit(true)
+            | O::BypassRLS(false)
+            | O::CreateDB(false)
+            | O::CreateRole(false)
+            | O::Replication(false) => {}
+            other => return Err(SqlError::unsupported(format_args!("the role option {other}"))),
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_role(&mut self, name: &ast::ObjectName, if_exists: bool) -> Result<()> {
+        self.require_superuser("drop a role")?;
+        let name = names::bare(name)?;
+        let Some(id) = self.catalog.role_named(&name).map(|role| role.id) else {
+            return self.skip_if(if_exists, no_role(&name));
+        };
+        if id == self.run.role || id == RoleId::ADMINISTRATOR {
+            let message = "the current user and the administrator cannot be dropped";
+            return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
+        }
+        if let Some(owned) = self.catalog.relations().find(|r| self.catalog.owner(r.id()) == id) {
+            let message =
+                format!("role \"{name}\" cannot be dropped because some objects depend on it");
+            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .with_detail(format!("owner of {}", owned.name())));
+        }
+        forget(&mut self.catalog, id);
+        self.follow_up().everywhere = true;
+        Ok(())
+    }
+
+    pub(super) fn grant_role(&mut self, grant: &ast::GrantRole) -> Result<()> {
+        let ast::GrantRole { roles, grantees, options, granted_by } = grant;
+        refuse_if(!options.is_empty() || granted_by.is_some(), "an option on a membership")?;
+        for (member, group) in self.memberships(roles, grantees)? {
+            self.join(member, group)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn revoke_role(&mut self, revoke: &ast::RevokeRole) -> Result<()> {
+        // Only superusers grant memberships, so CASCADE has nothing to follow.
+        let ast::RevokeRole { option_for, roles, grantees, granted_by, cascade: _ } = revoke;
+        refuse_if(option_for.is_some() || granted_by.is_some(), "an option on a membership")?;
+        for (member, group) in self.memberships(roles, grantees)? {
+            edit(&mut self.catalog, member, |member| member.member_of.remove(&group));
+        }
+        self.follow_up().everywhere = true;
+        Ok(())
+    }
+
+    /// Every pair of member and group that a statement names.
+    fn memberships(
+        &self,
+        groups: &[ast::Ident],
+        members: &[ast::Grantee],
+    ) -> Result<Vec<(RoleId, RoleId)>> {
+        self.require_superuser("grant or revoke a membership")?;
+        let mut pairs = Vec::new();
+        for member in members {
+            let member = self.grantee(member)?;
+            if member == RoleId::PUBLIC {
+                return Err(no_role("public"));
+            }
+            for group in groups {
+                pairs.push((member, self.role(group)?.id));
+            }
+        }
+        Ok(pairs)
+    }
+
+    fn join(&mut self, member: RoleId, group: RoleId) -> Result<()> {
+        if self.catalog.inherits(group, member) {
+            let message = "a role cannot be a member of itself, directly or through others";
+            return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+        }
+        edit(&mut self.catalog, member, |member| member.member_of.insert(group));
+        Ok(())
+    }
+
+    pub(super) fn role(&self, name: &ast::Ident) -> Result<&Role> {
+        let written = identifier(name);
+        let found = match (written.as_str(), name.quote_style) {
+            ("current_user" | "current_role" | "session_user", None) => {
+                self.catalog.role(self.run.role)
+            }
+            _ => self.catalog.role_named(&written),
+        };
+        found.ok_or_else(|| no_role(&written))
+    }
+}
+
+fn no_role(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
+}
+
+fn edit(catalog: &mut Catalog, id: RoleId, change: impl FnOnce(&mut Role) -> bool) {
+    if let Some(mut role) = catalog.role(id).cloned()
+        && change(&mut role)
+    {
+        catalog.put_role(role);
+    }
+}
+
+/// Removes a role with its grants and memberships. The administrator gets its dropped tables.
+fn forget(catalog: &mut Catalog, id: RoleId) {
+    catalog.remove_role(id);
+    let members = catalog.roles().filter(|role| role.member_of.contains(&id));
+    for member in members.map(|role| role.id).collect::<Vec<_>>() {
+        edit(catalog, member, |member| member.member_of.remove(&id));
+    }
+    let naming = catalog.accesses().filter(|(_, a)| a.owner == id || a.grants.contains_key(&id));
+    for relation in naming.map(|(relation, _)| relation).collect::<Vec<_>>() {
+        let access = catalog.access_mut(relation);
+        access.grants.remove(&id);
+        if access.owner == id {
+            access.owner = RoleId::ADMINISTRATOR;
+        }
+    }
+}
+
+/// No error here quotes the password.
+fn verifier(password: &ast::Password) -> Result<Option<Verifier>> {
+    let text = match password {
+        ast::Password::NullPassword => return Ok(None),
+        ast::Password::Password(ast::Expr::Value(literal)) => literal.clone().into_string(),
+        ast::Password::Password(_) => None,
+    };
+    let text = text.ok_or_else(|| SqlError::syntax("a password must be a quoted string"))?;
+    limits::check(text.len(), MAX_PASSWORD_BYTES, "a password", "bytes")?;
+    let is_md5 = text.strip_prefix("md5").is_some_and(|hash| {
+        hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
+    });
+    refuse_if(is_md5, "an MD5 password hash")?;
+    Ok((!text.is_empty()).then(|| Verifier::parse(&text).unwrap_or_else(|| Verifier::new(&text))))
+}

@@ -1,0 +1,152 @@
+//! Where a column's new value comes from, and `SET` lists.
+
+use daybook_catalog::{Column, Identity, Table};
+use daybook_query::{Env, Expr, TableSlots};
+use daybook_value::{Result, SqlError, SqlState, Value};
+use sqlparser::ast;
+
+use super::staging::Staging;
+use super::{Scope, bind_default, columns_of, is_brief};
+use crate::{Run, names};
+
+#[derive(Clone)]
+pub(super) enum Fill {
+    Null,
+    /// Already cast to the column's type.
+    Expr(Expr),
+    Identity(Identity),
+}
+
+impl Fill {
+    pub fn default_of(column: &Column, scope: &Scope<'_, '_>) -> Result<Self> {
+        Ok(match column.identity {
+            Some(identity) => Self::Identity(identity),
+            None => bind_default(scope.catalog, scope.extensions, column)?.map_or(Self::Null, Self::Expr),
+        })
+    }
+
+    pub fn as_expr(&self) -> Option<&Expr> {
+        if let Self::Expr(expr) = self { Some(expr) } else { None }
+    }
+
+    pub fn is_brief(&self) -> bool {
+        !matches!(self, Self::Identity(_)) && self.as_expr().is_none_or(is_brief)
+    }
+
+    #[inline]
+    pub fn eval(
+        &self,
+        place: usize,
+        row: &[Value],
+        (run, env): (&Run<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<Value> {
+        match self {
+            Self::Null => Ok(Value::Null),
+            Self::Expr(expr) => expr.eval(row, env),
+            Self::Identity(identity) => {
+                let column = &staging.table().columns[place];
+                staging.counters.draw(run, staging.catalog, column, *identity)
+            }
+        }
+    }
+}
+
+/// The parser reads the keyword `DEFAULT` as a name.
+pub(super) fn is_default(written: &ast::Expr) -> bool {
+    matches!(written, ast::Expr::Identifier(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+/// Refuses a value for a column that is `GENERATED ALWAYS`.
+pub(super) fn check_assignable(column: &Column) -> Result<()> {
+    if column.identity.is_some_and(|identity| identity.always) {
+        let message = format!("column \"{}\" can only be given DEFAULT", column.name);
+        return Err(SqlError::new(SqlState::GENERATED_ALWAYS, message)
+            .with_hint("An INSERT may override it with OVERRIDING SYSTEM VALUE."));
+    }
+    Ok(())
+}
+
+/// A `SET` list, in order of place.
+pub(super) struct Assignments {
+    pub places: Vec<usize>,
+    pub fills: Vec<Fill>,
+    slots: TableSlots,
+}
+
+impl Assignments {
+    pub fn bind(
+        written: &[ast::Assignment],
+        (table, slots): (&Table, TableSlots),
+        scope: &mut Scope<'_, '_>,
+    ) -> Result<Self> {
+        let mut bound = std::collections::BTreeMap::new();
+        for assignment in written {
+            for (name, value) in pairs(assignment)? {
+                let place = names::place(table, &names::bare(name)?)?;
+                let column = &table.columns[place];
+                let fill = if is_default(value) {
+                    Fill::default_of(column, scope)?
+                } else {
+                    check_assignable(column)?;
+                    Fill::Expr(scope.binder.expr_as(value, column.ty)?)
+                };
+                if bound.insert(place, fill).is_some() {
+                    let message = format!("multiple assignments to same column \"{}\"", column.name);
+                    return Err(SqlError::syntax(message));
+                }
+            }
+        }
+        let (places, fills) = bound.into_iter().unzip();
+        Ok(Self { places, fills, slots })
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.fills.iter().filter_map(Fill::as_expr)
+    }
+
+    /// `old`, a row of slots, with the assignments made.
+    #[inline]
+    pub fn apply(
+        &self,
+        old: &[Value],
+        context: (&Run<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<Vec<Value>> {
+        let mut new = old.to_vec();
+        for (&place, fill) in self.places.iter().zip(&self.fills) {
+            new[self.slots.column(place).0] = fill.eval(place, old, context, staging)?;
+        }
+        Ok(new)
+    }
+
+    /// Updates the whole row at `key`, whose slots are `old`, and returns the new slots.
+    pub fn stage(
+        &self,
+        key: &[u8],
+        old: &[Value],
+        (run, env): (&Run<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<Vec<Value>> {
+        let (mut new, columns) = (self.apply(old, (run, env), staging)?, columns_of(self.slots));
+        staging.test(run, env, &new[columns.clone()])?;
+        staging.update(key, &old[columns.clone()], &new[columns])?;
+        staging.report(run, env, &mut new)?;
+        Ok(new)
+    }
+}
+
+/// `a = 1`, or `(a, b) = (1, 2)`.
+fn pairs(assignment: &ast::Assignment) -> Result<Vec<(&ast::ObjectName, &ast::Expr)>> {
+    match (&assignment.target, &assignment.value) {
+        (ast::AssignmentTarget::ColumnName(name), value) => Ok(vec![(name, value)]),
+        (ast::AssignmentTarget::Tuple(names), ast::Expr::Tuple(values)) => {
+            if names.len() != values.len() {
+                return Err(SqlError::syntax("number of columns does not match number of values"));
+            }
+            Ok(names.iter().zip(values).collect())
+        }
+        _ => Err(SqlError::unsupported("assigning a list of columns anything but a list of values")),
+    }
+}

@@ -1,0 +1,71 @@
+//! Rows in bulk, for `COPY`.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Privileges};
+use daybook_query::{Binder, Extensions, OutputColumn, identifier};
+use daybook_value::{Result, SqlError, Value};
+use sqlparser::ast;
+
+use super::Scope;
+use super::insert::Layout;
+use super::rules::Rules;
+use super::staging::Staging;
+use crate::{Run, names};
+
+/// Inserts rows that already have their columns' types. Like a [`crate::Plan`], it may only run in
+/// a transaction that sees its catalog, and it may block its thread.
+pub struct Loader {
+    catalog: Arc<Catalog>,
+    rules: Rules,
+    layout: Layout,
+    columns: Vec<OutputColumn>,
+}
+
+impl Loader {
+    /// No `columns` mean all of them. As in PostgreSQL, they may include identity columns.
+    pub fn new(
+        table: &ast::ObjectName,
+        columns: &[ast::Ident],
+        catalog: &Arc<Catalog>,
+        extensions: &dyn Extensions,
+    ) -> Result<Self> {
+        let binder = &mut Binder::new(catalog, extensions, Vec::new());
+        let scope = Scope { catalog, extensions, binder };
+        let rules = scope.rules(table)?;
+        let table = &rules.table;
+        let mut given = names::places(table, columns.iter().map(identifier))?;
+        if given.is_empty() {
+            given.extend(0..table.columns.len());
+        }
+        let columns = given.iter().map(|&place| &table.columns[place]);
+        let columns = columns.map(|c| OutputColumn { name: c.name.clone(), ty: c.ty }).collect();
+        let layout = Layout::new(table, given, &scope)?;
+        Ok(Self { catalog: Arc::clone(catalog), rules, layout, columns })
+    }
+
+    pub fn columns(&self) -> &[OutputColumn] {
+        &self.columns
+    }
+
+    /// Inserts one batch, and counts it. Foreign keys must hold at the batch's end. With no rows,
+    /// it only checks the privilege.
+    pub fn load(&self, run: &mut Run<'_>, rows: impl IntoIterator<Item = Vec<Value>>) -> Result<u64> {
+        let table = &self.rules.table;
+        self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
+        let mut staging = Staging::new(&self.catalog, &self.rules, None);
+        let (env, mut row) = (run.env(), vec![Value::Null; table.columns.len()]);
+        for values in rows {
+            if values.len() != self.layout.given.len() {
+                return Err(SqlError::internal("a loaded row has the wrong number of values"));
+            }
+            values.into_iter().zip(&self.layout.given).for_each(|(value, &place)| row[place] = value);
+            self.layout.complete(&mut row, (run, &env), &mut staging)?;
+            staging.insert(run, &row)?;
+            staging.report(run, &env, &mut row)?;
+        }
+        drop(env);
+        staging.write(run)?;
+        Ok(staging.into_results().0)
+    }
+}

@@ -1,0 +1,177 @@
+//! `INSERT`, `UPDATE`, `DELETE` and `COPY`.
+//!
+//! A statement first works out all its changes against the state before it (`staging`), then
+//! writes them, then follows foreign keys (`foreign`). So it never meets its own rows, and a
+//! uniqueness or reference that holds at its end is enough.
+
+mod assignments;
+mod conflict;
+mod delete;
+mod foreign;
+mod insert;
+mod loader;
+mod point;
+mod rebase;
+mod returning;
+mod rules;
+mod staging;
+mod update;
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Privileges, Table};
+use daybook_query::{Binder, Expr, Extensions, TableSlots, identifier};
+use daybook_value::{Result, SqlError};
+use sqlparser::ast::{self, Statement};
+
+pub(crate) use foreign::{parent_key, require_parent};
+pub use loader::Loader;
+pub use returning::Stamp;
+pub(crate) use rules::{bind_check, bind_default};
+
+use self::returning::Returning;
+use self::rules::Rules;
+use self::staging::Staging;
+use crate::{Outcome, Run, names};
+
+/// A bound `INSERT`, `UPDATE` or `DELETE`.
+pub(crate) struct Dml {
+    rules: Rules,
+    returning: Returning,
+    /// What the statement needs on its table.
+    privileges: Privileges,
+    is_direct: bool,
+    verb: Verb,
+}
+
+enum Verb {
+    Insert(Box<insert::Insert>),
+    Update(Box<update::Update>),
+    Delete(Box<delete::Delete>),
+}
+
+/// What binding any of them needs.
+struct Scope<'s, 'b> {
+    catalog: &'s Catalog,
+    extensions: &'s dyn Extensions,
+    binder: &'s mut Binder<'b>,
+}
+
+impl Dml {
+    pub fn bind(
+        statement: &Statement,
+        catalog: &Catalog,
+        extensions: &dyn Extensions,
+        binder: &mut Binder<'_>,
+    ) -> Result<Self> {
+        let scope = &mut Scope { catalog, extensions, binder };
+        let mut dml = match statement {
+            Statement::Insert(insert) => insert::bind(insert, scope),
+            Statement::Update(update) => update::bind(update, scope),
+            Statement::Delete(delete) => delete::bind(delete, scope),
+            _ => Err(SqlError::unsupported("this statement")),
+        }?;
+        if dml.returning.exprs().any(|expr| reads_table(expr, dml.returning.slots)) {
+            dml.privileges |= Privileges::SELECT;
+        }
+        dml.is_direct &= dml.returning.exprs().all(is_brief);
+        Ok(dml)
+    }
+
+    pub fn returning(&self) -> &Returning {
+        &self.returning
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.is_direct
+    }
+
+    pub fn execute(&self, catalog: &Catalog, run: &mut Run<'_>) -> Result<Outcome> {
+        let table = &self.rules.table;
+        catalog.check(run.role, table.id, &table.name, self.privileges)?;
+        let mut staging = Staging::new(catalog, &self.rules, Some(&self.returning));
+        let command = match &self.verb {
+            Verb::Insert(insert) => insert.stage(run, &mut staging).map(|()| "INSERT 0"),
+            Verb::Update(update) => update.stage(run, &mut staging).map(|()| "UPDATE"),
+            Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
+        }?;
+        staging.write(run)?;
+        let (count, rows) = staging.into_results();
+        Ok(Outcome { command, count: Some(count), rows, notices: Vec::new(), follow_up: None })
+    }
+}
+
+impl Scope<'_, '_> {
+    fn rules(&self, name: &ast::ObjectName) -> Result<Rules> {
+        let table = names::relation(self.catalog, name)?.as_table();
+        let table = table.ok_or_else(|| SqlError::unsupported("writing through a view"))?;
+        Rules::new(self.catalog, self.extensions, table)
+    }
+
+    /// Puts the table of an `UPDATE` or a `DELETE` in scope.
+    fn add_target(&mut self, target: &ast::TableWithJoins) -> Result<(Rules, TableSlots)> {
+        let refusal = || SqlError::unsupported(format_args!("writing to {target}"));
+        // No table inherits from another, so ONLY is always so.
+        let ast::TableFactor::Table {
+            name,
+            alias,
+            args: None,
+            with_hints,
+            version: None,
+            with_ordinality: false,
+            partitions,
+            json_path: None,
+            sample: None,
+            index_directives,
+            inheritance: _,
+        } = &target.relation
+        else {
+            return Err(refusal());
+        };
+        let is_plain = target.joins.is_empty()
+            && alias.as_ref().is_none_or(|alias| alias.columns.is_empty() && alias.at.is_none())
+            && (with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty());
+        if !is_plain {
+            return Err(refusal());
+        }
+        let rules = self.rules(name)?;
+        let slots = self.add_table(&rules.table, alias.as_ref().map(|alias| &alias.name))?;
+        Ok((rules, slots))
+    }
+
+    fn add_table(&mut self, table: &Arc<Table>, alias: Option<&ast::Ident>) -> Result<TableSlots> {
+        self.binder.add_table(table, &alias.map_or_else(|| table.name.clone(), identifier))
+    }
+}
+
+/// Whether an expression takes a short time that is known in advance.
+fn is_brief(expr: &Expr) -> bool {
+    !expr.has_subquery() && !expr.is_volatile()
+}
+
+/// Whether an expression reads a column of the table, hidden ones included.
+fn reads_table(expr: &Expr, slots: TableSlots) -> bool {
+    let first = slots.column(0).0;
+    expr.slots().into_iter().any(|slot| (first..first + slots.width()).contains(&slot.0))
+}
+
+/// Where the table's own columns are in a row of slots.
+fn columns_of(slots: TableSlots) -> std::ops::Range<usize> {
+    slots.column(0).0..slots.position().0
+}
+
+/// Whether a query is its body, with no clause but perhaps `WITH`.
+pub(crate) fn has_only_with(query: &ast::Query) -> bool {
+    matches!(query, ast::Query {
+        with: _,
+        body: _,
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        locks,
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators,
+    } if locks.is_empty() && pipe_operators.is_empty())
+}

@@ -1,0 +1,217 @@
+//! A table's constraints, bound, and the errors for breaking them.
+//!
+//! An error shows a row's values only to a role that may read the table.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Check, Column, ForeignKey, Privileges, Table};
+use daybook_format::Space;
+use daybook_query::{Binder, Env, Expr, Extensions, parse_expr};
+use daybook_value::{Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text};
+
+use crate::errors::refuse_if;
+use crate::{Run, names};
+
+/// The most of one value that an error shows.
+const SHOWN_BYTES: usize = 64;
+
+pub(super) struct Rules {
+    pub table: Arc<Table>,
+    /// In the order of [`Table::checks`].
+    pub checks: Vec<BoundCheck>,
+    /// The foreign keys that point at this table.
+    pub referrers: Vec<Referrer>,
+}
+
+pub(crate) struct BoundCheck {
+    /// Its slots are places.
+    pub test: Expr,
+    pub places: Vec<usize>,
+    /// Whether its verdict on a row can never change.
+    is_immutable: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Referrer {
+    pub child: Arc<Table>,
+    pub foreign: ForeignKey,
+}
+
+impl BoundCheck {
+    /// Whether a row that passed may fail once `assigned` places change.
+    pub fn is_affected_by(&self, assigned: &[usize]) -> bool {
+        !self.is_immutable || self.places.iter().any(|place| assigned.contains(place))
+    }
+}
+
+pub(crate) fn bind_check(
+    catalog: &Catalog,
+    extensions: &dyn Extensions,
+    table: &Table,
+    check: &Check,
+) -> Result<BoundCheck> {
+    let mut binder = Binder::new(catalog, extensions, Vec::new());
+    let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
+    let test = in_zone(binder.condition(&parse_expr(&check.expression)?)?, &check.zone)?;
+    check_stands_alone(binder, &test, "a check constraint")?;
+    let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
+    let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
+    Ok(BoundCheck { is_immutable: test.dependence() == Dependence::Immutable, test, places })
+}
+
+pub(crate) fn bind_default(
+    catalog: &Catalog,
+    extensions: &dyn Extensions,
+    column: &Column,
+) -> Result<Option<Expr>> {
+    let Some(text) = &column.default else { return Ok(None) };
+    let mut binder = Binder::new(catalog, extensions, Vec::new());
+    let default = in_zone(binder.expr_as(&parse_expr(text)?, column.ty)?, &column.default_zone)?;
+    check_stands_alone(binder, &default, "a default")?;
+    Ok(Some(default))
+}
+
+/// Fixes the constants that depend on a time zone, so that no writer's own zone can move them.
+fn in_zone(mut expr: Expr, zone: &str) -> Result<Expr> {
+    let settings = Context { zone: TimeZone::parse(zone)?, ..Context::default() };
+    expr.replace(&mut |term| {
+        let Expr::Cast { cast, input } = term else { return None };
+        let constant = input.as_const().filter(|_| cast.from == Type::Unknown)?;
+        let fixed = cast.apply(constant.clone(), &settings).ok()?;
+        (cast.dependence_for(constant) == Dependence::Settings).then(|| Expr::constant(fixed))
+    });
+    Ok(expr)
+}
+
+fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()> {
+    let is_dependent = expr.has_subquery() || !binder.finish()?.parameters.is_empty();
+    refuse_if(is_dependent, &format!("a subquery or a parameter in {what}"))
+}
+
+impl Rules {
+    pub fn new(catalog: &Catalog, extensions: &dyn Extensions, table: &Arc<Table>) -> Result<Self> {
+        let checks = table.checks.iter().map(|check| bind_check(catalog, extensions, table, check));
+        let referrers = catalog.references_to(table.id).map(|(child, foreign)| Referrer {
+            child: Arc::clone(child),
+            foreign: foreign.clone(),
+        });
+        Ok(Self {
+            table: Arc::clone(table),
+            checks: checks.collect::<Result<_>>()?,
+            referrers: referrers.collect(),
+        })
+    }
+
+    /// Tests `NOT NULL` and the checks: all of them, or those that an update of `assigned` places
+    /// could break. The other places of `row` are then not looked at.
+    #[inline]
+    pub fn test(&self, row: &[Value], assigned: Option<&[usize]>, env: &Env<'_>) -> Result<(), Broken> {
+        let is_null = |&place: &usize| row[place].is_null() && self.table.columns[place].not_null;
+        let null = match assigned {
+            Some(assigned) => assigned.iter().copied().find(is_null),
+            None => (0..self.table.columns.len()).find(is_null),
+        };
+        if let Some(place) = null {
+            return Err(Broken::NotNull(place));
+        }
+        for (number, check) in self.checks.iter().enumerate() {
+            if assigned.is_none_or(|assigned| check.is_affected_by(assigned)) {
+                match check.test.eval(row, env) {
+                    Ok(Value::Bool(false)) => return Err(Broken::Check(number)),
+                    Ok(_) => {}
+                    Err(error) => return Err(Broken::Failed(number, error)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a change of these places may have to look for children, which has no bound.
+    pub fn is_referred_to(&self, places: &[usize]) -> bool {
+        let mut referred = self.referrers.iter().flat_map(|referrer| referrer.referred(&self.table));
+        referred.any(|place| places.contains(place))
+    }
+}
+
+impl Referrer {
+    /// The parent's places that it points at.
+    pub fn referred<'t>(&self, parent: &'t Table) -> &'t [usize] {
+        parent.places_of(self.foreign.parent_key).expect("a foreign key outlives no key")
+    }
+}
+
+/// A rule that a row does not meet.
+pub(super) enum Broken {
+    NotNull(usize),
+    Check(usize),
+    /// The check could not be evaluated.
+    Failed(usize, SqlError),
+}
+
+impl Broken {
+    #[cold]
+    pub fn into_error(self, run: &Run<'_>, catalog: &Catalog, table: &Table, row: &[Value]) -> SqlError {
+        let (name, may_read) = (&table.name, catalog.allows(run.role, table.id, Privileges::SELECT));
+        let error = match self {
+            Self::NotNull(place) => {
+                let column = &table.columns[place].name;
+                let message = format!(
+                    "null value in column \"{column}\" of relation \"{name}\" violates not-null \
+                     constraint"
+                );
+                SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_column(column)
+            }
+            Self::Check(number) => {
+                let check = &table.checks[number].name;
+                let message =
+                    format!("new row for relation \"{name}\" violates check constraint \"{check}\"");
+                SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(check)
+            }
+            Self::Failed(_, error) if may_read => return error,
+            // The evaluator's message may quote a value.
+            Self::Failed(number, error) => {
+                let check = &table.checks[number].name;
+                SqlError::new(error.code, format!("check constraint \"{check}\" failed to evaluate"))
+            }
+        }
+        .with_table(name);
+        if !may_read {
+            return error;
+        }
+        let values = (0..table.columns.len()).map(|place| show(run, table, place, &row[place]));
+        error.with_detail(format!("Failing row contains ({}).", Vec::from_iter(values).join(", ")))
+    }
+}
+
+/// Adds the detail "Key (a, b)=(1, 2) `predicate`." for an encoded key over `places`.
+#[cold]
+pub(super) fn with_key(
+    error: SqlError,
+    (run, catalog): (&Run<'_>, &Catalog),
+    (table, places): (&Table, &[usize]),
+    key: &[u8],
+    predicate: &str,
+) -> SqlError {
+    let mut parts = &key[Space::PREFIX_BYTES..];
+    let shown = places.iter().map(|&place| {
+        key::take(&mut parts, table.columns[place].ty).map(|value| show(run, table, place, &value))
+    });
+    match shown.collect::<Result<Vec<_>>>() {
+        Ok(values) if catalog.allows(run.role, table.id, Privileges::SELECT) => {
+            let (names, values) = (names::column_names(table, places).join(", "), values.join(", "));
+            error.with_detail(format!("Key ({names})=({values}) {predicate}."))
+        }
+        _ => error,
+    }
+}
+
+fn show(run: &Run<'_>, table: &Table, place: usize, value: &Value) -> String {
+    if value.is_null() {
+        return "null".to_owned();
+    }
+    let shown = text::to_string(table.columns[place].ty, value, run.context.settings);
+    match shown.floor_char_boundary(SHOWN_BYTES) {
+        end if end < shown.len() => format!("{}...", &shown[..end]),
+        _ => shown,
+    }
+}

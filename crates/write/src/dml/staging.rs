@@ -1,0 +1,281 @@
+//! One statement's changes to one table, from rows to keys, before any is written.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use daybook_catalog::{Catalog, Index, Table};
+use daybook_format::{MAX_BODY_BYTES, Space, Step};
+use daybook_projection::TooLarge;
+use daybook_query::Env;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState, Value};
+use smallvec::SmallVec;
+
+use super::foreign::{self, References};
+use super::returning::Returning;
+use super::rules::{Rules, with_key};
+use crate::Run;
+use crate::errors::{too_large, write_error};
+use crate::identity::OwnCounters;
+use crate::limits::{self, MAX_KEY_BYTES, MAX_ROW_BYTES};
+
+/// Most keys and cells fit, so that a key or a row is allocated once.
+pub(super) const KEY_CAPACITY: usize = 48;
+pub(super) const CELL_CAPACITY: usize = 24;
+
+/// About what an entry spends on a write besides its key and value.
+const FRAME_BYTES: usize = 8;
+
+pub(super) struct Staging<'s> {
+    pub catalog: &'s Catalog,
+    pub rules: &'s Rules,
+    pub counters: OwnCounters,
+    returning: Option<&'s Returning>,
+    writes: SmallVec<[Staged; 2]>,
+    /// Of `writes`. It stops a statement that no entry could hold.
+    bytes: usize,
+    references: References,
+    count: u64,
+    returned: Vec<Vec<Value>>,
+    returned_bytes: usize,
+}
+
+struct Staged {
+    kind: Kind,
+    key: Vec<u8>,
+    value: Vec<u8>,
+}
+
+enum Kind {
+    Remove,
+    /// The entry of an index that is being built, which may not be there yet.
+    RemoveUnbuilt,
+    /// A key that no other row can have.
+    Add,
+    /// A key that must be absent.
+    AddUnique,
+    Replace(Option<Vec<Step>>),
+}
+
+impl<'s> Staging<'s> {
+    #[inline]
+    pub fn new(catalog: &'s Catalog, rules: &'s Rules, returning: Option<&'s Returning>) -> Self {
+        Self {
+            catalog,
+            rules,
+            counters: OwnCounters::default(),
+            returning: returning.filter(|returning| !returning.columns.is_empty()),
+            writes: SmallVec::new(),
+            bytes: 0,
+            references: References::default(),
+            count: 0,
+            returned: Vec::new(),
+            returned_bytes: 0,
+        }
+    }
+
+    pub fn table(&self) -> &'s Table {
+        &self.rules.table
+    }
+
+    /// Tests a whole row against `NOT NULL` and the checks.
+    #[inline]
+    pub fn test(&self, run: &Run<'_>, env: &Env<'_>, row: &[Value]) -> Result<()> {
+        let verdict = self.rules.test(row, None, env);
+        verdict.map_err(|broken| broken.into_error(run, self.catalog, self.table(), row))
+    }
+
+    /// Stages a row that has passed [`Staging::test`].
+    pub fn insert(&mut self, run: &Run<'_>, row: &[Value]) -> Result<()> {
+        let (mut key, mut kind) = (self.key(row), Kind::AddUnique);
+        if self.table().key.is_empty() {
+            put_hidden_key(run, &mut key);
+            kind = Kind::Add;
+        }
+        self.references.note(self.rules, None, Some(row));
+        self.add(kind, key, row)
+    }
+
+    /// Stages the change of a whole row, which may change its key.
+    pub fn update(&mut self, key: &[u8], old: &[Value], new: &[Value]) -> Result<()> {
+        if !differ(&self.table().key, old, new) {
+            return self.replace(key.to_vec(), old, new, self.image(new)?, None);
+        }
+        self.references.note(self.rules, Some(old), Some(new));
+        self.remove(key, old)?;
+        self.add(Kind::AddUnique, self.key(new), new)
+    }
+
+    /// Stages a new image for a key. `old` and `new` need only the places of the indexes and
+    /// foreign keys that change.
+    #[inline]
+    pub fn replace(
+        &mut self,
+        key: Vec<u8>,
+        old: &[Value],
+        new: &[Value],
+        image: Vec<u8>,
+        rebase: Option<Vec<Step>>,
+    ) -> Result<()> {
+        self.references.note(self.rules, Some(old), Some(new));
+        for index in self.table().indexes.iter().filter(|index| differ(&index.columns, old, new)) {
+            self.remove_entry(index, old, &key)?;
+            self.add_entry(index, new, &key)?;
+        }
+        self.push(Kind::Replace(rebase), key, image)
+    }
+
+    pub fn delete(&mut self, key: &[u8], old: &[Value]) -> Result<()> {
+        self.references.note(self.rules, Some(old), None);
+        self.remove(key, old)
+    }
+
+    /// Counts a row as affected, and evaluates `RETURNING` on its slots.
+    #[inline]
+    pub fn report(&mut self, run: &Run<'_>, env: &Env<'_>, slots: &mut [Value]) -> Result<()> {
+        self.count += 1;
+        let Some(returning) = self.returning else { return Ok(()) };
+        let row = returning.eval(slots, run.actor(self.catalog), env)?;
+        self.returned_bytes += row.iter().map(Value::heap_bytes).sum::<usize>();
+        self.returned_bytes += size_of_val(&row[..]);
+        self.returned.push(row);
+        limits::check(self.returned_bytes, run.context.limits.memory_bytes, "RETURNING", "bytes")
+    }
+
+    pub fn into_results(self) -> (u64, Vec<Vec<Value>>) {
+        (self.count, self.returned)
+    }
+
+    fn add(&mut self, kind: Kind, key: Vec<u8>, row: &[Value]) -> Result<()> {
+        let first = self.writes.len();
+        self.table().indexes.iter().try_for_each(|index| self.add_entry(index, row, &key))?;
+        self.push(kind, key, self.image(row)?)?;
+        // A duplicate of both the key and an index is reported as the key's.
+        self.writes[first..].rotate_right(1);
+        Ok(())
+    }
+
+    fn remove(&mut self, key: &[u8], old: &[Value]) -> Result<()> {
+        self.table().indexes.iter().try_for_each(|index| self.remove_entry(index, old, key))?;
+        self.push(Kind::Remove, key.to_vec(), self.image(old)?)
+    }
+
+    fn add_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<()> {
+        let (key, value) = entry(index, row, row_key);
+        self.push(if value.is_empty() { Kind::Add } else { Kind::AddUnique }, key, value)
+    }
+
+    fn remove_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<()> {
+        let (key, value) = entry(index, row, row_key);
+        self.push(if index.valid { Kind::Remove } else { Kind::RemoveUnbuilt }, key, value)
+    }
+
+    fn key(&self, row: &[Value]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(KEY_CAPACITY);
+        self.table().encode_key(row, &mut key);
+        key
+    }
+
+    fn image(&self, row: &[Value]) -> Result<Vec<u8>> {
+        let long: usize = row.iter().map(Value::heap_bytes).sum();
+        let mut image = Vec::with_capacity(CELL_CAPACITY * row.len() + long);
+        self.table().encode_value(row, &mut image)?;
+        Ok(image)
+    }
+
+    #[inline]
+    fn push(&mut self, kind: Kind, key: Vec<u8>, value: Vec<u8>) -> Result<()> {
+        if !matches!(kind, Kind::Remove | Kind::RemoveUnbuilt) {
+            limits::check(key.len(), MAX_KEY_BYTES, "a key or an index entry", "bytes")?;
+            limits::check(value.len(), MAX_ROW_BYTES, "a row", "bytes")?;
+        }
+        self.bytes += key.len() + value.len() + FRAME_BYTES;
+        if self.bytes > MAX_BODY_BYTES {
+            return Err(too_large(TooLarge));
+        }
+        self.writes.push(Staged { kind, key, value });
+        Ok(())
+    }
+
+    /// Writes the changes, with all that foreign keys make of them.
+    #[inline]
+    pub fn write(&mut self, run: &mut Run<'_>) -> Result<()> {
+        let references = self.write_own(run)?;
+        if references.is_empty() {
+            return Ok(());
+        }
+        foreign::settle(run, self.catalog, self.rules, references)
+    }
+
+    /// Writes this table's keys. All removals go first, so that rows may trade unique values.
+    pub fn write_own(&mut self, run: &mut Run<'_>) -> Result<References> {
+        for Staged { kind, key, value } in &mut self.writes {
+            match kind {
+                Kind::Remove => {
+                    let (key, value) = (std::mem::take(key), std::mem::take(value));
+                    run.txn.delete(key, value).map_err(write_error)?;
+                }
+                Kind::RemoveUnbuilt => remove_unbuilt(run, key, value)?,
+                _ => {}
+            }
+        }
+        for Staged { kind, key, value } in std::mem::take(&mut self.writes) {
+            match kind {
+                Kind::Remove | Kind::RemoveUnbuilt => Ok(()),
+                Kind::AddUnique if run.txn.get(&key)?.is_some() => {
+                    return Err(self.duplicate(run, &key));
+                }
+                Kind::Add | Kind::AddUnique => run.txn.insert(key, value),
+                Kind::Replace(Some(steps)) => run.txn.update_rebasable(key, value, steps),
+                Kind::Replace(None) => run.txn.update(key, value),
+            }
+            .map_err(too_large)?;
+        }
+        self.counters.save(run.txn)?;
+        Ok(std::mem::take(&mut self.references))
+    }
+
+    #[cold]
+    fn duplicate(&self, run: &Run<'_>, key: &[u8]) -> SqlError {
+        let table = self.table();
+        let (name, places) = match Space::of(key).and_then(|space| table.index(space)) {
+            Some(index) => (&index.name, &index.columns),
+            None => (&table.key_name, &table.key),
+        };
+        let message = format!("duplicate key value violates unique constraint \"{name}\"");
+        let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message);
+        let error = error.with_table(&table.name).with_constraint(name);
+        with_key(error, (run, self.catalog), (table, places), key, "already exists")
+    }
+}
+
+#[inline]
+pub(super) fn differ(places: &[usize], old: &[Value], new: &[Value]) -> bool {
+    places.iter().any(|&place| old[place] != new[place])
+}
+
+fn entry(index: &Index, row: &[Value], row_key: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let mut key = Vec::with_capacity(KEY_CAPACITY);
+    let value = index.encode_entry(row, row_key, &mut key).to_vec();
+    (key, value)
+}
+
+/// Leaves a delete on the entry's key even if it is absent, to stop a backfill that has already
+/// read the row (see `ddl::backfill`).
+fn remove_unbuilt(run: &mut Run<'_>, key: &[u8], value: &[u8]) -> Result<()> {
+    // Until a unique index is valid, its entry may be that of another row with the same values.
+    // Whoever wrote that entry has stopped the backfill already.
+    if !value.is_empty() && run.txn.get(key)?.is_some_and(|entry| entry.value != value) {
+        return Ok(());
+    }
+    // The first delete may only cancel this transaction's own insert.
+    (0..2).try_for_each(|_| run.txn.delete(key.to_vec(), value.to_vec()).map_err(write_error))
+}
+
+/// The snapshot's position, then a count that each process starts at random. A session's rows
+/// therefore sort in the order of their insertion, and no two inserts read a common key.
+fn put_hidden_key(run: &Run<'_>, key: &mut Vec<u8>) {
+    static COUNT: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(rand::random::<u64>() >> 1));
+    key.extend_from_slice(&run.txn.position().get().to_be_bytes());
+    key.extend_from_slice(&COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes());
+}

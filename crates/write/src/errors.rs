@@ -1,0 +1,45 @@
+//! The projection's refusals as SQL errors.
+
+use daybook_projection::{CommitError, ReadError, TooLarge, WriteError};
+use daybook_value::{Result, SqlError, SqlState};
+
+pub fn read_error(error: ReadError) -> SqlError {
+    let code = match error {
+        ReadError::BeyondCommit { .. } | ReadError::FutureTime { .. } => SqlState::BEYOND_COMMIT,
+        ReadError::BeforeHorizon { .. } => SqlState::BEFORE_HORIZON,
+        ReadError::WaitLimit { .. } => SqlState::WAIT_LIMIT,
+        ReadError::Failed(_) => SqlState::CANNOT_CONNECT_NOW,
+        ReadError::Store(error) => return error.into(),
+    };
+    SqlError::new(code, error.to_string())
+}
+
+pub fn commit_error(error: CommitError) -> SqlError {
+    let code = match error {
+        CommitError::NotWritten(error) => return read_error(error),
+        CommitError::TooLarge(error) => return too_large(error),
+        CommitError::Conflict { .. } => SqlState::SERIALIZATION_FAILURE,
+        CommitError::Unknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
+    };
+    SqlError::new(code, error.to_string())
+}
+
+pub(crate) fn write_error(error: WriteError) -> SqlError {
+    match error {
+        WriteError::TooLarge(error) => too_large(error),
+        WriteError::Store(error) => error.into(),
+    }
+}
+
+pub(crate) fn too_large(error: TooLarge) -> SqlError {
+    SqlError::limit(error.to_string())
+}
+
+pub(crate) fn denied(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}
+
+/// Refuses with `0A000` if a statement has a clause that is not implemented.
+pub(crate) fn refuse_if(present: bool, clause: &str) -> Result<()> {
+    if present { Err(SqlError::unsupported(clause)) } else { Ok(()) }
+}

@@ -1,0 +1,159 @@
+//! Identity values, handed out without making the transactions that use them conflict.
+//!
+//! Each identity column has a counter key: how many values have been reserved. A projection
+//! reserves a block in a small transaction of its own and serves it from memory. Blocks are of one
+//! value while inserts are rare, so that ids have no gaps, and double while they run out quickly.
+//! As with PostgreSQL's sequences, a value is never given twice and may be never given.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use daybook_catalog::{Catalog, Column, Identity, spaces};
+use daybook_format::{DecodeError, Label, Position, Space};
+use daybook_projection::Transaction;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState, Value};
+use parking_lot::Mutex;
+
+use crate::{Run, keys};
+
+/// A block that lasts less than this is followed by one of twice its size.
+const QUICK: Duration = Duration::from_millis(100);
+const LARGEST_BLOCK: u64 = 1 << 16;
+
+/// The blocks that this process holds, by counter.
+#[derive(Default)]
+pub(crate) struct Reserves(Mutex<BTreeMap<Space, Arc<Mutex<Block>>>>);
+
+#[derive(Default)]
+struct Block {
+    left: Range<u64>,
+    /// When it was reserved, and its size.
+    reserved: Option<(Instant, u64)>,
+}
+
+/// The values that one client transaction has drawn, so that running it again draws the same.
+#[derive(Debug, Default)]
+pub struct Drawn(Mutex<BTreeMap<Space, Draws>>);
+
+#[derive(Debug, Default)]
+struct Draws {
+    ordinals: Vec<u64>,
+    used: usize,
+}
+
+impl Drawn {
+    /// Call before each new run of the transaction.
+    pub fn rewind(&self) {
+        self.0.lock().values_mut().for_each(|draws| draws.used = 0);
+    }
+}
+
+/// Counters that the running transaction made. Nobody else can see them yet, so it counts in them
+/// directly.
+#[derive(Default)]
+pub(crate) struct OwnCounters(Vec<(Space, u64)>);
+
+impl OwnCounters {
+    /// A column's next value. It may block, to reserve more.
+    pub fn draw(
+        &mut self,
+        run: &Run<'_>,
+        catalog: &Catalog,
+        column: &Column,
+        identity: Identity,
+    ) -> Result<Value> {
+        let greatest = column.ty.integer_range().map_or(i64::MAX, |(_, greatest)| greatest);
+        let ordinal = match self.count(run.txn, catalog, identity.counter)? {
+            Some(count) => std::mem::replace(count, *count + 1),
+            None => {
+                // A projection that stops loses its block, which must be little of a small type.
+                let largest = (greatest / identity.increment / 1024).unsigned_abs();
+                shared(run, catalog, identity.counter, largest.clamp(1, LARGEST_BLOCK))?
+            }
+        };
+        let value = i128::from(identity.start) + i128::from(ordinal) * i128::from(identity.increment);
+        let value = i64::try_from(value).ok().filter(|&value| value <= greatest);
+        value.map(Value::Int).ok_or_else(|| {
+            let message = format!("column \"{}\" reached its maximum, {greatest}", column.name);
+            SqlError::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+                .with_hint("Widen the column's type.")
+        })
+    }
+
+    fn count(&mut self, txn: &Transaction, catalog: &Catalog, counter: Space) -> Result<Option<&mut u64>> {
+        if catalog.version() == Position::UNCOMMITTED
+            && !self.0.iter().any(|(known, _)| *known == counter)
+            && txn.snapshot().get(&key(counter))?.is_none()
+        {
+            self.0.push((counter, read(txn, counter)?));
+        }
+        Ok(self.0.iter_mut().find(|(known, _)| *known == counter).map(|(_, count)| count))
+    }
+
+    pub fn save(&self, txn: &mut Transaction) -> Result<()> {
+        self.0.iter().try_for_each(|&(counter, count)| write(txn, counter, count))
+    }
+}
+
+fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
+    let mut drawn = run.drawn.0.lock();
+    let draws = drawn.entry(counter).or_default();
+    if draws.used == draws.ordinals.len() {
+        let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());
+        let Some(mut block) = block.try_lock_for(run.wait_limit) else {
+            return Err(not_reserved("another session's reservation did not finish in time"));
+        };
+        if block.left.is_empty() {
+            let size = match block.reserved {
+                Some((at, size)) if at.elapsed() < QUICK => size * 2,
+                Some((at, size)) if at.elapsed() < 10 * QUICK => size,
+                _ => 1,
+            };
+            let size = size.min(largest);
+            block.left = reserve(run, catalog, counter, size)?;
+            block.reserved = Some((Instant::now(), size));
+        }
+        draws.ordinals.extend(block.left.next());
+    }
+    draws.used += 1;
+    Ok(draws.ordinals[draws.used - 1])
+}
+
+fn reserve(run: &Run<'_>, catalog: &Catalog, counter: Space, size: u64) -> Result<Range<u64>> {
+    let label = Label { actor: run.actor(catalog), ..Label::default() };
+    let reserving = run.writer.transact(run.txn.position(), label, run.wait_limit, |txn| {
+        let first = read(txn, counter)?;
+        write(txn, counter, first + size).map(|()| first..first + size)
+    });
+    // Whatever became of the reservation, the client's own transaction has written nothing.
+    let (block, _) = pollster::block_on(reserving).map_err(|error| match error.code {
+        SqlState::STATEMENT_COMPLETION_UNKNOWN => not_reserved("the log did not answer in time"),
+        _ => error,
+    })?;
+    Ok(block)
+}
+
+fn not_reserved(why: &str) -> SqlError {
+    let message = format!("could not reserve identity values: {why}; nothing was written");
+    SqlError::new(SqlState::WAIT_LIMIT, message)
+}
+
+pub(crate) fn create(txn: &mut Transaction, counter: Space) -> Result<()> {
+    write(txn, counter, 0)
+}
+
+fn key(counter: Space) -> Vec<u8> {
+    [spaces::IDENTITIES.prefix(), counter.prefix()].concat()
+}
+
+fn read(txn: &Transaction, counter: Space) -> Result<u64> {
+    let count = txn.get(&key(counter))?.and_then(|found| found.value[..].try_into().ok());
+    Ok(u64::from_be_bytes(count.ok_or(DecodeError::Invalid("identity counter"))?))
+}
+
+fn write(txn: &mut Transaction, counter: Space, count: u64) -> Result<()> {
+    keys::set(txn, key(counter), Some(count.to_be_bytes().to_vec())).map(drop)
+}

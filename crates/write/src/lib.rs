@@ -1,0 +1,31 @@
+//! Statements that write: rows, schema changes, roles, grants and retention.
+//!
+//! A statement is planned once ([`Plan`]) and executed against a
+//! [`daybook_projection::Transaction`], which records what it reads. Constraints need no locks:
+//! each is tested by reading keys, and the leader refuses a transaction whose reads went stale.
+//!
+//! - `dml` runs `INSERT`, `UPDATE`, `DELETE` and `COPY`, with constraints and index upkeep.
+//! - `ddl` edits the catalog: tables, indexes, views, roles and grants.
+//! - `retention` moves the horizon and keeps legal holds.
+//! - `identity` hands out identity values outside the transactions that use them.
+//!
+//! `docs/schema.md` and `docs/roles.md` say what users see.
+
+mod ddl;
+mod dml;
+mod errors;
+mod identity;
+mod keys;
+pub mod limits;
+mod names;
+mod plan;
+mod retention;
+mod run;
+mod writer;
+
+pub use dml::{Loader, Stamp};
+pub use errors::{commit_error, read_error};
+pub use identity::Drawn;
+pub use plan::{Plan, is_write};
+pub use run::{Outcome, Run};
+pub use writer::{FollowUp, Writer};

@@ -1,0 +1,123 @@
+//! From the names in a statement to the things that they stand for.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Relation, Table};
+use daybook_query::identifier;
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast;
+
+use crate::errors::denied;
+use crate::limits::MAX_NAME_BYTES;
+
+/// A name's schema, if it has one, and its last part.
+pub(crate) fn split(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
+    let parts: Option<Vec<_>> = name.0.iter().map(ast::ObjectNamePart::as_ident).collect();
+    match parts.as_deref() {
+        Some([name]) => Ok((None, identifier(name))),
+        Some([schema, name]) => Ok((Some(identifier(schema)), identifier(name))),
+        _ => Err(SqlError::unsupported(format_args!("a name of the form {name}"))),
+    }
+}
+
+/// A name that may not be qualified.
+pub(crate) fn bare(name: &ast::ObjectName) -> Result<String> {
+    match split(name)? {
+        (None, name) => Ok(name),
+        _ => Err(SqlError::unsupported(format_args!("the qualified name {name} here"))),
+    }
+}
+
+/// The name of something in the schema `public`, the only one that statements may change.
+pub(crate) fn in_public(name: &ast::ObjectName) -> Result<String> {
+    let (schema, name) = split(name)?;
+    match schema.as_deref() {
+        None | Some("public") => Ok(name),
+        Some(schema @ ("daybook" | "pg_catalog" | "information_schema")) => {
+            Err(denied(format!("permission denied: schema {schema} is read-only")))
+        }
+        Some(schema) => Err(no_schema(schema)),
+    }
+}
+
+pub(crate) fn no_schema(schema: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
+}
+
+pub(crate) fn no_relation(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+pub(crate) fn relation<'c>(catalog: &'c Catalog, name: &ast::ObjectName) -> Result<&'c Relation> {
+    let name = in_public(name)?;
+    catalog.relation(&name).ok_or_else(|| no_relation(&name))
+}
+
+pub(crate) fn table<'c>(catalog: &'c Catalog, name: &ast::ObjectName) -> Result<&'c Arc<Table>> {
+    let relation = relation(catalog, name)?;
+    relation.as_table().ok_or_else(|| wrong_kind(relation.name(), "a table"))
+}
+
+pub(crate) fn wrong_kind(name: &str, wanted: &str) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not {wanted}"))
+}
+
+pub(crate) fn place(table: &Table, name: &str) -> Result<usize> {
+    table.place(name).ok_or_else(|| {
+        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+    })
+}
+
+/// The places of a list of columns, none of which may come twice.
+pub(crate) fn places(table: &Table, names: impl IntoIterator<Item = String>) -> Result<Vec<usize>> {
+    let mut places = Vec::new();
+    for name in names {
+        let place = place(table, &name)?;
+        if places.contains(&place) {
+            return Err(repeated_column(&name));
+        }
+        places.push(place);
+    }
+    Ok(places)
+}
+
+pub(crate) fn repeated_column(name: &str) -> SqlError {
+    let message = format!("column \"{name}\" specified more than once");
+    SqlError::new(SqlState::DUPLICATE_COLUMN, message)
+}
+
+pub(crate) fn column_names<'t>(table: &'t Table, places: &[usize]) -> Vec<&'t str> {
+    places.iter().map(|&place| table.columns[place].name.as_str()).collect()
+}
+
+/// Checks a name that is about to be given to something.
+pub(crate) fn check_new(name: &str) -> Result<()> {
+    if name.is_empty() {
+        return Err(SqlError::syntax("zero-length delimited identifier"));
+    }
+    crate::limits::check(name.len(), MAX_NAME_BYTES, "a name", "bytes")
+}
+
+/// The first free name of the form `table_columns_suffix`, then `table_columns_suffix1`...
+pub(crate) fn invent(
+    table: &Table,
+    places: &[usize],
+    suffix: &str,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
+    let stem = [vec![table.name.as_str()], column_names(table, places)].concat().join("_");
+    (0..)
+        .map(|number| {
+            let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };
+            let room = stem.floor_char_boundary(MAX_NAME_BYTES - 1 - suffix.len());
+            format!("{}_{suffix}", &stem[..room])
+        })
+        .find(|name| !is_taken(name))
+        .expect("there are more numbers than names")
+}
+
+pub(crate) fn no_constraint(table: &Table, name: &str) -> SqlError {
+    let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+    SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+}

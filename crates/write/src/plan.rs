@@ -1,0 +1,114 @@
+//! A writing statement, bound against one catalog.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_query::{Binder, Bound, Extensions, OutputColumn};
+use daybook_value::{Result, SqlError, Type};
+use sqlparser::ast::{self, Statement};
+
+use crate::dml::{Dml, Stamp, has_only_with};
+use crate::retention::Procedure;
+use crate::{Outcome, Run, ddl};
+
+/// Whether [`Plan::new`] is the place for a statement.
+pub fn is_write(statement: &Statement) -> bool {
+    use Statement::{Call, Delete, Insert, Update};
+    matches!(without_with(statement).1, Insert(_) | Update(_) | Delete(_) | Call(_))
+        || ddl::command(statement).is_some()
+}
+
+/// The parser reads `WITH ... INSERT` and its like as a query.
+fn without_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
+    use ast::SetExpr::{Delete, Insert, Update};
+    match statement {
+        Statement::Query(query)
+            if let Insert(inner) | Update(inner) | Delete(inner) = &*query.body
+                && has_only_with(query) =>
+        {
+            (query.with.as_ref(), inner)
+        }
+        _ => (None, statement),
+    }
+}
+
+/// It depends on no role or setting. It may only run in a transaction that sees the catalog that
+/// it was made with.
+pub struct Plan {
+    catalog: Arc<Catalog>,
+    bound: Bound,
+    work: Work,
+}
+
+enum Work {
+    Rows(Box<Dml>),
+    Call(Procedure),
+    /// Bound as it runs, since its steps change the catalog under each other.
+    Schema { statement: Box<Statement>, command: &'static str },
+}
+
+impl Plan {
+    /// `declared` has the types that the client gave its parameters.
+    pub fn new(
+        statement: &Statement,
+        catalog: &Arc<Catalog>,
+        extensions: &dyn Extensions,
+        declared: Vec<Option<Type>>,
+    ) -> Result<Self> {
+        let mut binder = Binder::new(catalog, extensions, declared);
+        let (with, statement) = without_with(statement);
+        with.into_iter().try_for_each(|with| binder.add_with(with))?;
+        let work = match (statement, ddl::command(statement)) {
+            (_, Some(command)) => Work::Schema { statement: Box::new(statement.clone()), command },
+            (Statement::Call(call), _) => Work::Call(Procedure::bind(call, &mut binder)?),
+            _ => Work::Rows(Box::new(Dml::bind(statement, catalog, extensions, &mut binder)?)),
+        };
+        let bound = binder.finish()?;
+        if matches!(work, Work::Schema { .. }) && !bound.parameters.is_empty() {
+            return Err(SqlError::unsupported("a parameter in a schema or role statement"));
+        }
+        Ok(Self { catalog: Arc::clone(catalog), bound, work })
+    }
+
+    pub fn parameters(&self) -> &[Type] {
+        &self.bound.parameters
+    }
+
+    /// What it reads besides its own table. The caller checks the host's tables among those.
+    pub fn bound(&self) -> &Bound {
+        &self.bound
+    }
+
+    /// The columns of `RETURNING`. Empty if there is none.
+    pub fn columns(&self) -> &[OutputColumn] {
+        if let Work::Rows(dml) = &self.work { &dml.returning().columns } else { &[] }
+    }
+
+    /// The columns that come back NULL, for the caller to fill in once the entry has committed.
+    pub fn stamps(&self) -> &[(usize, Stamp)] {
+        if let Work::Rows(dml) = &self.work { &dml.returning().stamps } else { &[] }
+    }
+
+    /// Whether it touches a few keys and waits for nothing. Any other plan may block its thread.
+    pub fn is_direct(&self) -> bool {
+        matches!(&self.work, Work::Rows(dml) if dml.is_direct())
+    }
+
+    /// Whether later statements of the transaction must read the catalog again.
+    pub fn changes_catalog(&self) -> bool {
+        matches!(self.work, Work::Schema { .. })
+    }
+
+    /// Checks privileges, then runs the statement. After an error the transaction may hold part
+    /// of its writes, and must discard them.
+    pub fn execute(&self, run: &mut Run<'_>) -> Result<Outcome> {
+        self.bound.check(&self.catalog, run.role)?;
+        match &self.work {
+            Work::Rows(dml) => dml.execute(&self.catalog, run),
+            Work::Call(procedure) => procedure.execute(&self.catalog, run),
+            Work::Schema { statement, command } => {
+                ddl::execute(statement, command, &self.catalog, run)
+            }
+        }
+    }
+}

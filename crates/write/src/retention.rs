@@ -1,0 +1,247 @@
+//! The retention period, the horizon and legal holds.
+//!
+//! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
+//! hold reads the horizon, so the leader's check of reads settles every race between them.
+
+use std::time::Duration;
+
+use daybook_catalog::{Catalog, spaces};
+use daybook_format::{DecodeError, Label, Position, Timestamp, key};
+use daybook_projection::{ReadAt, ReadError, Transaction};
+use daybook_query::{Binder, Expr};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Interval, Result, SqlError, SqlState, TimeZone, Type, Value};
+use sqlparser::ast;
+
+use crate::{FollowUp, Outcome, Run, Writer, keys, limits, names, read_error};
+
+/// The periodic step moves the horizon about a hundred times a period, within these bounds.
+const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
+const STEP_WAIT_LIMIT: Duration = Duration::from_secs(5);
+const MAX_HOLD_NAME_BYTES: usize = 1024;
+const PERIOD_VERSION: u8 = 1;
+
+/// A bound `CALL`.
+pub(crate) struct Procedure {
+    kind: Kind,
+    args: Vec<Expr>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    SetRetention,
+    AdvanceHorizon,
+    PlaceHold,
+    ReleaseHold,
+}
+
+impl Procedure {
+    pub fn bind(call: &ast::Function, binder: &mut Binder<'_>) -> Result<Self> {
+        let written = plain_arguments(call).ok_or_else(|| SqlError::unsupported("this CALL"))?;
+        let (schema, name) = names::split(&call.name)?;
+        let (kind, types): (_, &[Type]) = match (schema.as_deref(), name.as_str(), written.len()) {
+            (Some("daybook"), "set_retention", 1) => (Kind::SetRetention, &[Type::Interval]),
+            (Some("daybook"), "advance_horizon", 1) => (Kind::AdvanceHorizon, &[Type::Int8]),
+            (Some("daybook"), "place_hold", 2) => (Kind::PlaceHold, &[Type::Text, Type::Int8]),
+            (Some("daybook"), "release_hold", 1) => (Kind::ReleaseHold, &[Type::Text]),
+            (_, _, count) => {
+                let message = format!("procedure {} with {count} arguments does not exist", call.name);
+                return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message));
+            }
+        };
+        let args = written.into_iter().zip(types).map(|(arg, &ty)| binder.expr_as(arg, ty));
+        Ok(Self { kind, args: args.collect::<Result<_>>()? })
+    }
+
+    pub fn execute(&self, catalog: &Catalog, run: &mut Run<'_>) -> Result<Outcome> {
+        run.require_superuser(catalog, "change retention, the horizon or holds")?;
+        let args = self.args.iter().map(|arg| arg.eval(&[], &run.env()));
+        let mut outcome = Outcome::of("CALL");
+        match (self.kind, &args.collect::<Result<Vec<_>>>()?[..]) {
+            (Kind::SetRetention, [Value::Null]) => set_period(run.txn, None)?,
+            (Kind::SetRetention, [Value::Interval(period)]) => set_period(run.txn, Some(*period))?,
+            (Kind::AdvanceHorizon, [Value::Int(to)]) => {
+                advance(run, *to)?;
+                outcome.follow_up = Some(FollowUp { everywhere: true, ..FollowUp::default() });
+            }
+            (Kind::PlaceHold, [Value::Text(name), Value::Int(at)]) => place_hold(run, name, *at)?,
+            (Kind::ReleaseHold, [Value::Text(name)]) => {
+                if !keys::set(run.txn, hold_key(name), None)? {
+                    let message = format!("hold \"{name}\" does not exist");
+                    return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+                }
+            }
+            _ => return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an argument is NULL")),
+        }
+        Ok(outcome)
+    }
+}
+
+fn plain_arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
+    let ast::FunctionArguments::List(list) = &call.args else { return None };
+    let is_plain = list.duplicate_treatment.is_none()
+        && list.clauses.is_empty()
+        && call.within_group.is_empty()
+        && (call.filter.is_none() && call.over.is_none() && call.null_treatment.is_none());
+    let args = list.args.iter().map(|arg| match arg {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(arg)) => Some(arg),
+        _ => None,
+    });
+    args.collect::<Option<_>>().filter(|_| is_plain)
+}
+
+/// The latest state, which has `position`. Refuses one beyond the commit point.
+fn committed(run: &Run<'_>, position: i64) -> Result<(Position, Snapshot)> {
+    let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
+    let position = Position::new(u64::try_from(position).map_err(negative)?);
+    let read = run.writer.projection.read(ReadAt::AtLeast(position), run.wait_limit);
+    Ok((position, pollster::block_on(read).map_err(read_error)?))
+}
+
+fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
+    let (to, latest) = committed(run, to)?;
+    let refusal = |message| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    let horizon = horizon(run.txn)?;
+    if to > horizon {
+        if let Some((at, name)) = earliest_hold(run.txn)?.filter(|(at, _)| *at < to) {
+            let message = format!("hold \"{name}\" keeps position {at}, so the horizon cannot move to {to}");
+            return Err(refusal(message).with_hint("Release the hold first."));
+        }
+        if let Some(period) = period(run.txn)? {
+            let expiry = expiry(latest.stamp(to)?.time, period)?;
+            let reaching = clock_after(run.writer, expiry, run.wait_limit);
+            if pollster::block_on(reaching)?.is_none() {
+                let message = format!("position {to} is still within the retention period");
+                return Err(refusal(message).with_hint("See daybook.set_retention."));
+            }
+        }
+    }
+    set_horizon(run.txn, to.max(horizon))
+}
+
+fn place_hold(run: &mut Run<'_>, name: &str, at: i64) -> Result<()> {
+    limits::check(name.len(), MAX_HOLD_NAME_BYTES, "a hold's name", "bytes")?;
+    let (requested, horizon) = (committed(run, at)?.0, horizon(run.txn)?);
+    if requested < horizon {
+        return Err(read_error(ReadError::BeforeHorizon { requested, horizon }));
+    }
+    let mut value = Vec::new();
+    spaces::holds().encode_value(&[Value::text(name), Value::Int(at)], &mut value)?;
+    if keys::set(run.txn, hold_key(name), Some(value))? {
+        let message = format!("hold \"{name}\" already exists");
+        return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+    }
+    Ok(())
+}
+
+/// See [`Writer::step_retention`].
+pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
+    let mut latest = writer.projection.view().latest();
+    let Some(period) = period(&latest)? else { return Ok(()) };
+    let pace = ((expiry(wall, period)?.0 - wall.0) / 100).clamp(PACE_MICROS.0, PACE_MICROS.1);
+    let recently = Timestamp(wall.0 - pace);
+    // Every projection runs this. The first to move the horizon spares the others.
+    let moved = latest.get(key::HORIZON)?.map_or(Position::ORIGIN, |found| found.position);
+    if latest.stamp(moved)?.time > recently || expired(&latest, &latest, wall)?.is_none() {
+        return Ok(());
+    }
+    if latest.view().time() < recently {
+        let Some(now) = clock_after(writer, recently, STEP_WAIT_LIMIT).await? else { return Ok(()) };
+        latest = now;
+    }
+    let label = Label { reason: "retention", ..Label::default() };
+    let moving = writer.transact(latest.position(), label, STEP_WAIT_LIMIT, |txn| {
+        let last_moved = txn.get(key::HORIZON)?.map_or(Position::ORIGIN, |found| found.position);
+        match expired(txn, txn.snapshot(), txn.snapshot().view().time())? {
+            Some(to) if last_moved == moved => set_horizon(txn, to),
+            _ => Ok(()),
+        }
+    });
+    moving.await.map(drop)
+}
+
+/// Where the period and the holds let the horizon be at `now`, if that is further on.
+fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Option<Position>> {
+    let Some(period) = period(reader)? else { return Ok(None) };
+    let Ok(cutoff) = daybook_value::Timestamp::from(now).minus_in(period, &TimeZone::default()) else {
+        return Ok(None);
+    };
+    let (horizon, cutoff) = (horizon(reader)?, Timestamp::from(cutoff));
+    if horizon >= latest.position() || latest.stamp(horizon.next())?.time > cutoff {
+        return Ok(None);
+    }
+    let by_clock = latest.view().position_at(cutoff)?.min(latest.position());
+    let to = earliest_hold(reader)?.map_or(by_clock, |(held, _)| held.min(by_clock));
+    Ok((to > horizon).then_some(to))
+}
+
+/// The latest state once the log's clock has passed `time`, or `None` if that is in the future.
+/// An idle log is asked for an entry to prove it.
+async fn clock_after(writer: &Writer, time: Timestamp, limit: Duration) -> Result<Option<Snapshot>> {
+    match writer.projection.read(ReadAt::AsOfTime(time), limit).await {
+        Ok(snapshot) => Ok(Some(snapshot.view().latest())),
+        Err(ReadError::FutureTime { .. }) => Ok(None),
+        Err(error) => Err(read_error(error)),
+    }
+}
+
+/// When something written at `time` leaves the period. Months and days are those of UTC.
+fn expiry(time: Timestamp, period: Interval) -> Result<Timestamp> {
+    Ok(daybook_value::Timestamp::from(time).plus_in(period, &TimeZone::default())?.into())
+}
+
+fn horizon(reader: &dyn Reader) -> Result<Position> {
+    let Some(found) = reader.get(key::HORIZON)? else { return Ok(Position::ORIGIN) };
+    Ok(key::horizon_from(&found.value).ok_or(DecodeError::Invalid("horizon"))?)
+}
+
+fn set_horizon(txn: &mut Transaction, to: Position) -> Result<()> {
+    keys::set(txn, key::HORIZON.to_vec(), Some(key::horizon_value(to).to_vec())).map(drop)
+}
+
+fn period(reader: &dyn Reader) -> Result<Option<Interval>> {
+    let Some(found) = reader.get(&spaces::RETENTION.prefix())? else { return Ok(None) };
+    let mut input = daybook_format::codec::Decoder(&found.value);
+    match input.byte()? {
+        PERIOD_VERSION if input.is_empty() => Ok(None),
+        PERIOD_VERSION => Ok(Some(Interval {
+            months: i32::from_be_bytes(input.array()?),
+            days: i32::from_be_bytes(input.array()?),
+            micros: i64::from_be_bytes(input.array()?),
+        })),
+        version => Err(DecodeError::UnknownVersion(version).into()),
+    }
+}
+
+fn set_period(txn: &mut Transaction, period: Option<Interval>) -> Result<()> {
+    let mut value = vec![PERIOD_VERSION];
+    if let Some(period @ Interval { months, days, micros }) = period {
+        if months < 0 || days < 0 || micros < 0 || period == Interval::default() {
+            return Err(SqlError::invalid_parameter("a retention period must be positive")
+                .with_hint("NULL keeps history for ever."));
+        }
+        expiry(txn.snapshot().view().time(), period)?;
+        value.extend([&months.to_be_bytes()[..], &days.to_be_bytes(), &micros.to_be_bytes()].concat());
+    }
+    keys::set(txn, spaces::RETENTION.prefix().to_vec(), Some(value)).map(drop)
+}
+
+fn hold_key(name: &str) -> Vec<u8> {
+    let mut key = Vec::new();
+    daybook_catalog::encode_key(spaces::HOLDS, [&Value::text(name)], &mut key);
+    key
+}
+
+fn earliest_hold(reader: &dyn Reader) -> Result<Option<(Position, String)>> {
+    let mut held = Vec::new();
+    let mut holds = reader.scan(&spaces::HOLDS.range())?;
+    while let Some(hold) = holds.next()? {
+        let mut row = Vec::new();
+        spaces::holds().decode(hold.key, hold.value, None, &mut row)?;
+        let [Value::Text(name), Value::Int(at @ 0..)] = &row[..] else {
+            return Err(DecodeError::Invalid("hold").into());
+        };
+        held.push((Position::new(at.unsigned_abs()), name.to_string()));
+    }
+    Ok(held.into_iter().min())
+}

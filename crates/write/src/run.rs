@@ -1,0 +1,84 @@
+//! What one execution of a statement is given, and what it gives back.
+
+use std::time::Duration;
+
+use daybook_catalog::{Catalog, RoleId, Table};
+use daybook_projection::Transaction;
+use daybook_query::{Context, Env, Extensions};
+use daybook_store::Reader;
+use daybook_value::{Result, Value};
+
+use crate::errors::denied;
+use crate::{Drawn, FollowUp, Writer};
+
+/// Loops over rows look for a cancellation once in this many.
+pub(crate) const ROWS_PER_CHECK: u64 = 1024;
+
+pub struct Run<'a> {
+    pub writer: &'a Writer,
+    pub txn: &'a mut Transaction,
+    pub role: RoleId,
+    pub params: &'a [Value],
+    pub context: &'a Context<'a>,
+    pub extensions: &'a dyn Extensions,
+    pub drawn: &'a Drawn,
+    /// Whether this is the only statement of its transaction.
+    pub alone: bool,
+    pub wait_limit: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// The command tag, without its count: `INSERT 0`, `UPDATE`, `CREATE TABLE`.
+    pub command: &'static str,
+    pub count: Option<u64>,
+    pub rows: Vec<Vec<Value>>,
+    pub notices: Vec<String>,
+    /// For [`Writer::follow_up`], once the transaction has committed.
+    pub follow_up: Option<FollowUp>,
+}
+
+impl Outcome {
+    pub(crate) fn of(command: &'static str) -> Self {
+        Self { command, ..Self::default() }
+    }
+}
+
+impl Run<'_> {
+    #[inline]
+    pub(crate) fn env(&self) -> Env<'_> {
+        Env::new(&*self.txn, self.params, self.context)
+    }
+
+    /// The current role's name, as entries record it.
+    pub(crate) fn actor<'c>(&self, catalog: &'c Catalog) -> &'c str {
+        catalog.role(self.role).map_or("", |role| &role.name)
+    }
+
+    pub(crate) fn require_superuser(&self, catalog: &Catalog, action: &str) -> Result<()> {
+        if catalog.is_superuser(self.role) {
+            return Ok(());
+        }
+        Err(denied(format!("permission denied: only a superuser may {action}")))
+    }
+
+    /// Visits every row of a table with its key. The transaction then depends on all of them.
+    pub(crate) fn for_each_row(
+        &self,
+        table: &Table,
+        mut visit: impl FnMut(&[u8], &[Value]) -> Result<()>,
+    ) -> Result<()> {
+        let (env, mut values, mut count) = (self.env(), Vec::new(), 0);
+        let mut rows = self.txn.scan(&table.id.range())?;
+        while let Some(row) = rows.next()? {
+            count += 1;
+            if count % ROWS_PER_CHECK == 0 {
+                env.check()?;
+            }
+            values.clear();
+            table.decode(row.key, row.value, None, &mut values)?;
+            visit(row.key, &values)?;
+        }
+        Ok(())
+    }
+}
