@@ -142,8 +142,8 @@ impl Editor<'_, '_> {
         let indexed = indexes.map(|index| &mut index.name).chain([&mut table.key_name]);
         let checks = table.checks.iter_mut().map(|check| &mut check.name);
         let others = checks.chain(table.foreign_keys.iter_mut().map(|foreign| &mut foreign.name));
-        let mut names = indexed.map(|name| (name, true)).chain(others.map(|name| (name, false)));
-        let (name, is_index) = names.find(|(name, _)| *name == old).ok_or(missing)?;
+        let names = indexed.map(|name| (name, true)).chain(others.map(|name| (name, false)));
+        let (name, is_index) = { names }.find(|(name, _)| *name == old).ok_or(missing)?;
         if is_index {
             self.check_free(&new)?;
         }

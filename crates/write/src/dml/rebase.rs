@@ -174,8 +174,6 @@ impl Sum {
             return None;
         }
         let (mut min, mut max) = (i128::from(self.cell.min), i128::from(self.cell.max));
-        // The old value is in the type's range too, so a special cell such as NaN never passes.
-        (min, max) = (min.max(min + i128::from(delta)), max.min(max + i128::from(delta)));
         for limit in &self.limits {
             let shift = if limit.side == Side::Old { delta } else { 0 };
             let edge = i128::from(in_units(&limit.value)?) + i128::from(shift);

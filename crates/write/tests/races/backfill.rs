@@ -1,0 +1,94 @@
+//! Building an index on a full table while it is written.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use daybook_value::SqlState;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::Cluster;
+
+const ROWS: u32 = 10_000;
+
+fn full_table() -> Cluster {
+    Cluster::with(&format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, a INT, u INT, hits INT);
+         INSERT INTO t SELECT n, n % 100, n, 0 FROM generate_series(1, {ROWS}) n"
+    ))
+}
+
+/// Leaves the index maintained but not built.
+fn interrupt(cluster: &Cluster, sql: &str) {
+    let mut open = cluster.begin();
+    open.run(sql).unwrap();
+    let position = open.try_commit().unwrap();
+    let stopped = cluster.nodes[1].follow_up(open.follow_up.unwrap(), position, true);
+    assert_eq!(stopped.unwrap_err().code, SqlState::QUERY_CANCELED);
+}
+
+/// Keeps `u` unique among the rows, by moving it to values that are this writer's own.
+fn churn(cluster: &Cluster, writer: u32, done: &AtomicBool) {
+    let mut rng = ChaCha8Rng::seed_from_u64(writer.into());
+    for round in (1..).take_while(|_| !done.load(Ordering::Relaxed)) {
+        let (id, fresh) = (rng.random_range(1..=ROWS), ROWS + round * 4 + writer);
+        let sql = match rng.random_range(0..6) {
+            0 => format!("DELETE FROM t WHERE id = {id}"),
+            1 => format!("INSERT INTO t VALUES ({id}, 1, {fresh}) ON CONFLICT (id) DO NOTHING"),
+            2 => format!("UPDATE t SET id = {fresh} WHERE id = {id}"),
+            3 => format!("UPDATE t SET a = a + 1, u = {fresh} WHERE id = {id}"),
+            4 => "UPDATE t SET hits = hits + 1 WHERE id = 1".to_owned(),
+            _ => "UPDATE t SET a = a + 1 WHERE id = 2".to_owned(),
+        };
+        cluster.nodes[1].run("admin", &sql).unwrap();
+    }
+}
+
+#[test]
+fn indexes_built_under_writes_have_exactly_their_rows_entries() {
+    let (cluster, done) = (&full_table(), &AtomicBool::new(false));
+    let built = thread::scope(|scope| {
+        for writer in 0..3 {
+            scope.spawn(move || churn(cluster, writer, done));
+        }
+        let indexes = ["INDEX ON t (a)", "UNIQUE INDEX ON t (u)", "UNIQUE INDEX ON t (a, u)"];
+        let built = indexes.map(|index| cluster.run(&format!("CREATE {index}")));
+        done.store(true, Ordering::Relaxed);
+        built
+    });
+    assert!(built.iter().all(Result::is_ok), "{built:?}");
+    assert_eq!(cluster.checked_indexes("t"), [true; 3]);
+}
+
+#[test]
+fn an_interrupted_build_changes_no_answer_and_can_be_finished() {
+    let cluster = full_table();
+    interrupt(&cluster, "CREATE INDEX ON t (a)");
+    cluster.ok("UPDATE t SET a = 7 WHERE id = 1");
+    cluster.ok("DELETE FROM t WHERE id = 2");
+    assert_eq!(cluster.checked_indexes("t"), [false]);
+    assert_eq!(cluster.ok("SELECT count(*) FROM t WHERE a = 7"), "101");
+    cluster.ok("CREATE INDEX ON t (a)");
+    assert_eq!(cluster.checked_indexes("t"), [true]);
+    assert_eq!(cluster.ok("SELECT count(*) FROM t WHERE a = 7"), "101");
+}
+
+#[test]
+fn a_duplicate_written_during_a_build_fails_it_and_leaves_no_index() {
+    let cluster = full_table();
+    interrupt(&cluster, "CREATE UNIQUE INDEX ON t (u)");
+    cluster.ok("INSERT INTO t VALUES (0, 0, 9000)");
+    assert_eq!(cluster.refusal("CREATE UNIQUE INDEX ON t (u)"), SqlState::UNIQUE_VIOLATION);
+    assert!(cluster.checked_indexes("t").is_empty());
+}
+
+#[test]
+fn deleting_one_of_two_duplicates_during_a_build_keeps_the_other_s_entry() {
+    let cluster = full_table();
+    interrupt(&cluster, "CREATE UNIQUE INDEX ON t (u)");
+    cluster.ok("INSERT INTO t VALUES (0, 0, 9000)");
+    cluster.ok("DELETE FROM t WHERE id = 9000");
+    assert_eq!(cluster.refusal("INSERT INTO t VALUES (-1, 0, 9000)"), SqlState::UNIQUE_VIOLATION);
+    cluster.ok("CREATE UNIQUE INDEX ON t (u)");
+    assert_eq!(cluster.checked_indexes("t"), [true]);
+}

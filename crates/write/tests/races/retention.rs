@@ -1,0 +1,66 @@
+//! The horizon against holds, and following the log's clock.
+
+use std::time::{Duration, SystemTime};
+
+use daybook_format::{Position, Timestamp};
+use daybook_store::Reader;
+use pollster::block_on;
+
+use crate::cluster::{Cluster, survives};
+
+fn with_history() -> (Cluster, [Position; 2]) {
+    let cluster = Cluster::with("CREATE TABLE t (a INT)");
+    let positions = [(); 2].map(|()| {
+        cluster.ok("INSERT INTO t VALUES (1)");
+        cluster.latest().position()
+    });
+    (cluster, positions)
+}
+
+fn step(cluster: &Cluster, clock_error: Duration) -> Position {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap() + clock_error;
+    let wall = Timestamp(wall.as_micros().try_into().unwrap());
+    block_on(cluster.nodes[0].writer.step_retention(wall)).unwrap();
+    cluster.latest().horizon()
+}
+
+fn step_until(cluster: &Cluster, wanted: Position) -> Position {
+    let mut horizons = (0..1200).map(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        step(cluster, Duration::ZERO)
+    });
+    horizons.find(|&horizon| horizon >= wanted).expect("the horizon moves")
+}
+
+#[test]
+fn the_horizon_and_what_protects_history_cannot_pass_each_other() {
+    for protection in ["place_hold('case', EARLY)", "set_retention('1 day')"] {
+        let (cluster, [early, late]) = with_history();
+        let protect = format!("CALL daybook.{}", protection.replace("EARLY", &early.to_string()));
+        assert!(!survives(&cluster, &format!("CALL daybook.advance_horizon({late})"), &protect));
+        assert_eq!(cluster.latest().horizon(), Position::ORIGIN);
+    }
+    let (cluster, [early, late]) = with_history();
+    let hold = format!("CALL daybook.place_hold('case', {early})");
+    assert!(!survives(&cluster, &hold, &format!("CALL daybook.advance_horizon({late})")));
+}
+
+#[test]
+fn the_horizon_follows_an_idle_log_s_clock_as_far_as_the_holds_allow() {
+    let (cluster, [early, late]) = with_history();
+    cluster.ok(&format!("CALL daybook.place_hold('case', {early})"));
+    cluster.ok("CALL daybook.set_retention('10 milliseconds')");
+    assert_eq!(step_until(&cluster, early), early);
+    cluster.ok("CALL daybook.release_hold('case')");
+    step_until(&cluster, late);
+    assert_eq!(cluster.ok("SELECT count(*) FROM t"), "2");
+}
+
+#[test]
+fn a_projection_s_wrong_clock_expires_nothing() {
+    let (cluster, _) = with_history();
+    let year = Duration::from_secs(365 * 86_400);
+    assert_eq!(step(&cluster, year), Position::ORIGIN);
+    cluster.ok("CALL daybook.set_retention('1 day')");
+    assert_eq!(step(&cluster, year), Position::ORIGIN);
+}
