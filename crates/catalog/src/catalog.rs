@@ -1,6 +1,6 @@
 //! Everything that is defined at one position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_format::{Position, Space};
@@ -170,6 +170,14 @@ impl Catalog {
     /// Every relation's owner and grants, dropped relations included.
     pub fn accesses(&self) -> impl Iterator<Item = (Space, &Access)> {
         self.access.iter().map(|(&id, access)| (id, access.as_ref()))
+    }
+
+    /// The spaces that were given out, and are no table's or index's now. None will be again.
+    pub fn unused_spaces(&self) -> impl Iterator<Item = Space> {
+        let indexes = self.tables().flat_map(|table| &table.indexes).map(|index| index.space);
+        let used: BTreeSet<Space> = self.tables().map(|table| table.id).chain(indexes).collect();
+        let issued = (0..self.issued.spaces).map(|number| Space(spaces::FIRST_USER.0 + number));
+        issued.filter(move |space| !used.contains(space))
     }
 
     pub fn new_space(&mut self) -> Space {

@@ -23,6 +23,8 @@ pub const RETENTION: Space = Space(6);
 pub const LOG: Space = Space(7);
 /// Holds no keys. Names the schema `public` in grants.
 pub const PUBLIC_SCHEMA: Space = Space(8);
+/// How far the keys of each dropped table or index have been deleted.
+pub const SWEEPS: Space = Space(9);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);

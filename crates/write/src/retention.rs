@@ -17,7 +17,7 @@ use crate::{FollowUp, Outcome, Run, Writer, keys, limits, names, read_error};
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
-const STEP_WAIT_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const STEP_WAIT_LIMIT: Duration = Duration::from_secs(5);
 const MAX_HOLD_NAME_BYTES: usize = 1024;
 const PERIOD_VERSION: u8 = 1;
 

@@ -10,7 +10,7 @@ use daybook_value::Result;
 
 use crate::ddl::backfill::Build;
 use crate::identity::Reserves;
-use crate::{commit_error, read_error, retention};
+use crate::{commit_error, read_error, retention, sweep};
 
 /// One for each process.
 pub struct Writer {
@@ -55,11 +55,13 @@ impl Writer {
         Ok(position)
     }
 
-    /// Moves the horizon if the retention period has passed over more history. Call it about once
+    /// Moves the horizon if the retention period has passed over more history, and works at
+    /// what dropped tables have left. Call it about once
     /// a second. `wall`, this machine's clock, only decides when to look: the log's clock decides
     /// what expires.
     pub async fn step_retention(&self, wall: Timestamp) -> Result<()> {
-        retention::step(self, wall).await
+        retention::step(self, wall).await?;
+        sweep::step(self, retention::STEP_WAIT_LIMIT).await
     }
 
     /// Runs `work` as a transaction of its own at `floor` or later, as often as it takes.

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use daybook_format::{Position, Timestamp};
+use daybook_catalog::spaces;
+use daybook_format::{KeyRange, Position, Timestamp};
 use daybook_store::Reader;
 use pollster::block_on;
 
@@ -63,4 +64,27 @@ fn a_projection_s_wrong_clock_expires_nothing() {
     assert_eq!(step(&cluster, year), Position::ORIGIN);
     cluster.ok("CALL daybook.set_retention('1 day')");
     assert_eq!(step(&cluster, year), Position::ORIGIN);
+}
+
+#[test]
+fn a_dropped_table_s_keys_are_deleted_without_touching_its_past_or_other_tables() {
+    let cluster = Cluster::with(
+        "CREATE TABLE gone (id INT PRIMARY KEY, a INT UNIQUE); CREATE TABLE kept (a INT UNIQUE);
+         INSERT INTO gone SELECT n, n FROM generate_series(1, 20000) n; INSERT INTO kept VALUES (1)",
+    );
+    let keys_at = |position| {
+        let users = KeyRange { start: spaces::FIRST_USER.prefix().to_vec(), ..KeyRange::all() };
+        let mut keys = cluster.latest().view().at(position).unwrap().scan(&users).unwrap();
+        std::iter::from_fn(|| keys.next().unwrap().map(drop)).count()
+    };
+    let before = cluster.latest().position();
+    cluster.ok("DROP TABLE gone");
+    cluster.ok("CALL daybook.advance_horizon(1)");
+    let positions = [(); 10].map(|()| {
+        step(&cluster, Duration::ZERO);
+        cluster.latest().position()
+    });
+    assert_eq!(positions[8], positions[9], "the work ends");
+    assert_eq!((keys_at(before), keys_at(positions[9])), (40_002, 2));
+    assert_eq!(cluster.checked_indexes("kept"), [true]);
 }
