@@ -85,7 +85,8 @@ fn main() -> Result<()> {
     })?;
     for (sql, texts) in STATEMENTS {
         let plan = Plan::new(&parse(sql)?[0].statement, &catalog, &NoExtensions, Vec::new())?;
-        let params = plan.parameters().iter().zip(texts).map(|(&ty, t)| text::parse(ty, t, &settings));
+        let params =
+            plan.parameters().iter().zip(texts).map(|(&ty, t)| text::parse(ty, t, &settings));
         let params = params.collect::<Result<Vec<_>>>()?;
         report(sql, &snapshot, |txn| execute(&plan, txn, &params).map(drop))?;
     }

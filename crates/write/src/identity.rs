@@ -74,7 +74,8 @@ impl OwnCounters {
                 shared(run, catalog, identity.counter, largest.clamp(1, LARGEST_BLOCK))?
             }
         };
-        let value = i128::from(identity.start) + i128::from(ordinal) * i128::from(identity.increment);
+        let value =
+            i128::from(identity.start) + i128::from(ordinal) * i128::from(identity.increment);
         let value = i64::try_from(value).ok().filter(|&value| value <= greatest);
         value.map(Value::Int).ok_or_else(|| {
             let message = format!("column \"{}\" reached its maximum, {greatest}", column.name);
@@ -83,7 +84,12 @@ impl OwnCounters {
         })
     }
 
-    fn count(&mut self, txn: &Transaction, catalog: &Catalog, counter: Space) -> Result<Option<&mut u64>> {
+    fn count(
+        &mut self,
+        txn: &Transaction,
+        catalog: &Catalog,
+        counter: Space,
+    ) -> Result<Option<&mut u64>> {
         if catalog.version() == Position::UNCOMMITTED
             && !self.0.iter().any(|(known, _)| *known == counter)
             && txn.snapshot().get(&key(counter))?.is_none()

@@ -44,7 +44,10 @@ enum Work {
     Rows(Box<Dml>),
     Call(Procedure),
     /// Bound as it runs, since its steps change the catalog under each other.
-    Schema { statement: Box<Statement>, command: &'static str },
+    Schema {
+        statement: Box<Statement>,
+        command: &'static str,
+    },
 }
 
 impl Plan {

@@ -45,7 +45,8 @@ impl Procedure {
             (Some("daybook"), "place_hold", 2) => (Kind::PlaceHold, &[Type::Text, Type::Int8]),
             (Some("daybook"), "release_hold", 1) => (Kind::ReleaseHold, &[Type::Text]),
             (_, _, count) => {
-                let message = format!("procedure {} with {count} arguments does not exist", call.name);
+                let message =
+                    format!("procedure {} with {count} arguments does not exist", call.name);
                 return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message));
             }
         };
@@ -71,7 +72,9 @@ impl Procedure {
                     return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
                 }
             }
-            _ => return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an argument is NULL")),
+            _ => {
+                return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "an argument is NULL"));
+            }
         }
         Ok(outcome)
     }
@@ -104,7 +107,8 @@ fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
     let horizon = horizon(run.txn)?;
     if to > horizon {
         if let Some((at, name)) = earliest_hold(run.txn)?.filter(|(at, _)| *at < to) {
-            let message = format!("hold \"{name}\" keeps position {at}, so the horizon cannot move to {to}");
+            let message =
+                format!("hold \"{name}\" keeps position {at}, so the horizon cannot move to {to}");
             return Err(refusal(message).with_hint("Release the hold first."));
         }
         if let Some(period) = period(run.txn)? {
@@ -146,7 +150,9 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
         return Ok(());
     }
     if latest.view().time() < recently {
-        let Some(now) = clock_after(writer, recently, STEP_WAIT_LIMIT).await? else { return Ok(()) };
+        let Some(now) = clock_after(writer, recently, STEP_WAIT_LIMIT).await? else {
+            return Ok(());
+        };
         latest = now;
     }
     let label = Label { reason: "retention", ..Label::default() };
@@ -163,7 +169,8 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
 /// Where the period and the holds let the horizon be at `now`, if that is further on.
 fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Option<Position>> {
     let Some(period) = period(reader)? else { return Ok(None) };
-    let Ok(cutoff) = daybook_value::Timestamp::from(now).minus_in(period, &TimeZone::default()) else {
+    let Ok(cutoff) = daybook_value::Timestamp::from(now).minus_in(period, &TimeZone::default())
+    else {
         return Ok(None);
     };
     let (horizon, cutoff) = (horizon(reader)?, Timestamp::from(cutoff));
@@ -177,7 +184,11 @@ fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Opt
 
 /// The latest state once the log's clock has passed `time`, or `None` if that is in the future.
 /// An idle log is asked for an entry to prove it.
-async fn clock_after(writer: &Writer, time: Timestamp, limit: Duration) -> Result<Option<Snapshot>> {
+async fn clock_after(
+    writer: &Writer,
+    time: Timestamp,
+    limit: Duration,
+) -> Result<Option<Snapshot>> {
     match writer.projection.read(ReadAt::AsOfTime(time), limit).await {
         Ok(snapshot) => Ok(Some(snapshot.view().latest())),
         Err(ReadError::FutureTime { .. }) => Ok(None),
@@ -221,7 +232,9 @@ fn set_period(txn: &mut Transaction, period: Option<Interval>) -> Result<()> {
                 .with_hint("NULL keeps history for ever."));
         }
         expiry(txn.snapshot().view().time(), period)?;
-        value.extend([&months.to_be_bytes()[..], &days.to_be_bytes(), &micros.to_be_bytes()].concat());
+        value.extend(
+            [&months.to_be_bytes()[..], &days.to_be_bytes(), &micros.to_be_bytes()].concat(),
+        );
     }
     keys::set(txn, spaces::RETENTION.prefix().to_vec(), Some(value)).map(drop)
 }

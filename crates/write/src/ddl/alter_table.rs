@@ -36,7 +36,8 @@ impl Editor<'_, '_> {
         };
         self.require_owner(id, &name)?;
         // An index that is built after the commit could not take other operations back with it.
-        self.run.alone &= operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
+        self.run.alone &=
+            operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
         operations.iter().try_for_each(|operation| self.alter(id, operation))
     }
 
@@ -48,8 +49,15 @@ impl Editor<'_, '_> {
                 self.rename_relation(&relation, new)
             }
             Op::OwnerTo { new_owner } => self.change_owner(&relation, new_owner),
-            _ if relation.as_table().is_none() => Err(names::wrong_kind(relation.name(), "a table")),
-            Op::AddColumn { column_keyword: _, if_not_exists, column_def, column_position: None } => {
+            _ if relation.as_table().is_none() => {
+                Err(names::wrong_kind(relation.name(), "a table"))
+            }
+            Op::AddColumn {
+                column_keyword: _,
+                if_not_exists,
+                column_def,
+                column_position: None,
+            } => {
                 let (table, name) = (self.table(id), identifier(&column_def.name));
                 if table.place(&name).is_some() {
                     let taken = check_column_name(&table, &name);
@@ -70,7 +78,9 @@ impl Editor<'_, '_> {
                 self.rename_column(id, old_column_name, new_column_name)
             }
             Op::AlterColumn { column_name, op } => self.alter_column(id, column_name, op),
-            Op::AddConstraint { constraint, not_valid: false } => self.add_constraint(id, constraint),
+            Op::AddConstraint { constraint, not_valid: false } => {
+                self.add_constraint(id, constraint)
+            }
             Op::DropConstraint { if_exists, name, drop_behavior } => {
                 self.drop_constraint(id, &identifier(name), *if_exists, cascades(drop_behavior))
             }
@@ -116,12 +126,19 @@ impl Editor<'_, '_> {
         self.mend_views(id, &change, cascade, |view| super::views::may_name(view, id, cell))
     }
 
-    fn drop_constraint(&mut self, id: Space, name: &str, if_exists: bool, cascade: bool) -> Result<()> {
+    fn drop_constraint(
+        &mut self,
+        id: Space,
+        name: &str,
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
         let mut table = self.table(id);
         if table.key_name == name {
             return Err(key_is_fixed("dropping the primary key"));
         }
-        if let Some(index) = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name) {
+        if let Some(index) = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name)
+        {
             return self.remove_index(id, index, cascade);
         }
         let count = |table: &Table| table.checks.len() + table.foreign_keys.len();
@@ -168,4 +185,3 @@ fn key_is_fixed(change: &str) -> SqlError {
     SqlError::unsupported(change)
         .with_detail("The key that a table was created with names each row's history.")
 }
-

@@ -105,7 +105,12 @@ impl Build {
     }
 
     /// Gives the first rows of `range` their entries, and returns the rest of it.
-    fn fill(self, writer: &Writer, txn: &mut Transaction, range: &KeyRange) -> Result<Option<KeyRange>> {
+    fn fill(
+        self,
+        writer: &Writer,
+        txn: &mut Transaction,
+        range: &KeyRange,
+    ) -> Result<Option<KeyRange>> {
         let catalog = writer.catalogs.of(txn.snapshot())?;
         let (table, index) = self.find(&catalog)?;
         let mut rows = txn.snapshot().scan(range)?;
@@ -140,7 +145,10 @@ impl Build {
     fn find(self, catalog: &Catalog) -> Result<(&Table, &Index)> {
         let table = catalog.table_by_id(self.table);
         table.and_then(|table| Some((&**table, table.index(self.index)?))).ok_or_else(|| {
-            SqlError::new(SqlState::UNDEFINED_OBJECT, "the index was dropped while it was being built")
+            SqlError::new(
+                SqlState::UNDEFINED_OBJECT,
+                "the index was dropped while it was being built",
+            )
         })
     }
 }

@@ -46,7 +46,10 @@ impl Editor<'_, '_> {
                     self.set_default(&mut column, default)?;
                 }
                 ColumnOption::Generated {
-                    generated_as, sequence_options, generation_expr: None, ..
+                    generated_as,
+                    sequence_options,
+                    generation_expr: None,
+                    ..
                 } => {
                     let always = *generated_as == ast::GeneratedAs::Always;
                     let options = sequence_options.as_deref().unwrap_or_default();
@@ -70,13 +73,15 @@ impl Editor<'_, '_> {
 
     /// Fixes what a new column reads as in the rows that are already there.
     fn fill_existing_rows(&self, table: &Table, column: &mut Column) -> Result<()> {
-        let is_empty = || Ok::<_, SqlError>(self.run.txn.scan(&table.id.range())?.next()?.is_none());
+        let is_empty =
+            || Ok::<_, SqlError>(self.run.txn.scan(&table.id.range())?.next()?.is_none());
         let default = bind_default(&self.catalog, self.run.extensions, column)?;
         if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
             let clause = "adding an identity column or a volatile default to a table with rows";
             return refuse_if(!is_empty()?, clause);
         }
-        let value = default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;
+        let value =
+            default.map_or(Ok(Value::Null), |default| default.eval(&[], &self.run.env()))?;
         if value.is_null() && column.not_null && !is_empty()? {
             return Err(contains_nulls(table, &column.name));
         }
@@ -111,7 +116,11 @@ impl Editor<'_, '_> {
             Op::DropDefault => column.default = None,
             Op::AddGenerated { generated_as, sequence_options } => {
                 let always = *generated_as == Some(ast::GeneratedAs::Always);
-                self.make_identity(column, always, sequence_options.as_deref().unwrap_or_default())?;
+                self.make_identity(
+                    column,
+                    always,
+                    sequence_options.as_deref().unwrap_or_default(),
+                )?;
                 column.not_null = false;
                 self.set_not_null(&mut table, place)?;
             }

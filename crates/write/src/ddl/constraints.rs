@@ -133,7 +133,8 @@ impl Editor<'_, '_> {
     pub(super) fn checks_reading(&self, table: &Table, place: usize) -> Result<Vec<Check>> {
         let mut reading = Vec::new();
         for check in &table.checks {
-            if bind_check(&self.catalog, self.run.extensions, table, check)?.places.contains(&place) {
+            if bind_check(&self.catalog, self.run.extensions, table, check)?.places.contains(&place)
+            {
                 reading.push(check.clone());
             }
         }

@@ -109,7 +109,12 @@ impl Editor<'_, '_> {
     }
 
     /// Notes that `change` takes `dependent` with it, or refuses if there was no `CASCADE`.
-    pub(super) fn cascade_to(&mut self, dependent: &str, change: &str, cascade: bool) -> Result<()> {
+    pub(super) fn cascade_to(
+        &mut self,
+        dependent: &str,
+        change: &str,
+        cascade: bool,
+    ) -> Result<()> {
         if !cascade {
             let message = format!("cannot {change} because other objects depend on it");
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)

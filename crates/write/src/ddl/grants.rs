@@ -58,7 +58,10 @@ impl Editor<'_, '_> {
             for &grantee in &grantees {
                 let is_revoke = direction == Direction::Revoke;
                 let is_live = access.dropped_as.is_none();
-                refuse_if(is_revoke && is_live && grantee == access.owner, "revoking from the owner")?;
+                refuse_if(
+                    is_revoke && is_live && grantee == access.owner,
+                    "revoking from the owner",
+                )?;
                 access.grants.entry(grantee).or_default().set(changed, !is_revoke);
             }
             access.grants.retain(|_, held| !held.is_empty());
@@ -108,7 +111,8 @@ impl Editor<'_, '_> {
             return Ok(vec![(*id, format!("daybook.{name}"))]);
         }
         let name = names::in_public(written)?;
-        let mut found = Vec::from_iter(self.catalog.relation(&name).map(|r| (r.id(), name.clone())));
+        let mut found =
+            Vec::from_iter(self.catalog.relation(&name).map(|r| (r.id(), name.clone())));
         if found.is_empty() || direction == Direction::Revoke {
             found.extend(self.dropped().filter(|(_, last_name)| *last_name == name));
         }

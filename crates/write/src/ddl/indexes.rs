@@ -40,7 +40,8 @@ impl Wanted {
                         expr: ast::Expr::Identifier(name),
                         options:
                             ast::OrderByOptions {
-                                sort: sort @ (None | Some(ast::OrderBySort::Asc | ast::OrderBySort::Desc)),
+                                sort:
+                                    sort @ (None | Some(ast::OrderBySort::Asc | ast::OrderBySort::Desc)),
                                 nulls_first: None,
                             },
                         with_fill: None,
@@ -114,7 +115,12 @@ impl Editor<'_, '_> {
         self.add_index(table, name, wanted)
     }
 
-    pub(super) fn add_index(&mut self, mut table: Table, name: String, wanted: Wanted) -> Result<()> {
+    pub(super) fn add_index(
+        &mut self,
+        mut table: Table,
+        name: String,
+        wanted: Wanted,
+    ) -> Result<()> {
         limits::check(table.indexes.len() + 1, MAX_INDEXES, "a table", "indexes")?;
         let space = self.catalog.new_space();
         table.indexes.push(Index {

@@ -10,8 +10,7 @@ use crate::errors::{denied, refuse_if};
 use crate::limits::{self, MAX_PASSWORD_BYTES, MAX_ROLES};
 use crate::names;
 
-const RESERVED: [&str; 5] =
-    ["public", "none", "current_role", "current_user", "session_user"];
+const RESERVED: [&str; 5] = ["public", "none", "current_role", "current_user", "session_user"];
 
 impl Editor<'_, '_> {
     pub(super) fn create_role(&mut self, create: &ast::CreateRole) -> Result<()> {
@@ -52,7 +51,8 @@ impl Editor<'_, '_> {
         }
         if self.catalog.role_named(&name).is_some() {
             let message = format!("role \"{name}\" already exists");
-            return self.skip_if(*if_not_exists, SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+            return self
+                .skip_if(*if_not_exists, SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
         limits::check(self.catalog.roles().count() + 1, MAX_ROLES, "a cluster", "roles")?;
 
@@ -250,9 +250,9 @@ fn verifier(password: &ast::Password) -> Result<Option<Verifier>> {
     };
     let text = text.ok_or_else(|| SqlError::syntax("a password must be a quoted string"))?;
     limits::check(text.len(), MAX_PASSWORD_BYTES, "a password", "bytes")?;
-    let is_md5 = text.strip_prefix("md5").is_some_and(|hash| {
-        hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
-    });
+    let is_md5 = text
+        .strip_prefix("md5")
+        .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()));
     refuse_if(is_md5, "an MD5 password hash")?;
     Ok((!text.is_empty()).then(|| Verifier::parse(&text).unwrap_or_else(|| Verifier::new(&text))))
 }

@@ -24,7 +24,8 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported("this form of TRUNCATE"));
         };
-        let named = table_names.iter().map(|named| Ok(names::table(&self.catalog, &named.name)?.id));
+        let named =
+            table_names.iter().map(|named| Ok(names::table(&self.catalog, &named.name)?.id));
         let named = named.collect::<Result<_>>()?;
         for id in self.with_children(named, *cascade == Some(ast::CascadeOption::Cascade))? {
             let mut table = self.table(id);
@@ -54,8 +55,10 @@ impl Editor<'_, '_> {
                     continue;
                 }
                 if !cascade {
-                    return Err(SqlError::unsupported("truncating a table that a foreign key names")
-                        .with_hint(format!("Truncate \"{}\" too, or use CASCADE.", child.name)));
+                    return Err(SqlError::unsupported(
+                        "truncating a table that a foreign key names",
+                    )
+                    .with_hint(format!("Truncate \"{}\" too, or use CASCADE.", child.name)));
                 }
                 self.outcome.notices.push(format!("truncate cascades to table \"{}\"", child.name));
                 tables.push(child.id);

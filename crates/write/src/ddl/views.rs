@@ -35,7 +35,9 @@ impl Editor<'_, '_> {
             params: None,
         } = create
         else {
-            return Err(SqlError::unsupported("a materialized or temporary view, or a view option"));
+            return Err(SqlError::unsupported(
+                "a materialized or temporary view, or a view option",
+            ));
         };
         let is_plain = renames.iter().all(|c| c.data_type.is_none() && c.options.is_none());
         refuse_if(!is_plain || !cluster_by.is_empty(), "a view option")?;
@@ -161,7 +163,8 @@ pub(super) fn may_name(view: &View, table: Space, cell: u16) -> bool {
         _ => ControlFlow::Continue(()),
     });
     // `*` may feed a DISTINCT or a set operation whose other columns alone reach the output.
-    found.is_break() || ["NATURAL ", "DISTINCT *", ".*"].iter().any(|text| view.sql.contains(text))
+    found.is_break()
+        || ["NATURAL ", "DISTINCT *", ".*"].iter().any(|text| view.sql.contains(text))
         || view.sql.contains("SELECT * ") && !view.sql.contains("EXISTS (SELECT * ")
 }
 

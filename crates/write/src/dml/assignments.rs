@@ -21,7 +21,8 @@ impl Fill {
     pub fn default_of(column: &Column, scope: &Scope<'_, '_>) -> Result<Self> {
         Ok(match column.identity {
             Some(identity) => Self::Identity(identity),
-            None => bind_default(scope.catalog, scope.extensions, column)?.map_or(Self::Null, Self::Expr),
+            None => bind_default(scope.catalog, scope.extensions, column)?
+                .map_or(Self::Null, Self::Expr),
         })
     }
 
@@ -93,7 +94,8 @@ impl Assignments {
                     Fill::Expr(scope.binder.expr_as(value, column.ty)?)
                 };
                 if bound.insert(place, fill).is_some() {
-                    let message = format!("multiple assignments to same column \"{}\"", column.name);
+                    let message =
+                        format!("multiple assignments to same column \"{}\"", column.name);
                     return Err(SqlError::syntax(message));
                 }
             }
@@ -147,6 +149,8 @@ fn pairs(assignment: &ast::Assignment) -> Result<Vec<(&ast::ObjectName, &ast::Ex
             }
             Ok(names.iter().zip(values).collect())
         }
-        _ => Err(SqlError::unsupported("assigning a list of columns anything but a list of values")),
+        _ => {
+            Err(SqlError::unsupported("assigning a list of columns anything but a list of values"))
+        }
     }
 }

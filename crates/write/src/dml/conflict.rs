@@ -57,11 +57,14 @@ impl OnConflict {
         let arbiters = arbiters(table, conflict_target.as_ref())?;
         let mut privileges = Privileges::empty();
         privileges.set(Privileges::SELECT, conflict_target.is_some());
-        let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
+        let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action
+        else {
             return Ok(Self { arbiters, update: None, privileges, is_brief: true });
         };
         if conflict_target.is_none() {
-            return Err(SqlError::syntax("ON CONFLICT DO UPDATE needs columns or a constraint name"));
+            return Err(SqlError::syntax(
+                "ON CONFLICT DO UPDATE needs columns or a constraint name",
+            ));
         }
         let excluded = scope.binder.add_qualified_table(table, "excluded")?;
         let assignments = Assignments::bind(assignments, (table, existing), scope)?;
@@ -70,7 +73,8 @@ impl OnConflict {
             && condition.iter().all(is_brief)
             && !rules.is_referred_to(&assignments.places);
         let mut read = assignments.exprs().chain(&condition).flat_map(Expr::slots);
-        let reads_hidden = read.any(|slot| (existing.position()..excluded.column(0)).contains(&slot));
+        let reads_hidden =
+            read.any(|slot| (existing.position()..excluded.column(0)).contains(&slot));
         drop(read);
         let update = Some(DoUpdate { assignments, condition, existing, excluded, reads_hidden });
         Ok(Self { arbiters, update, privileges: privileges | Privileges::UPDATE, is_brief })
@@ -133,7 +137,9 @@ impl DoUpdate {
             let stamp = run.txn.stamp(found.position)?;
             slots[self.existing.position().0] = Value::Int(found.position.get().cast_signed());
             slots[self.existing.time().0] = Value::TimestampTz(stamp.time.into());
-            for (slot, text) in [(self.existing.actor(), stamp.actor), (self.existing.reason(), stamp.reason)] {
+            for (slot, text) in
+                [(self.existing.actor(), stamp.actor), (self.existing.reason(), stamp.reason)]
+            {
                 slots[slot.0] = if text.is_empty() { Value::Null } else { Value::text(text) };
             }
         }
@@ -142,7 +148,12 @@ impl DoUpdate {
 }
 
 /// The row that a key of the table, or an entry of a unique index, stands for.
-fn row_behind(run: &Run<'_>, table: &Table, key: Vec<u8>, found: Version) -> Result<(Vec<u8>, Version)> {
+fn row_behind(
+    run: &Run<'_>,
+    table: &Table,
+    key: Vec<u8>,
+    found: Version,
+) -> Result<(Vec<u8>, Version)> {
     let Some(index) = Space::of(&key).and_then(|space| table.index(space)) else {
         return Ok((key, found));
     };
@@ -152,10 +163,15 @@ fn row_behind(run: &Run<'_>, table: &Table, key: Vec<u8>, found: Version) -> Res
     Ok((row_key, row))
 }
 
-fn arbiters(table: &Table, target: Option<&ast::ConflictTarget>) -> Result<Vec<(Space, Vec<usize>)>> {
+fn arbiters(
+    table: &Table,
+    target: Option<&ast::ConflictTarget>,
+) -> Result<Vec<(Space, Vec<usize>)>> {
     let own = (!table.key.is_empty()).then_some((table.id, &table.key_name, true));
     let indexes = table.indexes.iter().filter(|index| index.unique);
-    let all = own.into_iter().chain(indexes.map(|i| (i.space, &i.name, i.constraint.is_some() && i.valid)));
+    let all = own
+        .into_iter()
+        .chain(indexes.map(|i| (i.space, &i.name, i.constraint.is_some() && i.valid)));
     let spaces: Vec<Space> = match target {
         None => all.map(|(space, ..)| space).collect(),
         Some(ast::ConflictTarget::Columns { columns, predicate: None }) => {
@@ -167,7 +183,8 @@ fn arbiters(table: &Table, target: Option<&ast::ConflictTarget>) -> Result<Vec<(
         }
         Some(ast::ConflictTarget::OnConstraint(name)) => {
             let wanted = names::bare(name)?;
-            let mut named = all.filter(|&(_, name, is_constraint)| is_constraint && *name == wanted);
+            let mut named =
+                all.filter(|&(_, name, is_constraint)| is_constraint && *name == wanted);
             vec![named.next().ok_or_else(|| names::no_constraint(table, &wanted))?.0]
         }
     };
@@ -175,5 +192,8 @@ fn arbiters(table: &Table, target: Option<&ast::ConflictTarget>) -> Result<Vec<(
         let message = "there is no unique constraint matching the ON CONFLICT specification";
         return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
     }
-    Ok(spaces.into_iter().filter_map(|space| Some((space, table.places_of(space)?.to_vec()))).collect())
+    Ok(spaces
+        .into_iter()
+        .filter_map(|space| Some((space, table.places_of(space)?.to_vec())))
+        .collect())
 }

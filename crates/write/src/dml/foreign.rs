@@ -44,7 +44,8 @@ impl References {
             if new.is_none_or(|new| differ(places, old, new))
                 && let Some(key) = key_over(referrer.foreign.parent_key, places, old)
             {
-                let values = new.map(|new| places.iter().map(|&place| new[place].clone()).collect());
+                let values =
+                    new.map(|new| places.iter().map(|&place| new[place].clone()).collect());
                 self.departed.entry(number).or_default().insert(key, values);
             }
         }
@@ -110,7 +111,9 @@ pub(super) fn settle(
         if !followed.is_empty() {
             let rules = match rules_by_table.entry(referrer.child.id) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(Rules::new(catalog, run.extensions, &referrer.child)?),
+                Entry::Vacant(new) => {
+                    new.insert(Rules::new(catalog, run.extensions, &referrer.child)?)
+                }
             };
             enqueue(rules, cascade(run, catalog, rules, &referrer, &followed)?, &mut departed);
         }

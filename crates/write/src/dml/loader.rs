@@ -50,7 +50,11 @@ impl Loader {
 
     /// Inserts one batch, and counts it. Foreign keys must hold at the batch's end. With no rows,
     /// it only checks the privilege.
-    pub fn load(&self, run: &mut Run<'_>, rows: impl IntoIterator<Item = Vec<Value>>) -> Result<u64> {
+    pub fn load(
+        &self,
+        run: &mut Run<'_>,
+        rows: impl IntoIterator<Item = Vec<Value>>,
+    ) -> Result<u64> {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
         let mut staging = Staging::new(&self.catalog, &self.rules, None);
@@ -59,7 +63,10 @@ impl Loader {
             if values.len() != self.layout.given.len() {
                 return Err(SqlError::internal("a loaded row has the wrong number of values"));
             }
-            values.into_iter().zip(&self.layout.given).for_each(|(value, &place)| row[place] = value);
+            values
+                .into_iter()
+                .zip(&self.layout.given)
+                .for_each(|(value, &place)| row[place] = value);
             self.layout.complete(&mut row, (run, &env), &mut staging)?;
             staging.insert(run, &row)?;
             staging.report(run, &env, &mut row)?;

@@ -50,7 +50,8 @@ impl Point {
             return Ok(true);
         }
         let Some(stored) = run.txn.peek(&key)? else { return Ok(true) };
-        let cells: SmallVec<[Cell<'_>; 16]> = row::cells(&stored.value).collect::<Result<_, _>>()?;
+        let cells: SmallVec<[Cell<'_>; 16]> =
+            row::cells(&stored.value).collect::<Result<_, _>>()?;
         if cells.len() != usize::from(table.width) {
             // Written before a column was added or retyped.
             return Ok(false);

@@ -68,7 +68,8 @@ impl Shape {
         let (table, assigned) = (&rules.table, &assignments.places);
         let is_assigned = |place: &usize| assigned.contains(place);
         let is_own = |expr: &Expr| is_brief(expr) && places(expr).all(|p| p < table.columns.len());
-        let mut exprs = target.residual().iter().chain(assignments.exprs()).chain(returning.exprs());
+        let mut exprs =
+            target.residual().iter().chain(assignments.exprs()).chain(returning.exprs());
         let is_plain = target.is_point()
             && returning.slots.column(0).0 == 0
             && assignments.fills.iter().all(Fill::is_brief)
@@ -109,8 +110,10 @@ impl Shape {
         let exact = sums.extract_if(.., |sum| old.contains(&sum.place) || new.contains(&sum.place));
         let exact: Vec<_> = exact.map(|sum| sum.place).collect();
         let mut expected = old;
-        expected.extend(exact.into_iter().chain(new.into_iter().filter(|place| !is_assigned(place))));
-        let set = assigned.iter().copied().filter(|&place| sums.iter().all(|sum| sum.place != place));
+        expected
+            .extend(exact.into_iter().chain(new.into_iter().filter(|place| !is_assigned(place))));
+        let set =
+            assigned.iter().copied().filter(|&place| sums.iter().all(|sum| sum.place != place));
         let mut read = expected.clone();
         read.extend(sums.iter().map(|sum| sum.place));
         read.extend(checks().flat_map(|check| &check.places));
@@ -124,12 +127,17 @@ impl Shape {
     /// The steps for one execution, from the old row's cells and the new row's values. `None` if
     /// a sum involves a NULL, or a number that its cell cannot count exactly.
     #[inline]
-    pub fn steps(&self, table: &Table, old: &[Cell<'_>], new: &[Value], env: &Env<'_>) -> Option<Vec<Step>> {
+    pub fn steps(
+        &self,
+        table: &Table,
+        old: &[Cell<'_>],
+        new: &[Value],
+        env: &Env<'_>,
+    ) -> Option<Vec<Step>> {
         let cell_of = |place: usize| table.columns[place].cell;
         let mut steps = Vec::with_capacity(self.expected.len() + self.set.len() + self.sums.len());
-        steps.extend(self.expected.iter().map(|&place| cell_of(place)).map(|column| Step::Expect {
-            column,
-            cell: old[usize::from(column)].map(<[u8]>::to_vec),
+        steps.extend(self.expected.iter().map(|&place| cell_of(place)).map(|column| {
+            Step::Expect { column, cell: old[usize::from(column)].map(<[u8]>::to_vec) }
         }));
         steps.extend(self.set.iter().map(|&place| Step::Set { column: cell_of(place) }));
         for sum in &self.sums {
@@ -163,7 +171,13 @@ impl Sum {
             _ => return None,
         }
         let is_fixed = places(amount).next().is_none();
-        is_fixed.then(|| Self { place, cell, amount: amount.clone(), subtracts, limits: Vec::new() })
+        is_fixed.then(|| Self {
+            place,
+            cell,
+            amount: amount.clone(),
+            subtracts,
+            limits: Vec::new(),
+        })
     }
 
     fn step(&self, column: u16, old: &[u8], new: &Value, env: &Env<'_>) -> Option<Step> {

@@ -27,7 +27,8 @@ impl Returning {
         slots: TableSlots,
         binder: &mut Binder<'_>,
     ) -> Result<Self> {
-        let mut bound = Self { columns: Vec::new(), stamps: Vec::new(), slots, outputs: Vec::new() };
+        let mut bound =
+            Self { columns: Vec::new(), stamps: Vec::new(), slots, outputs: Vec::new() };
         let Some(items) = items else { return Ok(bound) };
         let stamp_in = |slot| match slot {
             _ if slot == slots.position() => Some(Stamp::Position),
@@ -37,7 +38,10 @@ impl Returning {
         for (column, expr) in binder.select_list(items)? {
             let stamp = expr.as_slot().and_then(stamp_in);
             let reads_stamp = expr.slots().into_iter().any(|slot| stamp_in(slot).is_some());
-            refuse_if(reads_stamp && stamp.is_none(), "_position or _time inside an expression here")?;
+            refuse_if(
+                reads_stamp && stamp.is_none(),
+                "_position or _time inside an expression here",
+            )?;
             refuse_if(expr.slots().contains(&slots.reason()), "RETURNING _reason")?;
             bound.stamps.extend(stamp.map(|stamp| (bound.columns.len(), stamp)));
             bound.outputs.push(stamp.is_none().then_some(expr));
@@ -52,7 +56,8 @@ impl Returning {
 
     pub(super) fn eval(&self, row: &mut [Value], actor: &str, env: &Env<'_>) -> Result<Vec<Value>> {
         row[self.slots.actor().0] = Value::text(actor);
-        let eval = |expr: &Option<Expr>| expr.as_ref().map_or(Ok(Value::Null), |e| e.eval(row, env));
+        let eval =
+            |expr: &Option<Expr>| expr.as_ref().map_or(Ok(Value::Null), |e| e.eval(row, env));
         self.outputs.iter().map(eval).collect()
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use daybook_catalog::{Catalog, Check, Column, ForeignKey, Privileges, Table};
 use daybook_format::Space;
 use daybook_query::{Binder, Env, Expr, Extensions, parse_expr};
-use daybook_value::{Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text};
+use daybook_value::{
+    Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
+};
 
 use crate::errors::refuse_if;
 use crate::{Run, names};
@@ -105,7 +107,12 @@ impl Rules {
     /// Tests `NOT NULL` and the checks: all of them, or those that an update of `assigned` places
     /// could break. The other places of `row` are then not looked at.
     #[inline]
-    pub fn test(&self, row: &[Value], assigned: Option<&[usize]>, env: &Env<'_>) -> Result<(), Broken> {
+    pub fn test(
+        &self,
+        row: &[Value],
+        assigned: Option<&[usize]>,
+        env: &Env<'_>,
+    ) -> Result<(), Broken> {
         let is_null = |&place: &usize| row[place].is_null() && self.table.columns[place].not_null;
         let null = match assigned {
             Some(assigned) => assigned.iter().copied().find(is_null),
@@ -128,7 +135,8 @@ impl Rules {
 
     /// Whether a change of these places may have to look for children, which has no bound.
     pub fn is_referred_to(&self, places: &[usize]) -> bool {
-        let mut referred = self.referrers.iter().flat_map(|referrer| referrer.referred(&self.table));
+        let mut referred =
+            self.referrers.iter().flat_map(|referrer| referrer.referred(&self.table));
         referred.any(|place| places.contains(place))
     }
 }
@@ -150,8 +158,15 @@ pub(super) enum Broken {
 
 impl Broken {
     #[cold]
-    pub fn into_error(self, run: &Run<'_>, catalog: &Catalog, table: &Table, row: &[Value]) -> SqlError {
-        let (name, may_read) = (&table.name, catalog.allows(run.role, table.id, Privileges::SELECT));
+    pub fn into_error(
+        self,
+        run: &Run<'_>,
+        catalog: &Catalog,
+        table: &Table,
+        row: &[Value],
+    ) -> SqlError {
+        let (name, may_read) =
+            (&table.name, catalog.allows(run.role, table.id, Privileges::SELECT));
         let error = match self {
             Self::NotNull(place) => {
                 let column = &table.columns[place].name;
@@ -163,15 +178,19 @@ impl Broken {
             }
             Self::Check(number) => {
                 let check = &table.checks[number].name;
-                let message =
-                    format!("new row for relation \"{name}\" violates check constraint \"{check}\"");
+                let message = format!(
+                    "new row for relation \"{name}\" violates check constraint \"{check}\""
+                );
                 SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(check)
             }
             Self::Failed(_, error) if may_read => return error,
             // The evaluator's message may quote a value.
             Self::Failed(number, error) => {
                 let check = &table.checks[number].name;
-                SqlError::new(error.code, format!("check constraint \"{check}\" failed to evaluate"))
+                SqlError::new(
+                    error.code,
+                    format!("check constraint \"{check}\" failed to evaluate"),
+                )
             }
         }
         .with_table(name);
@@ -198,7 +217,8 @@ pub(super) fn with_key(
     });
     match shown.collect::<Result<Vec<_>>>() {
         Ok(values) if catalog.allows(run.role, table.id, Privileges::SELECT) => {
-            let (names, values) = (names::column_names(table, places).join(", "), values.join(", "));
+            let (names, values) =
+                (names::column_names(table, places).join(", "), values.join(", "));
             error.with_detail(format!("Key ({names})=({values}) {predicate}."))
         }
         _ => error,

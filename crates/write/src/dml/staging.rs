@@ -275,7 +275,8 @@ fn remove_unbuilt(run: &mut Run<'_>, key: &[u8], value: &[u8]) -> Result<()> {
 /// The snapshot's position, then a count that each process starts at random. A session's rows
 /// therefore sort in the order of their insertion, and no two inserts read a common key.
 fn put_hidden_key(run: &Run<'_>, key: &mut Vec<u8>) {
-    static COUNT: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(rand::random::<u64>() >> 1));
+    static COUNT: LazyLock<AtomicU64> =
+        LazyLock::new(|| AtomicU64::new(rand::random::<u64>() >> 1));
     key.extend_from_slice(&run.txn.position().get().to_be_bytes());
     key.extend_from_slice(&COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes());
 }

@@ -136,7 +136,8 @@ impl Open<'_> {
         let settings = daybook_value::Context::default();
         let context = &Context::new(&settings);
         let show = |types: Vec<Type>, row: &[Value]| {
-            let cells = row.iter().zip(types).map(|(value, ty)| text::to_string(ty, value, &settings));
+            let cells =
+                row.iter().zip(types).map(|(value, ty)| text::to_string(ty, value, &settings));
             cells.collect::<Vec<_>>().join("|")
         };
         if !is_write(statement) {

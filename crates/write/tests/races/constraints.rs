@@ -30,7 +30,10 @@ fn of_two_that_break_a_constraint_together_only_the_first_commits() {
         ("INSERT INTO rx VALUES (3)", "ALTER TABLE rx ALTER dose SET NOT NULL"),
         ("UPDATE rx SET dose = dose + 9 WHERE id = 1", "ALTER TABLE rx ADD CHECK (dose < 5)"),
         ("UPDATE rx SET dose = 2 WHERE id = 1", "CREATE UNIQUE INDEX ON rx (dose)"),
-        ("INSERT INTO rx VALUES (3, 'c', 9)", "ALTER TABLE rx ADD FOREIGN KEY (dose) REFERENCES rx"),
+        (
+            "INSERT INTO rx VALUES (3, 'c', 9)",
+            "ALTER TABLE rx ADD FOREIGN KEY (dose) REFERENCES rx",
+        ),
         ("INSERT INTO rx VALUES (3)", "ALTER TABLE rx ADD UNIQUE (id, dose), ADD CHECK (id < 3)"),
         ("INSERT INTO fills VALUES (1, 1)", "TRUNCATE rx CASCADE"),
         ("CREATE TABLE t (a INT)", "CREATE VIEW t AS SELECT 1"),

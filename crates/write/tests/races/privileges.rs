@@ -23,8 +23,19 @@ const SETUP: &str = "
     CREATE ROLE deputy IN ROLE admin";
 
 const ROLES: [&str; 13] = [
-    "admin", "owner", "nobody", "reader", "inserter", "updater", "deleter", "truncater", "viewer",
-    "creator", "referrer", "editor", "deputy",
+    "admin",
+    "owner",
+    "nobody",
+    "reader",
+    "inserter",
+    "updater",
+    "deleter",
+    "truncater",
+    "viewer",
+    "creator",
+    "referrer",
+    "editor",
+    "deputy",
 ];
 
 /// Who may do each, besides the administrator.
@@ -76,7 +87,11 @@ fn each_role_may_do_exactly_what_it_was_granted() {
         for role in ROLES {
             let may = role == "admin" || allowed.split(' ').any(|name| name == role);
             let refusal = cluster.nodes[0].begin(role).run(sql).err().map(|error| error.code);
-            assert_eq!(refusal, (!may).then_some(SqlState::INSUFFICIENT_PRIVILEGE), "{role}: {sql}");
+            assert_eq!(
+                refusal,
+                (!may).then_some(SqlState::INSUFFICIENT_PRIVILEGE),
+                "{role}: {sql}"
+            );
         }
     }
 }

@@ -23,7 +23,10 @@ fn updates_conflict_only_over_the_columns_that_they_use() {
     let row = |text: &str| Some(text.to_owned());
     assert_eq!(race("fills = fills + 1 HERE", "fills = 8, patient = 2"), row("2|9|30.00|open"));
     assert_eq!(race("fills = fills + 1 HERE", "fills = 9"), None);
-    assert_eq!(race("quantity = 1, status = 'x' HERE", "fills = 6, quantity = 2"), row("1|6|1.00|x"));
+    assert_eq!(
+        race("quantity = 1, status = 'x' HERE", "fills = 6, quantity = 2"),
+        row("1|6|1.00|x")
+    );
     let take = "quantity = quantity - 10.5 HERE AND quantity >= 10.5";
     assert_eq!(race(take, "quantity = 10.5"), row("1|5|0.00|open"));
     assert_eq!(race(take, "quantity = 10.49"), None);
@@ -94,7 +97,8 @@ fn statement(rng: &mut ChaCha8Rng, columns: &[&str]) -> String {
         pick(rng, among).to_owned()
     };
     while rng.random_bool(0.35) {
-        let mut sides = [related(rng), if rng.random_bool(0.2) { related(rng) } else { number(rng) }];
+        let mut sides =
+            [related(rng), if rng.random_bool(0.2) { related(rng) } else { number(rng) }];
         sides.rotate_left(rng.random_range(0..2));
         let op = pick(rng, &["<", "<=", ">", ">=", "=", "<>"]);
         sql += &format!(" AND {} {op} {}", sides[0], sides[1]);
@@ -129,9 +133,8 @@ fn random_updates_rebase_to_what_running_them_again_gives() {
         let mut slow = cluster.begin();
         let Some(answer) = slow.run(&sql).ok().filter(|answer| answer != "0") else { continue };
 
-        let changed = COLUMNS.into_iter().filter(|column| {
-            *column == assigned[0] || rng.random_bool(0.25)
-        });
+        let changed =
+            COLUMNS.into_iter().filter(|column| *column == assigned[0] || rng.random_bool(0.25));
         let changed: Vec<_> = changed.collect();
         let change = scramble(&cluster, rng, &changed[..]);
         // The oracle never commits. Its condition keeps it off the path under test.
