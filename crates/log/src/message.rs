@@ -24,7 +24,7 @@ pub(crate) enum Says {
     Ack(Ack),
     /// Your term is over. Mine is on the envelope.
     Outdated,
-    /// My log has named a later incarnation of you than this one.
+    /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
     /// From the leader: stand for election now.
     TakeOver,

@@ -189,6 +189,11 @@ impl Election {
             && self.poll.as_ref().is_some_and(|poll| poll.is_won(core, true))
     }
 
+    pub fn is_poll_unanimous(&self, core: &Core) -> bool {
+        let voters = self.poll.iter().flat_map(|poll| poll.voters.values());
+        voters.filter(|voter| voter.granted).count() == core.config.replicas - 1
+    }
+
     /// If the election is won, ends it and returns those who answered.
     pub fn take_victory(&mut self, core: &Core) -> Option<Vec<Voter>> {
         let votes =

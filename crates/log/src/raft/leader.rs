@@ -48,12 +48,22 @@ impl Leader {
     pub fn new(core: &mut Core, voters: &[Voter]) -> Self {
         let (last, now) = (core.storage.last().position, core.now.time);
         let mut clock = Clock::default();
+        // A new incarnation is named at once only if the election needed every vote.
+        let counted = voters.iter().map(|voter| voter.member).chain([core.member()]);
+        let needs_all = counted.filter(|&it| core.counts(it)).count() < core.config.majority();
         let mut follow = |id| {
             let voter = voters.iter().find(|voter| voter.member.id == id);
             let voter = voter.filter(|it| !core.has_retired(id, it.member.incarnation))?;
             clock.hear(id, voter.clock);
             let (member, durable) = (voter.member, Position::ORIGIN);
-            Some(Report { member, round: 0, durable, stalled: false, heard_at: now })
+            let is_named = core.storage.roster.current(id) == Some(member.incarnation);
+            (is_named || needs_all).then_some(Report {
+                member,
+                round: 0,
+                durable,
+                stalled: false,
+                heard_at: now,
+            })
         };
         let mut leader = Self {
             first: last.next(),
@@ -62,7 +72,7 @@ impl Leader {
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
-            followers: core.config.peers().map(|id| Progress::new(id, follow(id), last)).collect(),
+            followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
             borrowing_ask: core.rng.random(),
             clock,
@@ -135,7 +145,7 @@ impl Leader {
         follower.take_ack(core, Member { id, incarnation, confirmed: ack.confirmed }, &ack);
         self.clock.hear(id, Reading::new(core.now.time, ack.clock));
         let answered = follower.report.map(|report| report.member.incarnation);
-        if answered != core.storage.roster.current(id) {
+        if answered.is_some() && answered != core.storage.roster.current(id) {
             reached("log-incarnation-named");
             self.append_roster(core);
         }

@@ -5,10 +5,9 @@
 mod clock;
 mod election;
 mod follower;
+mod ghosts;
 mod leader;
 mod progress;
-
-use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Leadership;
@@ -24,9 +23,7 @@ use crate::storage::vote::Vote;
 use crate::{LogError, Role, Trouble};
 use election::Election;
 use follower::Follower;
-
-/// The least time between two new incarnations of one process.
-const REDRAW_GAP: Duration = Duration::from_secs(1);
+use ghosts::Ghosts;
 
 #[derive(Debug)]
 pub struct Raft {
@@ -37,7 +34,7 @@ pub struct Raft {
     pub is_retiring: bool,
     stepped_at: Time,
     was_paused: bool,
-    redraw_after: Time,
+    ghosts: Ghosts,
 }
 
 impl Raft {
@@ -49,7 +46,7 @@ impl Raft {
             is_retiring: false,
             stepped_at: core.now.time,
             was_paused: false,
-            redraw_after: core.now.time,
+            ghosts: Ghosts::default(),
         }
     }
 
@@ -110,7 +107,9 @@ impl Raft {
                     leader.take_ack(core, from, incarnation, ack);
                 }
             }
-            Says::TakeOver if self.leader.is_none() && !self.is_retiring => {
+            Says::TakeOver
+                if self.leader.is_none() && !self.is_retiring && core.counts(core.member()) =>
+            {
                 reached("log-took-over");
                 self.stand(core);
             }
@@ -122,7 +121,7 @@ impl Raft {
 
     /// Votes and acknowledgements count only between the incarnations that they name.
     fn is_heeded(
-        &self,
+        &mut self,
         core: &mut Core,
         from: LogId,
         incarnation: Incarnation,
@@ -139,11 +138,12 @@ impl Raft {
         };
         if core.has_retired(from, incarnation) {
             reached("log-retired-incarnation-ignored");
-            if to.is_some() {
+            if to.is_some() && self.ghosts.hear_retired(from, core.now.time) {
                 core.say(from, Says::Retired(incarnation));
             }
             return false;
         }
+        self.ghosts.hear_living(from);
         to.is_none_or(|to| to == core.me.incarnation) || ignores_incarnations()
     }
 
@@ -173,16 +173,13 @@ impl Raft {
         }
     }
 
-    /// A live process whose incarnation was replaced would be ignored for ever, so it takes another.
+    /// Starts again as a new, unconfirmed incarnation.
     fn redraw(&mut self, core: &mut Core) {
-        if core.now.time >= self.redraw_after {
-            reached("log-incarnation-redrawn");
-            self.redraw_after = core.now.time + REDRAW_GAP;
-            self.resign(core);
-            core.me = Standing::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
-            self.follower = Follower::default();
-            self.election.enter_term(core);
-        }
+        reached("log-incarnation-redrawn");
+        self.resign(core);
+        core.me = Standing::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
+        self.follower = Follower::default();
+        self.election.enter_term(core);
     }
 
     fn stand(&mut self, core: &mut Core) {
@@ -193,9 +190,7 @@ impl Raft {
     /// Runs the timers, and sends what this step's inputs have made due.
     pub fn advance(&mut self, core: &mut Core) {
         self.excuse_pause(core);
-        if core.has_retired(core.config.id, core.me.incarnation) {
-            self.redraw(core);
-        }
+
         if self.leader.is_none() {
             self.follower.advance(core);
             self.campaign(core);
@@ -222,7 +217,13 @@ impl Raft {
             return;
         }
         self.election.canvass_if_due(core);
-        if let Some(voters) = self.election.take_victory(core) {
+        if core.has_retired(core.config.id, core.me.incarnation) {
+            // It must not lead, and so name itself again. But if every other replica would
+            // elect it, none of their logs has its successor, and they may need its log.
+            if self.election.is_poll_unanimous(core) {
+                self.redraw(core);
+            }
+        } else if let Some(voters) = self.election.take_victory(core) {
             self.leader = Some(Box::new(Leader::new(core, &voters)));
         } else if self.election.has_won_poll(core) {
             self.stand(core);

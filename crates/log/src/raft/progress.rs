@@ -34,16 +34,29 @@ pub struct Progress {
     pub window: Window,
     attempt: u64,
     told: Notice,
+    /// Until then, the named incarnation may still answer, and no other displaces it.
+    reserved_until: Time,
 }
 
 impl Progress {
-    pub fn new(id: LogId, report: Option<Report>, after: Position) -> Self {
+    pub fn new(core: &Core, id: LogId, report: Option<Report>) -> Self {
         let mut window = Window::default();
-        window.restart(after);
-        Self { id, report, window, attempt: 0, told: Notice::default() }
+        window.restart(core.storage.last().position);
+        Self {
+            id,
+            report,
+            window,
+            attempt: 0,
+            told: Notice::default(),
+            reserved_until: reservation(core),
+        }
     }
 
     pub fn take_ack(&mut self, core: &Core, member: Member, ack: &Ack) {
+        let is_named = core.storage.roster.current(self.id) == Some(member.incarnation);
+        if !is_named && core.now.time < self.reserved_until {
+            return;
+        }
         let last = core.storage.last().position;
         let (round, durable, stalled) = (ack.round, ack.durable.min(last), ack.stalled);
         let mut report = Report { member, round, durable, stalled, heard_at: core.now.time };
@@ -57,7 +70,7 @@ impl Progress {
             Some(_) => reached("log-follower-changed-incarnation"),
             None => {}
         }
-        self.report = Some(report);
+        (self.report, self.reserved_until) = (Some(report), reservation(core));
         if let Some(rewind) = ack.rewind.filter(|it| it.attempt == self.attempt && it.after <= last)
         {
             self.attempt += 1;
@@ -103,4 +116,8 @@ impl Progress {
         }
         self.told = notice;
     }
+}
+
+fn reservation(core: &Core) -> Time {
+    core.now.time + core.config.timing.heartbeat * 3
 }

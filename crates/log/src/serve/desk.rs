@@ -81,10 +81,11 @@ impl Desk {
         message: ToLog,
         is_open: bool,
     ) {
+        // A projection learns of its link by applying it. One that has not committed here is a
+        // deposed leader's own entry at the same position, and its verdicts would mislead.
+        let is_ours = |link| link <= core.storage.commit() && self.links.contains_key(&link);
         match message {
-            ToLog::Propose { link, .. } | ToLog::AskTurn { link, .. }
-                if !self.links.contains_key(&link) =>
-            {
+            ToLog::Propose { link, .. } | ToLog::AskTurn { link, .. } if !is_ours(link) => {
                 core.out.client(client, FromLog::LinkEnded { link });
             }
             ToLog::Propose { link, proposals } => {
