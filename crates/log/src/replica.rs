@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_disk::Disk;
 use daybook_format::protocol::{Leadership, Stretch};
-use daybook_format::{Now, Position, Tip};
+use daybook_format::{Incarnation, LogId, Now, Position, Tip};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -139,6 +139,12 @@ impl Replica {
 
     pub fn leadership(&self) -> Leadership {
         self.running().map(|running| running.raft.leadership(&running.core)).unwrap_or_default()
+    }
+
+    /// Whether this log has named a later incarnation of that replica. A process in that state
+    /// no longer counts, though its own status may still say that it is confirmed.
+    pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
+        self.running().is_some_and(|it| it.core.storage.roster.has_retired(id, incarnation))
     }
 
     /// After [`Input::HandOver`]: whether it has passed on the leadership and finished writing.

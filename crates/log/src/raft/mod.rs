@@ -99,7 +99,10 @@ impl Raft {
                 return Err(LogError::Forked { position: append.roster_at });
             }
             Says::Append(append) => {
-                self.election.hear_leader(core, from);
+                // A straggler from an earlier round is no sign that the leader still lives.
+                if append.round >= self.follower.round {
+                    self.election.hear_leader(core, from);
+                }
                 self.follower.receive(core, (from, incarnation), append)?;
             }
             Says::Ack(ack) => {
