@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use daybook_format::{Batch, KeyRange, Op, Position, Space, Time, Tip, key, probe};
+use daybook_format::{Batch, KeyRange, Op, Position, Space, Time, Tip, key, probe, row};
 use daybook_store::{Options, Reader, Store, StoreError};
 use rand::Rng;
 
@@ -176,6 +176,34 @@ fn scans_of_a_queue_jump_over_its_deleted_keys() {
     let latest = node.store.view().latest();
     let (jumping, walking) = (reads(&|| latest.scan(&all)), reads(&|| latest.history(&all)));
     assert!(jumping < walking / 2, "{jumping} reads against {walking}");
+}
+
+#[test]
+fn long_prose_with_a_large_vocabulary_reads_back_exactly() {
+    let (mut node, mut model) =
+        (Node::with(1, Options { fan_in: 3, ..Options::default() }), Model::new(1));
+    let mut text = Vec::new();
+    for round in 0..900 {
+        // Each version edits the one before, so that many are stored as changes.
+        let words = if round % 100 == 0 { 900 } else { 3 };
+        for _ in 0..words {
+            let word =
+                format!("{:0width$} ", model.random.random_range(0..400), width = round % 19);
+            let place = model.random.random_range(0..=text.len());
+            let place = if words > 3 { 0 } else { place };
+            text.splice(place..place, word.bytes());
+        }
+        text.truncate(model.random.random_range(3000..30_000));
+        let mut value = Vec::new();
+        row::put_cell(&mut value, Some(&text));
+        model.append([(key_of(1, round as u32 / 7), (Op::Update, value))].into());
+        if round % 100 == 99 {
+            node.settle(&mut model);
+        }
+    }
+    assert!(node.store.stats().merged_bytes > 0);
+    node.reopen();
+    check_all(&node.store.view(), &model).unwrap();
 }
 
 #[test]
