@@ -5,6 +5,7 @@
 //! tree exists that would be too deep to walk or to drop.
 
 mod read_clause;
+mod respell;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -60,7 +61,8 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
 
 /// Parses one of the statements that [`tokenize`] returned.
 pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
-    let (tokens, at) = read_clause::extract(tokens)?;
+    let (mut tokens, at) = read_clause::extract(tokens)?;
+    respell::role_statement(&mut tokens);
     Ok(Parsed { statement: parse_whole(tokens, Parser::parse_statement)?, at })
 }
 

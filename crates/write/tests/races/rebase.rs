@@ -16,28 +16,28 @@ fn updates_conflict_only_over_the_columns_that_they_use() {
     );
     let race = |slow: &str, quick: &str| {
         cluster.ok("UPDATE rx SET patient = 1, fills = 5, quantity = 30, status = 'open'");
-        let slow = format!("UPDATE rx SET {slow}").replace("HERE", "WHERE id = 'a'");
+        let slow = format!("UPDATE rx SET {slow}").replace("BY_KEY", "WHERE id = 'a'");
         let survived = survives(&cluster, &slow, &format!("UPDATE rx SET {quick}"));
         survived.then(|| cluster.ok("SELECT patient, fills, quantity, status FROM rx"))
     };
     let row = |text: &str| Some(text.to_owned());
-    assert_eq!(race("fills = fills + 1 HERE", "fills = 8, patient = 2"), row("2|9|30.00|open"));
-    assert_eq!(race("fills = fills + 1 HERE", "fills = 9"), None);
+    assert_eq!(race("fills = fills + 1 BY_KEY", "fills = 8, patient = 2"), row("2|9|30.00|open"));
+    assert_eq!(race("fills = fills + 1 BY_KEY", "fills = 9"), None);
     assert_eq!(
-        race("quantity = 1, status = 'x' HERE", "fills = 6, quantity = 2"),
+        race("quantity = 1, status = 'x' BY_KEY", "fills = 6, quantity = 2"),
         row("1|6|1.00|x")
     );
-    let take = "quantity = quantity - 10.5 HERE AND quantity >= 10.5";
+    let take = "quantity = quantity - 10.5 BY_KEY AND quantity >= 10.5";
     assert_eq!(race(take, "quantity = 10.5"), row("1|5|0.00|open"));
     assert_eq!(race(take, "quantity = 10.49"), None);
-    let if_open = "fills = fills + 1 HERE AND status = 'open' RETURNING _position";
+    let if_open = "fills = fills + 1 BY_KEY AND status = 'open' RETURNING _position";
     assert_eq!(race(if_open, "fills = 0"), row("1|1|30.00|open"));
     assert_eq!(race(if_open, "status = 'void'"), None);
-    assert_eq!(race("fills = fills + 1 HERE RETURNING fills", "fills = 0"), None);
-    assert_eq!(race("patient = 3 HERE", "fills = 0"), row("3|0|30.00|open"));
-    assert_eq!(race("patient = 3 HERE", "patient = 2"), None);
-    assert_eq!(race("fills = 1 HERE AND _position > 0", "status = 'void'"), None);
-    assert_eq!(race("fills = 1 HERE; SELECT status FROM rx WHERE id = 'a'", "status = ''"), None);
+    assert_eq!(race("fills = fills + 1 BY_KEY RETURNING fills", "fills = 0"), None);
+    assert_eq!(race("patient = 3 BY_KEY", "fills = 0"), row("3|0|30.00|open"));
+    assert_eq!(race("patient = 3 BY_KEY", "patient = 2"), None);
+    assert_eq!(race("fills = 1 BY_KEY AND _position > 0", "status = 'void'"), None);
+    assert_eq!(race("fills = 1 BY_KEY; SELECT status FROM rx WHERE id = 'a'", "status = ''"), None);
     assert!(!survives(&cluster, "UPDATE rx SET fills = 1 WHERE id = 'a'", "DELETE FROM rx"));
 }
 
