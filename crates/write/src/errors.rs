@@ -24,7 +24,7 @@ pub fn commit_error(error: CommitError) -> SqlError {
     SqlError::new(code, error.to_string())
 }
 
-pub(crate) fn write_error(error: WriteError) -> SqlError {
+pub fn write_error(error: WriteError) -> SqlError {
     match error {
         WriteError::TooLarge(error) => too_large(error),
         WriteError::Store(error) => error.into(),

@@ -25,7 +25,7 @@ mod sweep;
 mod writer;
 
 pub use dml::{Loader, Stamp};
-pub use errors::{commit_error, read_error};
+pub use errors::{commit_error, read_error, write_error};
 pub use identity::Drawn;
 pub use plan::{Plan, is_write};
 pub use run::{Outcome, Run};

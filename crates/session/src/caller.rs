@@ -1,0 +1,105 @@
+//! Who a session is, and how another connection interrupts it.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use daybook_catalog::RoleId;
+use daybook_value::{Result, SqlError};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{Engine, errors};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CancelKey {
+    /// What `pg_backend_pid()` gives.
+    pub session: u32,
+    pub secret: u32,
+}
+
+pub(crate) struct Caller {
+    pub engine: Engine,
+    pub role: RoleId,
+    pub name: String,
+    /// `None` within the process.
+    pub peer: Option<SocketAddr>,
+    pub key: CancelKey,
+    /// Set by a cancel request, and cleared when the next statement begins.
+    pub is_canceled: AtomicBool,
+    canceled: Notify,
+}
+
+impl Caller {
+    pub fn cancel(&self) {
+        self.is_canceled.store(true, SeqCst);
+        self.canceled.notify_waiters();
+    }
+
+    /// For waits that can be given up without leaving anything half done.
+    pub async fn unless_canceled<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        let canceled = async {
+            let notified = self.canceled.notified();
+            if !self.is_canceled.load(SeqCst) {
+                notified.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = wait => result,
+            () = canceled => Err(errors::canceled()),
+        }
+    }
+}
+
+/// A place among a projection's sessions. Dropping it stops whatever still runs for the caller.
+pub(crate) struct Seat(pub Arc<Caller>);
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.0.cancel();
+        self.0.engine.0.callers.0.lock().remove(&self.0.key.session);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<HashMap<u32, Arc<Caller>>>);
+
+impl Callers {
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    pub fn cancel(&self, key: CancelKey) {
+        if let Some(caller) = self.0.lock().get(&key.session).filter(|caller| caller.key == key) {
+            caller.cancel();
+        }
+    }
+}
+
+impl Engine {
+    pub(crate) fn seat(&self, role: RoleId, name: &str, peer: Option<SocketAddr>) -> Result<Seat> {
+        let (mut callers, limit) = (self.0.callers.0.lock(), self.0.options.max_connections);
+        if callers.len() >= limit {
+            return Err(SqlError::limit(format!("a projection takes at most {limit} connections"))
+                .with_hint("Close some, or use another projection."));
+        }
+        loop {
+            let session = rand::random_range(1..=i32::MAX as u32);
+            if let Entry::Vacant(free) = callers.entry(session) {
+                return Ok(Seat(Arc::clone(free.insert(Arc::new(Caller {
+                    engine: self.clone(),
+                    role,
+                    name: name.to_owned(),
+                    peer,
+                    key: CancelKey { session, secret: rand::random() },
+                    is_canceled: AtomicBool::new(false),
+                    canceled: Notify::new(),
+                })))));
+            }
+        }
+    }
+}

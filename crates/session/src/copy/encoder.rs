@@ -1,0 +1,120 @@
+//! Rows to the bytes of `COPY ... TO`.
+
+use daybook_value::{Result, Value, binary, text};
+
+use super::BINARY_SIGNATURE;
+use super::options::{CopyOptions, Format, Header};
+use crate::Layout;
+
+pub struct CopyEncoder {
+    options: CopyOptions,
+    layout: Layout,
+    always_quoted: Vec<bool>,
+}
+
+impl CopyEncoder {
+    pub(crate) fn new(options: CopyOptions, layout: Layout) -> Result<Self> {
+        Ok(Self { always_quoted: options.force_quote.among(&layout.columns)?, options, layout })
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.options.format == Format::Binary
+    }
+
+    /// What comes before the first row.
+    pub fn header(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        if self.is_binary() {
+            // No flags, and no extension.
+            out = [BINARY_SIGNATURE, &[0; 8]].concat();
+        } else if self.options.header != Header::Absent {
+            self.line(&mut out, |place, out| {
+                let start = out.len();
+                out.extend_from_slice(self.layout.columns[place].name.as_bytes());
+                self.protect(out, start, false);
+            });
+        }
+        out
+    }
+
+    /// What comes after the last row.
+    pub fn trailer(&self) -> &'static [u8] {
+        if self.is_binary() { &[0xff, 0xff] } else { &[] }
+    }
+
+    pub fn row(&self, row: &[Value], out: &mut Vec<u8>) {
+        if self.is_binary() {
+            return self.binary_row(row, out);
+        }
+        self.line(out, |place, out| {
+            if row[place].is_null() {
+                return out.extend_from_slice(self.options.null.as_bytes());
+            }
+            let start = out.len();
+            text::write(out, self.layout.columns[place].ty, &row[place], &self.layout.context);
+            self.protect(out, start, self.always_quoted[place]);
+        });
+    }
+
+    fn line(&self, out: &mut Vec<u8>, field: impl Fn(usize, &mut Vec<u8>)) {
+        for place in 0..self.layout.columns.len() {
+            out.extend((place > 0).then_some(self.options.delimiter));
+            field(place, out);
+        }
+        out.push(b'\n');
+    }
+
+    fn binary_row(&self, row: &[Value], out: &mut Vec<u8>) {
+        out.extend_from_slice(&(row.len() as u16).to_be_bytes());
+        for (value, column) in row.iter().zip(self.layout.columns.iter()) {
+            binary_field(out, column.ty, value);
+        }
+    }
+
+    /// Quotes or escapes the field that `out` has from `start` on, if it needs that.
+    fn protect(&self, out: &mut Vec<u8>, start: usize, is_forced: bool) {
+        let CopyOptions { delimiter, quote, escape, ref null, .. } = self.options;
+        let field = &out[start..];
+        if self.options.format == Format::Text {
+            if field.iter().any(|&byte| text_escape(byte, delimiter).is_some()) {
+                for byte in out.split_off(start) {
+                    match text_escape(byte, delimiter) {
+                        Some(letter) => out.extend([b'\\', letter]),
+                        None => out.push(byte),
+                    }
+                }
+            }
+        } else if is_forced
+            || field == null.as_bytes()
+            || (field == b"\\." && self.layout.columns.len() == 1)
+            || field.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte))
+        {
+            let field = out.split_off(start);
+            out.push(quote);
+            for byte in field {
+                out.extend((byte == quote || byte == escape).then_some(escape));
+                out.push(byte);
+            }
+            out.push(quote);
+        }
+    }
+}
+
+/// What follows the backslash, for a byte that needs one.
+fn text_escape(byte: u8, delimiter: u8) -> Option<u8> {
+    match byte {
+        0x08..=0x0d => Some(b"btnvfr"[usize::from(byte) - 0x08]),
+        _ => (byte == b'\\' || byte == delimiter).then_some(byte),
+    }
+}
+
+/// Appends a value's binary form after its length, which is -1 for NULL.
+pub(crate) fn binary_field(out: &mut Vec<u8>, ty: daybook_value::Type, value: &Value) {
+    let start = out.len();
+    out.extend_from_slice(&(-1i32).to_be_bytes());
+    if !value.is_null() {
+        binary::write(out, ty, value);
+        let length = (out.len() - start - 4) as u32;
+        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+}

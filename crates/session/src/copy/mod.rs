@@ -1,0 +1,114 @@
+//! COPY, in PostgreSQL's text, CSV and binary formats.
+//!
+//! The data of `COPY ... FROM` is kept whole until it has all come. One transaction is one entry,
+//! so it is bounded anyway, and it is needed again if the transaction must run again.
+
+mod decoder;
+mod encoder;
+mod options;
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_query::ast::{Ident, ObjectName};
+use daybook_value::{Result, SqlError};
+use daybook_write::{Loader, Run};
+
+use self::decoder::Decoder;
+pub(crate) use self::decoder::take_binary_field;
+pub use self::encoder::CopyEncoder;
+pub(crate) use self::encoder::binary_field;
+pub(crate) use self::options::{CopyOptions, Direction, OptionValue};
+use crate::plans::to_columns;
+use crate::statement::Action;
+use crate::system::SystemNames;
+use crate::{Call, RowStream, Statement};
+
+/// The most data that one `COPY ... FROM` takes.
+pub const MAX_COPY_BYTES: usize = 128 << 20;
+
+const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+
+#[derive(Debug)]
+pub(crate) struct CopyFrom {
+    pub table: Vec<String>,
+    /// None stand for all.
+    pub columns: Vec<String>,
+    pub options: CopyOptions,
+}
+
+impl CopyFrom {
+    pub fn loader(&self, catalog: &Arc<Catalog>) -> Result<Loader> {
+        let quoted = |names: &[String]| -> Vec<_> {
+            names.iter().map(|name| Ident::with_quote('"', name)).collect()
+        };
+        let table = ObjectName::from(quoted(&self.table));
+        Loader::new(&table, &quoted(&self.columns), catalog, &SystemNames)
+    }
+
+    /// Inserts every row of `data`, and counts them. An error names the line that caused it.
+    pub fn load(&self, data: &[u8], loader: &Loader, run: &mut Run<'_>) -> Result<u64> {
+        let columns = to_columns(loader.columns());
+        let mut decoder = Decoder::new(data, &self.options, &columns, run.context.settings)?;
+        let (mut refusal, mut is_read) = (decoder.read_header().err(), false);
+        let rows = std::iter::from_fn(|| {
+            let row = if refusal.is_none() { decoder.next_row() } else { Ok(None) };
+            is_read = matches!(row, Ok(None));
+            row.map_err(|error| refusal = Some(error)).ok()?
+        });
+        let loaded = loader.load(run, rows);
+        // Foreign keys are checked at the end, when no line is to blame.
+        let is_about_line = refusal.is_some() || !is_read;
+        refusal.map_or(loaded, Err).map_err(|error| {
+            let table = self.table.join(".");
+            match is_about_line {
+                true => error.with_context(format!("COPY {table}, {}", decoder.place())),
+                false => error.with_context(format!("COPY {table}")),
+            }
+        })
+    }
+}
+
+/// A `COPY ... FROM` that waits for its data.
+pub struct CopyIn {
+    copy: Arc<CopyFrom>,
+    width: usize,
+    data: Vec<u8>,
+}
+
+impl CopyIn {
+    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>) -> Result<Self> {
+        Ok(Self { width: copy.loader(catalog)?.columns().len(), copy, data: Vec::new() })
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.copy.options.format == options::Format::Binary
+    }
+
+    /// The number of columns.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// Takes the next bytes, which may end anywhere.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.data.len() + bytes.len() > MAX_COPY_BYTES {
+            let message = format!("one COPY takes at most {} MiB", MAX_COPY_BYTES >> 20);
+            return Err(SqlError::limit(message)
+                .with_hint("Nothing was loaded. Split the file, or use `daybook import`."));
+        }
+        self.data.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// The call that loads the data.
+    pub fn finish(self) -> Call {
+        let action = Action::Load { copy: self.copy, data: self.data };
+        Call::described(Statement::new(action, Vec::new(), Ok(None)), Vec::new())
+    }
+}
+
+pub struct CopyOut {
+    pub rows: RowStream,
+    pub encoder: CopyEncoder,
+}

@@ -1,0 +1,110 @@
+//! What all the sessions of one projection share.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
+use daybook_format::Timestamp;
+use daybook_projection::Projection;
+use daybook_query::Limits;
+use daybook_value::Result;
+use daybook_write::Writer;
+use ring::hmac;
+use tokio::sync::Semaphore;
+
+use crate::caller::Callers;
+use crate::plans::Sources;
+use crate::settings::Settings;
+use crate::witness::Witness;
+use crate::{CancelKey, Stats};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Sessions at once, counting those still logging in.
+    pub max_connections: usize,
+    /// Statements that run on threads of their own at once. Others wait, up to their wait limit.
+    pub max_long_statements: usize,
+    /// Memory, cores and time for one statement.
+    pub limits: Limits,
+    /// An open transaction keeps old files from being deleted, so it may not idle for ever.
+    pub max_idle_in_transaction: Duration,
+    /// How long a request id is remembered, by the log's clock.
+    pub request_id_lifetime: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            max_connections: 10_000,
+            max_long_statements: 256,
+            limits: Limits::default(),
+            max_idle_in_transaction: Duration::from_secs(3600),
+            request_id_lifetime: Duration::from_secs(30 * 86_400),
+        }
+    }
+}
+
+/// Cloning shares it. Its async methods, and its sessions', need a tokio runtime.
+#[derive(Clone)]
+pub struct Engine(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub projection: Projection,
+    pub options: Options,
+    pub key: ClusterKey,
+    /// The same on every projection, and unknown to readers of the log.
+    pub secret: hmac::Key,
+    pub writer: Writer,
+    pub catalogs: CatalogCache,
+    pub sources: Sources,
+    pub default_settings: Settings,
+    pub callers: Callers,
+    pub long_statements: Arc<Semaphore>,
+    pub witness: Witness,
+}
+
+impl Engine {
+    pub fn new(projection: Projection, cluster_key: [u8; 32], options: Options) -> Self {
+        let key = ClusterKey::new(cluster_key);
+        let secret =
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &cluster_key), b"daybook sessions");
+        let mut default_settings = Settings::default();
+        default_settings.fix("max_connections", &options.max_connections.to_string());
+        Self(Arc::new(Shared {
+            writer: Writer::new(projection.clone(), key.clone()),
+            secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
+            catalogs: CatalogCache::default(),
+            sources: Sources::default(),
+            callers: Callers::default(),
+            long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
+            witness: Witness::default(),
+            projection,
+            options,
+            key,
+            default_settings,
+        }))
+    }
+
+    /// Asks a session to stop its statement. A commit that is under way is never interrupted.
+    pub fn cancel(&self, key: CancelKey) {
+        self.0.callers.cancel(key);
+    }
+
+    pub fn stats(&self) -> Stats {
+        let long_statements =
+            self.0.options.max_long_statements - self.0.long_statements.available_permits();
+        self.0.witness.stats(self.0.callers.count(), long_statements)
+    }
+}
+
+impl Shared {
+    /// The newest catalog that this projection has, without waiting. It may be stale.
+    pub fn local_catalog(&self) -> Result<Arc<Catalog>> {
+        self.catalogs.of(&self.projection.view().latest())
+    }
+}
+
+pub(crate) fn wall_clock() -> Timestamp {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(since_1970.as_micros() as i64)
+}

@@ -1,0 +1,97 @@
+//! What a projection does unasked: moving the retention horizon, and deleting old request ids.
+//!
+//! Every projection does both. The work is in ordinary transactions, so two at once is harmless.
+
+use std::time::Duration;
+
+use daybook_catalog::spaces;
+use daybook_format::{KeyRange, Label};
+use daybook_projection::{Finish, State, Transaction};
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError};
+use daybook_write::{commit_error, read_error};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use crate::engine::wall_clock;
+use crate::{Engine, request};
+
+const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
+/// An expired id is ignored whether or not it has been deleted, so sweeps can be rare.
+const MEAN_SWEEP_INTERVAL: Duration = Duration::from_secs(86_400);
+const IDS_PER_SWEEP_STEP: usize = 2000;
+const WAIT_LIMIT: Duration = Duration::from_secs(5);
+
+impl Engine {
+    /// Never returns.
+    pub async fn housekeep(self) {
+        let retention = async {
+            loop {
+                sleep(RETENTION_INTERVAL).await;
+                if self.0.projection.status().state == State::Serving
+                    && let Err(error) = self.0.writer.step_retention(wall_clock()).await
+                {
+                    tracing::debug!(%error, "the retention horizon was not moved");
+                }
+            }
+        };
+        let sweeps = async {
+            loop {
+                sleep(MEAN_SWEEP_INTERVAL.mul_f64(rand::random_range(0.0..2.0))).await;
+                if let Err(error) = self.delete_expired_requests().await {
+                    tracing::warn!(%error, "expired request ids were not deleted");
+                }
+            }
+        };
+        tokio::join!(retention, sweeps);
+    }
+
+    /// Deletes the records of request ids that have expired, and counts them.
+    pub async fn delete_expired_requests(&self) -> Result<u64> {
+        let engine = self.clone();
+        let sweep = tokio::task::spawn_blocking(move || Handle::current().block_on(engine.sweep()));
+        sweep.await.map_err(|error| SqlError::internal(error.to_string()))?
+    }
+
+    async fn sweep(&self) -> Result<u64> {
+        let (mut range, mut deleted) = (spaces::REQUESTS.range(), 0);
+        while !range.is_empty() {
+            let mut attempts = self.0.projection.attempts(WAIT_LIMIT);
+            let mut txn = attempts.begin(Default::default()).await.map_err(read_error)?;
+            let (count, rest) = delete_some(&mut txn, &range, self.0.options.request_id_lifetime)?;
+            if count == 0
+                || attempts.finish(&txn, Label::default()).await.map_err(commit_error)?
+                    != Finish::RunAgain
+            {
+                (range.start, deleted) = (rest, deleted + count);
+            }
+        }
+        Ok(deleted)
+    }
+}
+
+/// Returns how many it deleted, and the key to go on from.
+fn delete_some(
+    txn: &mut Transaction,
+    range: &KeyRange,
+    lifetime: Duration,
+) -> Result<(u64, Vec<u8>)> {
+    // The scan is not recorded: new ids arrive all the time, and do not matter here.
+    let snapshot = txn.snapshot().clone();
+    let view = snapshot.view();
+    let last_expired = view.position_at(request::expired_before(view.time(), lifetime))?;
+    let (mut records, mut deleted) = (snapshot.scan(range)?, 0);
+    for step in 0.. {
+        let Some(record) = records.next()? else { break };
+        if step == IDS_PER_SWEEP_STEP || txn.written_bytes() > 1 << 20 {
+            return Ok((deleted, record.key.to_vec()));
+        }
+        if record.position <= last_expired
+            && let Some(old) = txn.get(record.key)?
+        {
+            txn.delete(record.key.to_vec(), old.value).map_err(daybook_write::write_error)?;
+            deleted += 1;
+        }
+    }
+    Ok((deleted, range.end.clone()))
+}

@@ -1,0 +1,239 @@
+//! Running one call: in place if it is short, or else on a thread of its own.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_projection::Transaction;
+use daybook_query::{Env, Sink};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Timestamp, Value};
+use daybook_write::{Drawn, Run};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::caller::Caller;
+use crate::engine::Shared;
+use crate::plans::{Explain, Planned, ReadPlan, Source};
+use crate::settings::Settings;
+use crate::system::{System, SystemNames};
+use crate::witness::Event;
+use crate::{Call, Layout};
+
+/// A call, with all else that its result may depend on besides the data.
+#[derive(Clone)]
+pub struct Job {
+    pub caller: Arc<Caller>,
+    pub call: Call,
+    pub settings: Arc<Settings>,
+    pub now: Timestamp,
+}
+
+/// Where a job is running.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// On a thread that serves other sessions. Long work is declined, before it has any effect.
+    Brief,
+    Patient,
+}
+
+/// The data that a query sees.
+pub struct Sight<'a> {
+    pub reader: &'a dyn Reader,
+    pub snapshot: &'a Snapshot,
+    /// Privileges are today's, whatever position is read.
+    pub today: &'a Catalog,
+}
+
+impl Job {
+    pub fn shared(&self) -> &Shared {
+        &self.caller.engine.0
+    }
+
+    pub fn context(&self) -> Context {
+        Context { zone: self.settings.zone.clone(), now: self.now, names: None }
+    }
+
+    /// `None` if planning is too long for this pace.
+    pub fn plan(
+        &self,
+        source: &Source,
+        catalog: &Arc<Catalog>,
+        pace: Pace,
+    ) -> Result<Option<Arc<Planned>>> {
+        let planned = match pace == Pace::Brief && source.is_long() {
+            true => source.cached_plan(catalog),
+            false => Some(source.plan(catalog)?),
+        };
+        if let (Some(planned), false) = (&planned, self.call.accepts_any_columns) {
+            self.check_columns(planned)?;
+        }
+        Ok(planned)
+    }
+
+    fn check_columns(&self, planned: &Planned) -> Result<()> {
+        let described = self.call.statement.columns().unwrap_or_default();
+        let actual = planned.columns.as_deref().unwrap_or_default();
+        let same_types =
+            || described.iter().map(|c| c.ty.base()).eq(actual.iter().map(|c| c.ty.base()));
+        if std::ptr::eq(described, actual) || same_types() {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            .with_hint("The table has other columns at the position read. Prepare the statement again, or name its columns."))
+    }
+
+    pub fn layout(&self, planned: &Planned) -> Layout {
+        Layout { columns: planned.columns.clone().unwrap_or_default(), context: self.context() }
+    }
+
+    /// The call's arguments, in the types that this plan wants.
+    pub fn arguments(&self, planned: &Planned, context: &Context) -> Result<Cow<'_, [Value]>> {
+        let (given, values) = (self.call.statement.parameters(), &self.call.arguments);
+        if given == planned.parameters {
+            return Ok(values.into());
+        }
+        if given.len() < planned.parameters.len() {
+            let message = format!("there is no parameter ${}", given.len() + 1);
+            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
+        }
+        let convert = |((&from, &to), value): ((_, _), &Value)| match from == to {
+            true => Ok(value.clone()),
+            false => Cast::resolve(from, to, Coercion::Assignment)?.apply(value.clone(), context),
+        };
+        given.iter().zip(&planned.parameters).zip(values).map(convert).collect()
+    }
+
+    /// Gives `work` what the executor needs to know of the session.
+    pub fn within<T>(
+        &self,
+        snapshot: &Snapshot,
+        today: &Catalog,
+        work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let timeout = self.settings.statement_timeout;
+        let deadline = (!timeout.is_zero()).then(|| std::time::Instant::now() + timeout);
+        work(&daybook_query::Context {
+            settings: &self.context(),
+            limits: self.shared().options.limits,
+            cancel: &self.caller.is_canceled,
+            deadline,
+            host: &System { job: self, snapshot, today, deadline },
+        })
+    }
+
+    /// Runs a query into `sink`. Returns false if it is too long for this pace.
+    pub fn read(
+        &self,
+        (source, planned, plan): (&Source, &Planned, &ReadPlan),
+        sight: &Sight<'_>,
+        pace: Pace,
+        sink: &mut Sink<'_>,
+    ) -> Result<bool> {
+        if pace == Pace::Brief && (!plan.query.is_direct() || plan.explain.is_some()) {
+            return Ok(false);
+        }
+        check_role(&self.caller, sight.today)?;
+        plan.bound.check(sight.today, self.caller.role)?;
+        self.within(sight.snapshot, sight.today, |context| {
+            let arguments = &self.arguments(planned, context.settings)?;
+            let (sql, relations, at) =
+                (&source.sql, &plan.bound.relations, sight.reader.position());
+            self.caller.witness(Event::Read { sql, arguments, relations, at });
+            let env = Env::new(sight.reader, arguments, context);
+            match (plan.explain, pace) {
+                (None, Pace::Brief) => Ok(plan.query.try_direct(&env, sink)?.is_some()),
+                (None, Pace::Patient) => plan.query.execute(&env, sink).map(|_| true),
+                (Some(explain), _) => {
+                    let lines = plan.query.explain(&env, explain == Explain::Analyze)?;
+                    lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
+                }
+            }
+        })
+    }
+
+    /// Gives `work` what a writing statement needs. It checks privileges itself.
+    pub fn write<T>(
+        &self,
+        target: Target<'_>,
+        params: &[Value],
+        work: impl FnOnce(&mut Run<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let Target { txn, catalog, drawn, is_alone } = target;
+        check_role(&self.caller, catalog)?;
+        self.within(&txn.snapshot().clone(), catalog, |context| {
+            work(&mut Run {
+                writer: &self.shared().writer,
+                txn,
+                role: self.caller.role,
+                params,
+                context,
+                extensions: &SystemNames,
+                drawn,
+                alone: is_alone,
+                wait_limit: self.settings.wait_limit,
+            })
+        })
+    }
+
+    /// When a statement that starts now must have ended, even if its client is slow to read.
+    pub fn deadline(&self) -> Instant {
+        let (timeout, limit) = (self.settings.statement_timeout, self.shared().options.limits.time);
+        Instant::now() + if timeout.is_zero() { limit } else { timeout.min(limit) }
+    }
+}
+
+/// What a writing statement works on.
+pub struct Target<'a> {
+    pub txn: &'a mut Transaction,
+    pub catalog: &'a Catalog,
+    pub drawn: &'a Drawn,
+    pub is_alone: bool,
+}
+
+/// A session outlives nothing that its login rested on.
+fn check_role(caller: &Caller, today: &Catalog) -> Result<()> {
+    if today.role(caller.role).is_some_and(|role| role.login) {
+        return Ok(());
+    }
+    let message = format!("role \"{}\" has been dropped, or may no longer log in", caller.name);
+    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+}
+
+/// Work on a thread of its own.
+pub struct Long<T>(JoinHandle<T>);
+
+impl<T: Send + 'static> Long<T> {
+    /// Waits for a free thread, up to the wait limit.
+    pub async fn start(
+        caller: &Caller,
+        settings: &Settings,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Self> {
+        let (shared, wait_limit) = (&caller.engine.0, settings.wait_limit);
+        let free = tokio::time::timeout(wait_limit, shared.long_statements.clone().acquire_owned());
+        let busy = |_| {
+            let running = shared.options.max_long_statements;
+            let message =
+                format!("waited {wait_limit:?} for one of {running} long statements to end");
+            SqlError::new(SqlState::WAIT_LIMIT, message)
+        };
+        let permit = caller.unless_canceled(async { free.await.map_err(busy) }).await?;
+        Ok(Self(tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            work()
+        })))
+    }
+
+    pub async fn finish(self) -> Result<T> {
+        self.0.await.map_err(|error| SqlError::internal(format!("the statement failed: {error}")))
+    }
+
+    pub async fn run(
+        caller: &Caller,
+        settings: &Settings,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        Self::start(caller, settings, work).await?.finish().await
+    }
+}

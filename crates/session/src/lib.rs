@@ -1,0 +1,43 @@
+//! One client's statements, transactions and settings. No sockets.
+//!
+//! An [`Engine`] stands on one projection and opens a [`Session`] for each client. Tests and
+//! tools call [`Session::query`]; the wire protocol uses the steps beneath it.
+//!
+//! - `syntax` reads session commands, and lifts literals so that `plans` can share their work.
+//! - `job` runs one plan: in place if it is short, or else on a thread of its own.
+//! - `transaction` keeps a transaction's statements, and runs them again until their results are
+//!   final. `request` makes that outcome repeatable under a request id.
+//! - `system` has the `daybook` schema's tables, and the functions that ask about the session.
+//! - `witness` is passed by every login, read and refusal.
+//!
+//! `docs/transactions.md` says what clients see.
+
+mod caller;
+mod copy;
+mod engine;
+mod errors;
+mod housekeeping;
+mod job;
+mod login;
+mod outcome;
+mod plans;
+mod request;
+mod session;
+mod settings;
+mod statement;
+mod stream;
+mod syntax;
+mod system;
+mod transaction;
+mod witness;
+
+pub use caller::CancelKey;
+pub use copy::{CopyEncoder, CopyIn, CopyOut, MAX_COPY_BYTES};
+pub use daybook_catalog::Verifier;
+pub use engine::{Engine, Options};
+pub use login::Login;
+pub use outcome::{Column, Layout, Notice, Outcome, Reply, Rows, Table, Tag};
+pub use session::{Freshness, Session, Then, TransactionStatus};
+pub use statement::{Call, Statement};
+pub use stream::RowStream;
+pub use witness::Stats;

@@ -1,0 +1,110 @@
+//! Opening a session. The password is proved by the caller, against a verifier from here.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use daybook_catalog::{Role, RoleId, Verifier};
+use daybook_projection::{ReadAt, State};
+use daybook_value::{Result, SqlError, SqlState};
+use ring::hmac;
+
+use crate::caller::Seat;
+use crate::engine::Shared;
+use crate::witness::Event;
+use crate::{Engine, Session};
+
+/// How long a login waits to see the newest roles. After that it goes by those it has, so that
+/// the past can still be read while the log is away. Each statement checks the role again.
+const FRESH_ROLES_WAIT: Duration = Duration::from_millis(500);
+
+/// A client that has named a role. Nothing about it tells whether the role exists.
+pub struct Login {
+    seat: Seat,
+    role: Option<Role>,
+    verifier: Verifier,
+}
+
+impl Engine {
+    /// Fails with `57P03` unless the projection is serving, and with `54000` if it is full.
+    pub async fn begin_login(&self, role: &str, peer: Option<SocketAddr>) -> Result<Login> {
+        let shared = &*self.0;
+        check_serving(shared)?;
+        _ = shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT).await;
+        let found = shared.local_catalog()?.role_named(role).filter(|role| role.login).cloned();
+        let decoy = decoy(shared, role);
+        Ok(Login {
+            seat: self.seat(found.as_ref().map_or(RoleId::PUBLIC, |role| role.id), role, peer)?,
+            verifier: found.as_ref().and_then(|role| role.verifier(&shared.key)).unwrap_or(decoy),
+            role: found,
+        })
+    }
+
+    /// Opens a session within the process, for code that has itself made sure of who is asking.
+    pub async fn session(&self, role: &str) -> Result<Session> {
+        self.begin_login(role, None).await?.accept(&[])
+    }
+}
+
+impl Login {
+    pub fn role(&self) -> &str {
+        &self.seat.0.name
+    }
+
+    pub fn verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    /// The client has proved its password. `asked` are the settings that it wants to start with.
+    pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
+        let Some(role) = &self.role else { return Err(self.refuse()) };
+        let caller = &*self.seat.0;
+        let mut settings = caller.engine.0.default_settings.clone();
+        settings.fix("session_authorization", &role.name);
+        settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
+        for (name, value) in &role.settings {
+            // Refusing would lock the role out, with no way to mend the setting itself.
+            if let Err(error) = settings.set(name, value) {
+                tracing::warn!(role = role.name, %error, "a role's setting does not apply");
+            }
+        }
+        asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
+        caller.witness(Event::Login);
+        Ok(Session::new(self.seat, settings))
+    }
+
+    /// The client's proof was wrong. Returns what to tell it.
+    pub fn refuse(self) -> SqlError {
+        self.seat.0.witness(Event::FailedLogin);
+        let message = format!("password authentication failed for user \"{}\"", self.role());
+        SqlError::new(SqlState::INVALID_PASSWORD, message)
+    }
+}
+
+fn check_serving(shared: &Shared) -> Result<()> {
+    let status = shared.projection.status();
+    let message = match (status.state, status.rebuild) {
+        (State::Serving, _) => return Ok(()),
+        (State::Failed(failure), _) => format!("this projection has stopped: {failure}"),
+        (State::Recovering, Some(copy)) => format!(
+            "this projection is recovering: it has copied {} of {} bytes from a peer",
+            copy.copied_bytes, copy.total_bytes
+        ),
+        (State::Recovering, None) => format!(
+            "this projection is recovering: it is at position {}, and has heard of {}",
+            status.replayed, status.commit
+        ),
+    };
+    Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint("Use another projection."))
+}
+
+/// A verifier that no password fits. Like a real one, its salt is the same each time and on every
+/// projection.
+fn decoy(shared: &Shared, role: &str) -> Verifier {
+    let salt = hmac::sign(&shared.secret, format!("decoy {role}").as_bytes());
+    Verifier {
+        salt: salt.as_ref()[..16].to_vec(),
+        iterations: 4096,
+        stored_key: rand::random(),
+        server_key: rand::random(),
+    }
+}

@@ -1,0 +1,227 @@
+//! Parsed statements and their plans, shared by every session.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_query::{Binder, Bound, OutputColumn, Parsed, ast};
+use daybook_value::{Result, SqlError, Type};
+use parking_lot::RwLock;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::system::SystemNames;
+use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
+
+/// About what a byte of SQL takes once it is a tree and a plan.
+const MEMORY_PER_SQL_BYTE: usize = 150;
+const CACHE_BYTES: u64 = 128 << 20;
+/// Catalog versions that one statement keeps a plan for. Auditors read several at once.
+const PLANS_PER_SOURCE: usize = 16;
+/// Longer statements are not parsed or planned on a thread that serves other sessions.
+pub const LONG_SQL_BYTES: usize = 8 << 10;
+
+/// One statement's text and tree.
+pub struct Source {
+    pub sql: Box<str>,
+    pub parsed: Parsed,
+    pub is_write: bool,
+    pub is_shared: bool,
+    declared: Vec<Option<Type>>,
+    /// Oldest first.
+    plans: RwLock<Vec<Arc<Planned>>>,
+}
+
+/// A statement bound against one catalog. It depends on no role or setting.
+pub struct Planned {
+    catalog_version: Position,
+    pub plan: Plan,
+    pub parameters: Vec<Type>,
+    pub columns: Option<Arc<[Column]>>,
+}
+
+pub enum Plan {
+    Read(Box<ReadPlan>),
+    Write(daybook_write::Plan),
+}
+
+pub struct ReadPlan {
+    pub query: daybook_query::Plan,
+    pub bound: Bound,
+    pub explain: Option<Explain>,
+    /// Whether it, or a view beneath it, may ask what time it is.
+    pub uses_clock: bool,
+}
+
+impl ReadPlan {
+    pub fn command(&self) -> &'static str {
+        if self.explain.is_some() { "EXPLAIN" } else { "SELECT" }
+    }
+
+    pub fn outcome(&self, layout: Layout, rows: Rows) -> Outcome {
+        let count = self.explain.is_none().then_some(rows.len() as u64);
+        Outcome::with_rows(Tag::new(self.command(), count), layout, rows)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Explain {
+    Plan,
+    Analyze,
+}
+
+type Key = (Box<str>, Vec<Type>);
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Key, Arc<Source>> for ByMemory {
+    fn weight(&self, _: &Key, source: &Arc<Source>) -> u64 {
+        source.memory_bytes() as u64
+    }
+}
+
+pub struct Sources(Cache<Key, Arc<Source>, ByMemory>);
+
+impl Default for Sources {
+    fn default() -> Self {
+        // Few shards, because a statement that is larger than a shard is not kept.
+        let mut options = quick_cache::OptionsBuilder::new();
+        options.shards(4).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES);
+        let options = options.build().expect("the cache's options are complete");
+        Self(Cache::with_options(options, ByMemory, Default::default(), Default::default()))
+    }
+}
+
+impl Sources {
+    /// `sql` is one statement. `Unknown` in `declared` leaves a type to be inferred.
+    pub fn get(&self, sql: &str, declared: &[Type]) -> Result<Arc<Source>> {
+        let parse = |is_shared| Source::parse(sql, declared, is_shared).map(Arc::new);
+        if !syntax::is_shareable(sql) {
+            return parse(false);
+        }
+        let key = (sql.into(), declared.to_vec());
+        if let Some(source) = self.0.get(&key) {
+            return Ok(source);
+        }
+        parse(true).inspect(|source| self.0.insert(key, Arc::clone(source)))
+    }
+}
+
+impl Source {
+    fn parse(sql: &str, declared: &[Type], is_shared: bool) -> Result<Self> {
+        let [parsed] = daybook_query::parse(sql)?
+            .try_into()
+            .map_err(|_| SqlError::syntax("expected one statement"))?;
+        let mut declared = declared.iter().map(|&ty| (ty != Type::Unknown).then_some(ty)).collect();
+        if let Some(clause) = &parsed.at {
+            clause.declare(&mut declared);
+        }
+        let is_write = daybook_write::is_write(&parsed.statement);
+        Ok(Self {
+            sql: sql.into(),
+            parsed,
+            is_write,
+            is_shared,
+            declared,
+            plans: RwLock::default(),
+        })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.sql.len() * MEMORY_PER_SQL_BYTE + 4096
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.sql.len() > LONG_SQL_BYTES
+    }
+
+    /// The parameters' types, as far as they are known without a catalog.
+    pub fn declared_types(&self) -> Vec<Type> {
+        let count = syntax::count_parameters(&self.sql).max(self.declared.len());
+        let declared = |place| self.declared.get(place).copied().flatten();
+        (0..count).map(|place| declared(place).unwrap_or(Type::Unknown)).collect()
+    }
+
+    pub fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
+        let version = catalog.version();
+        self.plans.read().iter().rev().find(|plan| plan.catalog_version == version).cloned()
+    }
+
+    pub fn plan(&self, catalog: &Arc<Catalog>) -> Result<Arc<Planned>> {
+        if let Some(planned) = self.cached_plan(catalog) {
+            return Ok(planned);
+        }
+        let planned = Arc::new(self.bind(catalog)?);
+        if catalog.version() != Position::UNCOMMITTED {
+            let mut plans = self.plans.write();
+            if plans.len() >= PLANS_PER_SOURCE {
+                plans.remove(0);
+            }
+            plans.push(Arc::clone(&planned));
+        }
+        Ok(planned)
+    }
+
+    fn bind(&self, catalog: &Arc<Catalog>) -> Result<Planned> {
+        let (statement, declared) = (&self.parsed.statement, self.declared.clone());
+        let (plan, parameters, columns);
+        if self.is_write {
+            let write = daybook_write::Plan::new(statement, catalog, &SystemNames, declared)?;
+            parameters = write.parameters().to_vec();
+            columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
+            plan = Plan::Write(write);
+        } else {
+            let (query, explain) = query_of(statement, &self.sql)?;
+            let mut binder = Binder::new(catalog, &SystemNames, declared);
+            let query = binder.query(query)?;
+            let bound = binder.finish()?;
+            let views =
+                bound.relations.iter().filter_map(|r| catalog.relation_by_id(r.id)?.as_view());
+            let uses_clock =
+                views.map(|view| &*view.sql).chain([&*self.sql]).any(syntax::mentions_clock);
+            parameters = bound.parameters.clone();
+            columns = Some(match explain {
+                Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
+                None => to_columns(query.columns()),
+            });
+            plan = Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock }));
+        }
+        Ok(Planned { catalog_version: catalog.version(), plan, parameters, columns })
+    }
+}
+
+pub fn to_columns(outputs: &[OutputColumn]) -> Arc<[Column]> {
+    outputs.iter().map(|output| Column { name: output.name.clone(), ty: output.ty }).collect()
+}
+
+fn query_of<'a>(
+    statement: &'a ast::Statement,
+    sql: &str,
+) -> Result<(&'a ast::Query, Option<Explain>)> {
+    match statement {
+        ast::Statement::Query(query) => Ok((query, None)),
+        ast::Statement::Explain {
+            statement,
+            analyze,
+            verbose: false,
+            format: None,
+            options,
+            ..
+        } => {
+            let ast::Statement::Query(query) = &**statement else {
+                return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
+            };
+            let mut explain = if *analyze { Explain::Analyze } else { Explain::Plan };
+            for option in options.iter().flatten() {
+                match option.to_string().to_ascii_lowercase().as_str() {
+                    "analyze" | "analyze true" | "analyze on" => explain = Explain::Analyze,
+                    "costs off" | "costs false" | "format text" => {}
+                    other => return Err(SqlError::unsupported(format!("EXPLAIN ({other})"))),
+                }
+            }
+            Ok((query, Some(explain)))
+        }
+        _ => Err(SqlError::unsupported(syntax::opening_words(sql))),
+    }
+}

@@ -1,0 +1,213 @@
+//! Carrying out the statements that are about the session itself.
+
+use std::sync::Arc;
+
+use daybook_format::Position;
+use daybook_query::{Binder, Env};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
+
+use super::{Freshness, Session, Then, TransactionStatus};
+use crate::errors::needs_block;
+use crate::settings::Scopes;
+use crate::statement::Action;
+use crate::syntax::Command;
+use crate::system::SystemNames;
+use crate::{Call, Column, CopyIn, Outcome, Reply};
+
+impl Session {
+    pub(super) async fn command(&mut self, call: Call, then: Then) -> Result<Reply> {
+        let Action::Command(command) = call.action() else { unreachable!("not a command") };
+        if !command.ends_failure() {
+            self.resume()?;
+        }
+        let outcome = match command {
+            Command::Empty => Outcome::default(),
+            Command::Vacuous(tag) => Outcome::of(tag),
+            Command::Begin { tag, is_read_only } => self.begin(tag, *is_read_only)?,
+            Command::Commit { chains } => self.end_block(true, *chains).await?,
+            Command::Rollback { chains } => Box::pin(self.end_block(false, *chains)).await?,
+            Command::Set { name, value, is_local, tag } => {
+                self.set(name, value.as_deref(), *is_local, tag)?
+            }
+            Command::SetMode { is_read_only, is_local } => {
+                self.set_mode(*is_read_only, *is_local)?;
+                self.warn_if_lost(*is_local, "SET")
+            }
+            Command::ResetAll => self.reset_all("RESET")?,
+            Command::Show(_) | Command::ShowAll | Command::Settings(_) => {
+                self.show(command, &call)?
+            }
+            _ => return Box::pin(self.rare_command(command, &call, then)).await,
+        };
+        Ok(Reply::Done(outcome))
+    }
+
+    async fn rare_command(&mut self, command: &Command, call: &Call, then: Then) -> Result<Reply> {
+        match command {
+            Command::Savepoint(name) | Command::Release(name) | Command::RollbackTo(name) => {
+                return self.savepoint(command, name, call).await;
+            }
+            Command::Execute { name, arguments } => {
+                let call = self.bind_by_text(name, arguments).await?;
+                return Box::pin(self.execute(call, then)).await;
+            }
+            _ => {}
+        }
+        // What follows cannot be taken back if a held statement turns out to have failed.
+        self.release().await?;
+        Ok(Reply::Done(match command {
+            Command::Prepare { name, types, sql } => {
+                self.check_new_statement(name)?;
+                let statement = self.prepare(sql, types, Freshness::Local).await?;
+                self.replace_statement(name, Some(statement));
+                Outcome::of("PREPARE")
+            }
+            Command::Deallocate(Some(name)) => {
+                self.statement(name)?;
+                self.replace_statement(name, None);
+                Outcome::of("DEALLOCATE")
+            }
+            Command::Deallocate(None) => {
+                self.statements.retain(|name, _| name.is_empty());
+                Outcome::of("DEALLOCATE ALL")
+            }
+            Command::DiscardAll => self.discard_all()?,
+            Command::Declare { name, sql } => self.declare(name, sql, call).await?,
+            Command::Fetch { name, count, is_move } => self.fetch(name, *count, *is_move).await?,
+            Command::Close(name) => self.close(name.as_deref())?,
+            Command::CopyFrom(copy) => {
+                self.check_writable(self.settings().as_of.is_some())?;
+                let copy = CopyIn::new(Arc::clone(copy), &self.catalog(false).await?)?;
+                return Ok(Reply::CopyIn(Box::new(copy)));
+            }
+            Command::CopyTo { sql, options } => {
+                return self.copy_out(sql, options, call, then).await;
+            }
+            _ => unreachable!("every other command has been handled"),
+        }))
+    }
+
+    /// The columns that a command gives.
+    pub(super) fn columns_of(&self, command: &Command) -> Result<Option<Arc<[Column]>>> {
+        let text = |name: &str| Column { name: name.into(), ty: Type::Text };
+        Ok(match command {
+            Command::Show(name) => {
+                Some([text(self.settings().get(name).map_or(name, |found| found.0))].into())
+            }
+            Command::ShowAll => Some(["name", "setting", "description"].map(text).into()),
+            Command::Settings(calls) => Some(calls.iter().map(|call| text(&call.column)).collect()),
+            Command::Execute { name, .. } => self.statement(name)?.0.description.clone()?,
+            Command::Fetch { name, is_move: false, .. } => {
+                self.cursors.get(name).map(|rows| Arc::clone(&rows.layout().columns))
+            }
+            _ => None,
+        })
+    }
+
+    fn begin(&mut self, tag: &'static str, is_read_only: Option<bool>) -> Result<Outcome> {
+        if self.status == TransactionStatus::Open {
+            let message = "there is already a transaction in progress";
+            return Ok(self.warning(tag, SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.set_mode(is_read_only, true)?;
+        self.status = TransactionStatus::Open;
+        Ok(Outcome::of(tag))
+    }
+
+    async fn end_block(&mut self, wants_commit: bool, chains: bool) -> Result<Outcome> {
+        let (status, is_read_only) = (self.status, self.settings().is_read_only());
+        let commits = wants_commit && status != TransactionStatus::Failed;
+        if chains && status == TransactionStatus::Idle {
+            return Err(needs_block("AND CHAIN"));
+        }
+        match commits {
+            true => self.commit().await?,
+            false => Box::pin(self.roll_back(wants_commit)).await?,
+        }
+        let tag = if commits { "COMMIT" } else { "ROLLBACK" };
+        match status {
+            TransactionStatus::Idle => {
+                let message = "there is no transaction in progress";
+                Ok(self.warning(tag, SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+            }
+            _ if chains => self.begin(tag, Some(is_read_only)),
+            _ => Ok(Outcome::of(tag)),
+        }
+    }
+
+    async fn roll_back(&mut self, wanted_commit: bool) -> Result<()> {
+        let has_failed = self.status == TransactionStatus::Failed;
+        self.status = TransactionStatus::Idle;
+        // Saying ROLLBACK here would tell the client that nothing was written.
+        if let Some(doubt) = self.doubt.take().filter(|_| wanted_commit) {
+            return Err(doubt);
+        }
+        match &mut self.work {
+            Some(work) if has_failed => work.give_up().await?,
+            _ => self.release().await?,
+        }
+        self.end(Scopes::roll_back);
+        Ok(())
+    }
+
+    async fn savepoint(&mut self, command: &Command, name: &str, call: &Call) -> Result<Reply> {
+        if self.status == TransactionStatus::Idle {
+            return Err(needs_block(command.savepoint_verb().unwrap_or_default()));
+        }
+        if let Some(doubt) = &self.doubt {
+            return Err(doubt.clone());
+        }
+        let reply = self.add(call.clone(), Position::ORIGIN, false, false).await?;
+        let place = self.saved_scopes.iter().rposition(|(known, _)| known == name);
+        match (command, place) {
+            (Command::Savepoint(_), _) => {
+                self.saved_scopes.push((name.into(), self.scopes.clone()))
+            }
+            (Command::RollbackTo(_), Some(place)) => {
+                self.saved_scopes.truncate(place + 1);
+                self.scopes = self.saved_scopes[place].1.clone();
+            }
+            // Kept after RELEASE, which is undone if a held statement turns out to have failed.
+            _ => {}
+        }
+        self.status = TransactionStatus::Open;
+        Ok(reply)
+    }
+
+    fn discard_all(&mut self) -> Result<Outcome> {
+        if self.status != TransactionStatus::Idle {
+            let message = "DISCARD ALL cannot run inside a transaction block";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.statements.clear();
+        self.position = None;
+        self.reset_all("DISCARD ALL")
+    }
+
+    /// The call that `EXECUTE name (arguments)` stands for.
+    async fn bind_by_text(&mut self, name: &str, arguments: &[String]) -> Result<Call> {
+        let statement = self.statement(name)?;
+        if arguments.len() != statement.parameters().len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(SqlError::syntax(message));
+        }
+        let job = self.job(Call::described(statement.clone(), vec![Value::Null; arguments.len()]));
+        let (snapshot, nothing) = (self.shared().projection.view().latest(), Default::default());
+        let evaluate = |(text, &ty): (&String, &Type)| {
+            // With an empty catalog, an argument cannot read a table.
+            let mut binder = Binder::new(&nothing, &SystemNames, Vec::new());
+            let expr = binder.expr_as(&daybook_query::parse_expr(text)?, ty)?;
+            if expr.has_subquery() || !binder.finish()?.parameters.is_empty() {
+                return Err(SqlError::unsupported(
+                    "a subquery or parameter as an argument of EXECUTE",
+                ));
+            }
+            job.within(&snapshot, &nothing, |context| {
+                expr.eval(&[], &Env::new(&snapshot, &[], context))
+            })
+        };
+        let values =
+            arguments.iter().zip(statement.parameters()).map(evaluate).collect::<Result<_>>()?;
+        Ok(Call::described(statement, values))
+    }
+}

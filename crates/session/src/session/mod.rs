@@ -1,0 +1,310 @@
+//! One client's state, and the calls that change it.
+//!
+//! The calls follow PostgreSQL's protocol. Statements between two [`Session::sync`]s are one
+//! transaction unless BEGIN and COMMIT say otherwise. After *any* error, from a session or from
+//! the code around it, call [`Session::abort`] before anything else.
+
+mod commands;
+mod cursors;
+mod prepare;
+mod read;
+mod set_show;
+mod simple;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use daybook_format::Position;
+use daybook_query::ReadPoint;
+use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
+use foldhash::HashMap;
+
+pub use self::prepare::Freshness;
+use crate::caller::{Caller, Seat};
+use crate::engine::{Shared, wall_clock};
+use crate::job::Job;
+use crate::settings::{POSITION, Scopes, Settings};
+use crate::statement::Action;
+use crate::transaction::{Added, Order, Work};
+use crate::witness::Event;
+use crate::{Call, CancelKey, Outcome, Reply, RowStream, Statement};
+
+/// What the client has asked for after a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Then {
+    /// The end of its request. An implicit transaction can commit at once.
+    Sync,
+    /// More statements, or nothing yet.
+    More,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// Outside BEGIN and COMMIT.
+    Idle,
+    Open,
+    /// Only the end of the transaction, or a return to a savepoint, is accepted.
+    Failed,
+}
+
+pub struct Session {
+    seat: Seat,
+    status: TransactionStatus,
+    /// `None` until a transaction reads or writes.
+    work: Option<Work>,
+    /// What `now()` gives in the transaction, once something has asked.
+    began: Option<Timestamp>,
+    /// The `40003` of a commit that the client's pipeline is about to ask for a second time.
+    doubt: Option<SqlError>,
+    released: Vec<Outcome>,
+    scopes: Scopes,
+    /// The settings at each savepoint.
+    saved_scopes: Vec<(String, Scopes)>,
+    /// What RESET returns to.
+    baseline: Arc<Settings>,
+    /// The settings that the client was last told of.
+    reported: Option<Arc<Settings>>,
+    position: Option<Position>,
+    is_position_reported: bool,
+    statements: HashMap<Box<str>, Statement>,
+    cursors: HashMap<String, RowStream>,
+}
+
+impl Session {
+    pub(crate) fn new(seat: Seat, settings: Settings) -> Self {
+        let scopes = Scopes::new(Arc::new(settings));
+        Self {
+            seat,
+            status: TransactionStatus::Idle,
+            work: None,
+            began: None,
+            doubt: None,
+            released: Vec::new(),
+            baseline: scopes.baseline(),
+            scopes,
+            saved_scopes: Vec::new(),
+            reported: None,
+            position: None,
+            is_position_reported: true,
+            statements: HashMap::default(),
+            cursors: HashMap::default(),
+        }
+    }
+
+    pub fn status(&self) -> TransactionStatus {
+        self.status
+    }
+
+    /// Where the last write landed, or the position that the last answer is true at.
+    pub fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    pub fn cancel_key(&self) -> CancelKey {
+        self.caller().key
+    }
+
+    /// What the text of an argument is read with.
+    pub fn context(&mut self) -> Context {
+        Context { zone: self.settings().zone.clone(), now: self.now(), names: None }
+    }
+
+    /// How long the client may now stay silent. `None` while the session holds nothing.
+    pub fn idle_limit(&self) -> Option<Duration> {
+        let (asked, most) =
+            (self.settings().idle_timeout, self.shared().options.max_idle_in_transaction);
+        let is_holding = self.status != TransactionStatus::Idle || self.work.is_some();
+        is_holding.then(|| if asked.is_zero() { most } else { asked.min(most) })
+    }
+
+    /// Gives `report` each parameter that has changed since the last call.
+    pub fn report_parameters(&mut self, mut report: impl FnMut(&str, &str)) {
+        let current = &self.scopes.current;
+        if !self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, current)) {
+            current
+                .reported(self.reported.as_deref())
+                .for_each(|(name, value)| report(name, value));
+            self.reported = Some(Arc::clone(current));
+        }
+        if let (false, Some(position)) = (self.is_position_reported, self.position) {
+            report(POSITION, itoa::Buffer::new().format(position.get()));
+            self.is_position_reported = true;
+        }
+    }
+
+    pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
+        self.caller().is_canceled.store(false, Relaxed);
+        match call.action() {
+            Action::Command(_) => Box::pin(self.command(call, then)).await,
+            _ => self.run(call, then).await,
+        }
+    }
+
+    /// Checks that rows which were set aside may still be read.
+    pub fn resume(&self) -> Result<()> {
+        if self.status != TransactionStatus::Failed {
+            return Ok(());
+        }
+        let message =
+            "current transaction is aborted, commands ignored until end of transaction block";
+        Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
+    }
+
+    /// Runs a statement that reads or writes.
+    async fn run(&mut self, call: Call, then: Then) -> Result<Reply> {
+        self.resume()?;
+        let point = self.read_point(&call)?;
+        let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
+        let is_alone = is_last && self.work.is_none();
+        let floor = match point {
+            Some(ReadPoint::AtLeast(floor)) => Some(floor),
+            _ => None,
+        };
+        let is_past = point.is_some() && floor.is_none();
+        if call.is_write() {
+            self.check_writable(is_past)?;
+        } else if is_alone || is_past {
+            return Box::pin(self.read(call, point)).await;
+        }
+        self.add(call, floor.unwrap_or_default(), is_alone, is_last).await
+    }
+
+    /// Makes a statement part of the transaction.
+    async fn add(
+        &mut self,
+        call: Call,
+        floor: Position,
+        is_alone: bool,
+        is_last: bool,
+    ) -> Result<Reply> {
+        let job = self.job(call);
+        let work = self.work.get_or_insert_with(|| Work::new(&job.caller, &job.settings));
+        let is_in_block = self.status != TransactionStatus::Idle;
+        match work.add(Order { job, is_alone, is_in_block, fingerprint: None }, floor).await? {
+            Added::Streaming(rows) => {
+                Box::pin(self.release()).await?;
+                Ok(Reply::Streaming(Box::new(rows)))
+            }
+            Added::Held if is_last => {
+                self.commit().await?;
+                Ok(Reply::Done(self.released.pop().expect("a commit releases every result")))
+            }
+            Added::Held => Ok(Reply::Held),
+        }
+    }
+
+    fn check_writable(&self, is_past: bool) -> Result<()> {
+        let why = match () {
+            () if is_past => "cannot write AS OF a position: the past does not change",
+            () if self.settings().is_read_only() => "cannot write in a read-only transaction",
+            () => return Ok(()),
+        };
+        Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, why))
+    }
+
+    /// Ends a request: commits the implicit transaction, if there is one.
+    pub async fn sync(&mut self) -> Result<()> {
+        match (self.status, &self.work) {
+            (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
+            (TransactionStatus::Idle, None) => self.end(Scopes::commit),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes the results that are held final, because the client is waiting for them.
+    pub async fn release(&mut self) -> Result<()> {
+        if let Some(work) = &mut self.work {
+            work.release(&mut self.released).await?;
+        }
+        self.take_position();
+        Ok(())
+    }
+
+    /// Releases, and returns the result of the call that has just been held.
+    pub async fn release_last(&mut self) -> Result<Outcome> {
+        self.release().await?;
+        Ok(self.released.pop().expect("the last call was held"))
+    }
+
+    /// The held results that have become final. After [`Session::abort`], any that are missing
+    /// never will be: the error belongs to the first of them.
+    pub fn take_released(&mut self) -> impl ExactSizeIterator<Item = Outcome> {
+        self.released.drain(..)
+    }
+
+    /// Fails the transaction, and returns the error to show. That may be another: an earlier
+    /// statement can turn out to have failed first.
+    pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
+        let mut is_in_block = self.status != TransactionStatus::Idle;
+        if let Some(work) = &mut self.work {
+            let aborted = Box::pin(work.abort(error, &mut self.released)).await;
+            (error, is_in_block) = (aborted.error, aborted.was_in_block.unwrap_or(is_in_block));
+            self.take_position();
+        }
+        if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN || !is_in_block {
+            self.end(Scopes::roll_back);
+        }
+        if is_in_block {
+            self.status = TransactionStatus::Failed;
+            if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN {
+                self.doubt = Some(error.clone());
+            }
+        }
+        self.caller().witness(Event::Refusal(&error));
+        error
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        // A commit that fails still ends the block.
+        self.status = TransactionStatus::Idle;
+        if let Some(work) = &mut self.work {
+            work.commit(&self.scopes.current, &mut self.released).await?;
+        }
+        self.end(Scopes::commit);
+        Ok(())
+    }
+
+    fn end(&mut self, end_scopes: fn(&mut Scopes)) {
+        self.take_position();
+        end_scopes(&mut self.scopes);
+        if self.work.take().is_some_and(|work| work.tried_to_write()) {
+            self.scopes.clear_label();
+        }
+        (self.status, self.began, self.doubt) = (TransactionStatus::Idle, None, None);
+        self.saved_scopes.clear();
+        self.cursors.clear();
+    }
+
+    fn take_position(&mut self) {
+        if let Some(position) = self.work.as_mut().and_then(Work::take_position) {
+            self.set_position(position);
+        }
+    }
+
+    fn set_position(&mut self, position: Position) {
+        (self.position, self.is_position_reported) = (Some(position), false);
+    }
+
+    fn job(&mut self, call: Call) -> Job {
+        let now = self.now();
+        Job { caller: Arc::clone(&self.seat.0), call, settings: self.scopes.current.clone(), now }
+    }
+
+    fn now(&mut self) -> Timestamp {
+        *self.began.get_or_insert_with(|| wall_clock().into())
+    }
+
+    fn caller(&self) -> &Arc<Caller> {
+        &self.seat.0
+    }
+
+    fn shared(&self) -> &Shared {
+        &self.seat.0.engine.0
+    }
+
+    fn settings(&self) -> &Settings {
+        &self.scopes.current
+    }
+}

@@ -1,0 +1,243 @@
+//! From text to statements, and the session's names for them.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_query::ReadPoint;
+use daybook_value::{Result, SqlError, SqlState, Type};
+
+use super::Session;
+use crate::engine::Shared;
+use crate::job::Long;
+use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
+use crate::statement::Action;
+use crate::syntax::{self, Command, Operand, SettingUse};
+use crate::{Call, Column, Statement};
+
+const MAX_PREPARED_STATEMENTS: usize = 10_000;
+/// In one script.
+const MAX_STATEMENTS: usize = 100_000;
+
+/// How new the schema must be that a statement is prepared with. Whatever it is, each execution
+/// uses the schema of the position that it reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// This projection's, unless the statement does not fit that.
+    Local,
+    /// With every change that has been acknowledged: for a client that relies on the description.
+    Current,
+}
+
+impl Session {
+    /// `Unknown` in `declared`, or its end, leaves a parameter's type to be inferred.
+    pub async fn prepare(
+        &mut self,
+        sql: &str,
+        declared: &[Type],
+        freshness: Freshness,
+    ) -> Result<Statement> {
+        let mut statements = syntax::split(sql);
+        let (sql, None) = (statements.next().unwrap_or(""), statements.next()) else {
+            return Err(SqlError::syntax(
+                "cannot insert multiple commands into a prepared statement",
+            ));
+        };
+        if let Some(command) = Command::parse(sql)? {
+            let (parameters, columns) =
+                (command_parameters(&command, declared), self.columns_of(&command)?);
+            return Ok(Statement::new(Action::Command(command), parameters, Ok(columns)));
+        }
+        self.resume()?;
+        let types = declared.to_vec();
+        let source =
+            self.with_text(sql, move |shared, sql| shared.sources.get(sql, &types)).await?;
+        // A statement that names its position may have to work while the log is away.
+        let names_position = source.parsed.at.is_some() || self.settings().as_of.is_some();
+        let is_local = freshness == Freshness::Local || names_position || !source.is_shared;
+        let mut planned = self.plan_today(&source, is_local).await;
+        if planned.is_err() && is_local && !names_position {
+            planned = self.plan_today(&source, false).await;
+        }
+        if names_position
+            && let Some(past) = self.plan_at_fixed_position(&source, planned.is_ok()).await
+        {
+            planned = past;
+        }
+        let (parameters, description) = match planned {
+            Ok(planned) => (planned.parameters.clone(), Ok(planned.columns.clone())),
+            // Until the arguments come, it is not known which schema applies.
+            Err(error) if names_position && !source.is_write => {
+                (source.declared_types(), Err(error))
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Statement::new(Action::Planned(source), parameters, description))
+    }
+
+    /// The plan at the position that a statement reads, if that is known without its arguments.
+    async fn plan_at_fixed_position(
+        &mut self,
+        source: &Arc<Source>,
+        fits_today: bool,
+    ) -> Option<Result<Arc<Planned>>> {
+        let point = match &source.parsed.at {
+            Some(clause) => clause.resolve(&[], &self.context()).ok(),
+            None => self.settings().as_of.map(ReadPoint::AsOf),
+        };
+        match point {
+            Some(point) => Some(self.plan_at(source, Some(point)).await),
+            // A short wait for a table that this projection has not heard of yet.
+            None if !fits_today => self.plan_today(source, false).await.ok().map(Ok),
+            None => None,
+        }
+    }
+
+    async fn plan_today(&self, source: &Arc<Source>, is_local: bool) -> Result<Arc<Planned>> {
+        self.plan(source, self.catalog(is_local).await?).await
+    }
+
+    async fn plan_at(
+        &self,
+        source: &Arc<Source>,
+        point: Option<ReadPoint>,
+    ) -> Result<Arc<Planned>> {
+        match point {
+            Some(_) => {
+                self.plan(source, self.shared().catalogs.of(&self.snapshot(point).await?)?).await
+            }
+            None => self.plan_today(source, false).await,
+        }
+    }
+
+    async fn plan(&self, source: &Arc<Source>, catalog: Arc<Catalog>) -> Result<Arc<Planned>> {
+        if !source.is_long() {
+            return source.plan(&catalog);
+        }
+        let source = Arc::clone(source);
+        Long::run(self.caller(), self.settings(), move || source.plan(&catalog)).await?
+    }
+
+    /// Today's catalog, with the transaction's own changes.
+    pub(super) async fn catalog(&self, is_local: bool) -> Result<Arc<Catalog>> {
+        match self.work.as_ref().and_then(|work| work.own_catalog()) {
+            Some(catalog) => Ok(Arc::clone(catalog)),
+            None if is_local => self.shared().local_catalog(),
+            None => self.shared().catalogs.of(&self.snapshot(None).await?),
+        }
+    }
+
+    /// Does work whose cost grows with the length of `sql`, where it delays no other session.
+    async fn with_text<T: Send + 'static>(
+        &self,
+        sql: &str,
+        work: impl FnOnce(&Shared, &str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if sql.len() <= LONG_SQL_BYTES {
+            return work(self.shared(), sql);
+        }
+        let (engine, sql) = (self.caller().engine.clone(), sql.to_owned());
+        Long::run(self.caller(), self.settings(), move || work(&engine.0, &sql)).await?
+    }
+
+    /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
+    pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
+        self.caller().is_canceled.store(false, std::sync::atomic::Ordering::Relaxed);
+        self.with_text(script, |shared, script| {
+            if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
+                let message = format!("a script may have at most {MAX_STATEMENTS} statements");
+                return Err(SqlError::limit(message));
+            }
+            syntax::split(script).map(|sql| unprepared(shared, sql)).collect()
+        })
+        .await
+    }
+
+    /// The columns that a call would give now.
+    pub async fn describe(&mut self, call: &Call) -> Result<Option<Arc<[Column]>>> {
+        match call.action() {
+            Action::Planned(source) if call.returns_rows() => {
+                let point = self.read_point(call)?;
+                Ok(self.plan_at(source, point).await?.columns.clone())
+            }
+            _ => call.statement.0.description.clone(),
+        }
+    }
+
+    pub fn statement(&self, name: &str) -> Result<Statement> {
+        self.statements.get(name).cloned().ok_or_else(|| {
+            let message = format!("prepared statement \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        })
+    }
+
+    /// Checks that a name is free, and that there is room for it.
+    pub fn check_new_statement(&self, name: &str) -> Result<()> {
+        if self.statements.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        if self.statements.len() >= MAX_PREPARED_STATEMENTS && !name.is_empty() {
+            let message =
+                format!("a session may keep {MAX_PREPARED_STATEMENTS} prepared statements");
+            return Err(SqlError::limit(message));
+        }
+        Ok(())
+    }
+
+    /// Gives a name its statement, or none, and returns the one that it had.
+    pub fn replace_statement(
+        &mut self,
+        name: &str,
+        statement: Option<Statement>,
+    ) -> Option<Statement> {
+        match statement {
+            Some(statement) => self.statements.insert(name.into(), statement),
+            None => self.statements.remove(name),
+        }
+    }
+}
+
+/// A call of one statement that has no parameters of its own.
+pub(super) fn unprepared(shared: &Shared, sql: &str) -> Result<Call> {
+    if sql.len() > daybook_query::limits::MAX_STATEMENT_BYTES {
+        // The parser words the refusal.
+        daybook_query::tokenize(sql)?;
+    }
+    let (action, types, arguments) = match Command::parse(sql)? {
+        Some(command) => (Action::Command(command), Vec::new(), Vec::new()),
+        None => {
+            match syntax::lift(sql).and_then(|lifted| Some((shareable(shared, &lifted)?, lifted))) {
+                Some((source, lifted)) => (Action::Planned(source), lifted.types, lifted.arguments),
+                None => (Action::Planned(shared.sources.get(sql, &[])?), Vec::new(), Vec::new()),
+            }
+        }
+    };
+    Ok(Call::described(Statement::new(action, types, Ok(None)), arguments))
+}
+
+/// A long query gains little from a shared plan, so it keeps its literals.
+fn shareable(shared: &Shared, lifted: &syntax::Lifted) -> Option<Arc<Source>> {
+    let source = shared.sources.get(&lifted.sql, &lifted.types).ok()?;
+    match &source.plan(&shared.local_catalog().ok()?).ok()?.plan {
+        Plan::Read(plan) if !plan.query.is_direct() => None,
+        _ => Some(source),
+    }
+}
+
+fn command_parameters(command: &Command, declared: &[Type]) -> Vec<Type> {
+    let mut types = declared.to_vec();
+    let mut infer = |operand: &Operand, ty| {
+        if let Operand::Parameter(place) = *operand {
+            types.resize(types.len().max(place + 1), Type::Unknown);
+            types[place] = if types[place] == Type::Unknown { ty } else { types[place] };
+        }
+    };
+    for call in if let Command::Settings(calls) = command { &calls[..] } else { &[] } {
+        infer(&call.name, Type::Text);
+        if let SettingUse::Set { value, is_local } = &call.action {
+            infer(value, Type::Text);
+            infer(is_local, Type::Bool);
+        }
+    }
+    types
+}

@@ -1,0 +1,142 @@
+//! Queries that are part of no transaction: those that stand alone, and those about the past.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_catalog::Catalog;
+use daybook_projection::ReadAt;
+use daybook_query::{ReadPoint, Sink};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Result, SqlError};
+use daybook_write::read_error;
+
+use super::Session;
+use crate::engine::wall_clock;
+use crate::job::{Job, Long, Pace, Sight};
+use crate::plans::{Plan, Planned, ReadPlan, Source};
+use crate::statement::Action;
+use crate::stream::{self, Start};
+use crate::{Call, Reply, Rows};
+
+/// `now()` is the time of the position read. If a query about the present asks for it and the
+/// last entry is older than this, the leader is asked for a new one first.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+
+/// A query with its position chosen.
+struct Query {
+    job: Job,
+    source: Arc<Source>,
+    planned: Arc<Planned>,
+    snapshot: Snapshot,
+    today: Arc<Catalog>,
+}
+
+impl Query {
+    fn plan(&self) -> &ReadPlan {
+        let Plan::Read(plan) = &self.planned.plan else { unreachable!("a write is not a query") };
+        plan
+    }
+
+    fn run(&self, pace: Pace, sink: &mut Sink<'_>) -> Result<bool> {
+        let sight = Sight { reader: &self.snapshot, snapshot: &self.snapshot, today: &self.today };
+        self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
+    }
+}
+
+impl Session {
+    /// The position that a call asks for, by its own clause or else by the settings.
+    pub(super) fn read_point(&mut self, call: &Call) -> Result<Option<ReadPoint>> {
+        let clause = match call.action() {
+            Action::Planned(source) => source.parsed.at.as_ref(),
+            _ => None,
+        };
+        let own =
+            clause.map(|clause| clause.resolve(&call.arguments, &self.context())).transpose()?;
+        let (as_of, floor) = (self.settings().as_of, self.settings().floor);
+        match (own, as_of) {
+            (Some(ReadPoint::AtLeast(least)), Some(as_of)) if as_of < least => {
+                Err(SqlError::invalid_parameter(format!(
+                    "the statement asks for at least position {least}, \
+                     but daybook.as_of_position is {as_of}"
+                )))
+            }
+            (Some(ReadPoint::AtLeast(_)) | None, Some(as_of)) => Ok(Some(ReadPoint::AsOf(as_of))),
+            (Some(ReadPoint::AtLeast(least)), None) => {
+                Ok(Some(ReadPoint::AtLeast(least.max(floor.unwrap_or(least)))))
+            }
+            (None, None) => Ok(floor.map(ReadPoint::AtLeast)),
+            (past, _) => Ok(past),
+        }
+    }
+
+    pub(super) async fn snapshot(&self, point: Option<ReadPoint>) -> Result<Snapshot> {
+        let at = match point {
+            None => ReadAt::Fresh,
+            Some(ReadPoint::AtLeast(floor)) => ReadAt::AtLeast(floor),
+            Some(ReadPoint::AsOf(position)) => ReadAt::AsOf(position),
+            Some(ReadPoint::AsOfTime(time)) => ReadAt::AsOfTime(time),
+        };
+        let read = self.shared().projection.read(at, self.settings().wait_limit);
+        self.caller().unless_canceled(async { read.await.map_err(read_error) }).await
+    }
+
+    pub(super) async fn read(&mut self, call: Call, point: Option<ReadPoint>) -> Result<Reply> {
+        let job = self.job(call);
+        let mut query = self.query_at(job, self.snapshot(point).await?).await?;
+        let view = query.snapshot.view();
+        if query.plan().uses_clock
+            && matches!(point, None | Some(ReadPoint::AtLeast(_)))
+            && wall_clock().0 - view.time().0 > CLOCK_TOLERANCE.as_micros() as i64
+        {
+            let later = Box::pin(self.snapshot(Some(ReadPoint::AsOfTime(view.time())))).await?;
+            query = Box::pin(self.query_at(query.job, later.view().latest())).await?;
+        }
+        let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
+        let mut rows = Rows::default();
+        let reply = match query.run(Pace::Brief, &mut |row| rows.keep(row))? {
+            true => Reply::Done(query.plan().outcome(layout, rows)),
+            false => Box::pin(self.read_long(query)).await?,
+        };
+        self.set_position(position);
+        Ok(reply)
+    }
+
+    async fn query_at(&self, mut job: Job, snapshot: Snapshot) -> Result<Query> {
+        let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
+        let (source, catalogs, view) =
+            (Arc::clone(source), &self.shared().catalogs, snapshot.view());
+        let catalog = catalogs.of(&snapshot)?;
+        let planned = match job.plan(&source, &catalog, Pace::Brief)? {
+            Some(planned) => planned,
+            None => {
+                let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
+                let plan = move || job.plan(&source, &catalog, Pace::Patient);
+                let planned = Box::pin(Long::run(self.caller(), self.settings(), plan)).await??;
+                planned.expect("a patient job always plans")
+            }
+        };
+        let is_current = catalog.version() == view.schema_changed();
+        let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
+        // A lookup that never asks the time is spared the search for it.
+        if matches!(&planned.plan, Plan::Read(plan) if plan.uses_clock || !plan.query.is_direct()) {
+            job.now = snapshot.stamp(snapshot.position())?.time.into();
+        }
+        Ok(Query { job, source, planned, snapshot, today })
+    }
+
+    async fn read_long(&self, query: Query) -> Result<Reply> {
+        let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned));
+        let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
+        let (mut sender, receiver) = stream::channel(query.job.deadline());
+        let running = Long::start(self.caller(), self.settings(), move || {
+            let result = query.run(Pace::Patient, &mut |row| sender.push(row));
+            sender.finish(result.map(drop));
+        });
+        let running = running.await?;
+        match receiver.start(&layout, plan.command()).await {
+            Ok(Start::Whole(rows)) => Ok(Reply::Done(plan.outcome(layout, rows))),
+            Ok(Start::Long(rows)) => Ok(Reply::Streaming(Box::new(rows))),
+            Err(error) => running.finish().await.and(Err(error)),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! SET, RESET and SHOW, and the functions that do the same.
+
+use daybook_value::{Result, SqlError, SqlState, Value, text};
+
+use super::{Session, TransactionStatus};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings, boolean};
+use crate::syntax::{Command, Operand, SettingCall, SettingUse};
+use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
+
+impl Session {
+    pub(super) fn set(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+        tag: &'static str,
+    ) -> Result<Outcome> {
+        let is_local = is_local || name.eq_ignore_ascii_case(READ_ONLY);
+        self.scopes.change(is_local, |settings| match value {
+            Some(value) => settings.set(name, value),
+            None => settings.reset(name, &self.baseline),
+        })?;
+        Ok(self.warn_if_lost(is_local, tag))
+    }
+
+    pub(super) fn set_mode(&mut self, is_read_only: Option<bool>, is_local: bool) -> Result<()> {
+        let Some(is_read_only) = is_read_only else { return Ok(()) };
+        let name = if is_local { READ_ONLY } else { READ_ONLY_DEFAULT };
+        self.scopes.change(is_local, |settings| {
+            settings.set(name, if is_read_only { "on" } else { "off" })
+        })
+    }
+
+    pub(super) fn warn_if_lost(&self, is_local: bool, tag: &'static str) -> Outcome {
+        if !is_local || self.status != TransactionStatus::Idle {
+            return Outcome::of(tag);
+        }
+        let message = "outside BEGIN, a local setting lasts only to the end of this request";
+        self.warning(tag, SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
+    }
+
+    pub(super) fn warning(&self, tag: &'static str, code: SqlState, message: &str) -> Outcome {
+        let mut outcome = Outcome::of(tag);
+        outcome
+            .notices
+            .extend(self.settings().shows_warnings.then(|| Notice::Warning(code, message.into())));
+        outcome
+    }
+
+    pub(super) fn reset_all(&mut self, tag: &'static str) -> Result<Outcome> {
+        self.scopes.change(false, |settings| {
+            settings.clone_from(&self.baseline);
+            Ok(())
+        })?;
+        Ok(Outcome::of(tag))
+    }
+
+    pub(super) fn show(&mut self, command: &Command, call: &Call) -> Result<Outcome> {
+        let (tag, rows): (_, Rows) = match command {
+            Command::Show(name) => {
+                (Tag::new("SHOW", None), [[self.setting(name)?]].iter().collect())
+            }
+            Command::Settings(calls) => {
+                let row = calls.iter().map(|each| self.setting_call(each, call));
+                (Tag::counted("SELECT", 1), [row.collect::<Result<Vec<_>>>()?].iter().collect())
+            }
+            _ => {
+                let mut names: Vec<_> = Settings::names().collect();
+                names.sort_by_key(|name| name.to_ascii_lowercase());
+                let row = |name: &str| Ok([name.into(), self.setting(name)?, Value::Null]);
+                (Tag::new("SHOW", None), names.into_iter().map(row).collect::<Result<_>>()?)
+            }
+        };
+        let columns = self.columns_of(command)?.unwrap_or_default();
+        Ok(Outcome::with_rows(tag, Layout { columns, context: self.context() }, rows))
+    }
+
+    fn setting(&self, name: &str) -> Result<Value> {
+        match (self.settings().get(name)?, self.position) {
+            ((POSITION, _), Some(position)) => Ok(position.to_string().into()),
+            ((_, value), _) => Ok(value.into()),
+        }
+    }
+
+    fn setting_call(&mut self, each: &SettingCall, call: &Call) -> Result<Value> {
+        let context = self.context();
+        let text_of = |operand: &Operand| match *operand {
+            Operand::Constant(ref constant) => Ok(constant.clone()),
+            Operand::Parameter(place) => match call.arguments.get(place) {
+                Some(Value::Null) => Ok(None),
+                Some(value) => {
+                    Ok(Some(text::to_string(call.statement.parameters()[place], value, &context)))
+                }
+                None => Err(SqlError::new(
+                    SqlState::UNDEFINED_PARAMETER,
+                    format!("there is no parameter ${}", place + 1),
+                )),
+            },
+        };
+        let name = text_of(&each.name)?.unwrap_or_default();
+        if let SettingUse::Set { value, is_local } = &each.action {
+            let is_local = text_of(is_local)?.map_or(Ok(false), |text| boolean(&text))?;
+            self.set(&name, text_of(value)?.as_deref(), is_local, "SET")?;
+        }
+        self.setting(&name)
+    }
+}

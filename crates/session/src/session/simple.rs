@@ -1,0 +1,63 @@
+//! Whole requests in one call, for code in the same process.
+
+use daybook_value::{Result, SqlError, Value, text};
+
+use super::{Freshness, Session, Then};
+use crate::{Call, Outcome, Reply};
+
+impl Session {
+    /// Runs a script, as a simple query does, and returns each statement's whole result.
+    pub async fn query(&mut self, script: &str) -> Result<Vec<Outcome>> {
+        let calls = self.parse_script(script).await;
+        self.request(calls).await
+    }
+
+    /// Runs one statement, with its arguments in text form.
+    pub async fn query_with(&mut self, sql: &str, arguments: &[Option<&str>]) -> Result<Outcome> {
+        let call = self.bind_text(sql, arguments).await;
+        Ok(self.request(call.map(|call| vec![call])).await?.pop().unwrap_or_default())
+    }
+
+    async fn bind_text(&mut self, sql: &str, arguments: &[Option<&str>]) -> Result<Call> {
+        let (statement, context) =
+            (self.prepare(sql, &[], Freshness::Local).await?, self.context());
+        let (given, needed) = (arguments.len(), statement.parameters().len());
+        if given != needed {
+            return Err(SqlError::syntax(format!("{given} arguments for {needed} parameters")));
+        }
+        let parse = |(argument, &ty): (&Option<&str>, _)| {
+            argument.map_or(Ok(Value::Null), |text| text::parse(ty, text, &context))
+        };
+        let values =
+            arguments.iter().zip(statement.parameters()).map(parse).collect::<Result<_>>()?;
+        Ok(Call::described(statement, values))
+    }
+
+    async fn request(&mut self, calls: Result<Vec<Call>>) -> Result<Vec<Outcome>> {
+        let error = match async { self.run_all(calls?).await }.await {
+            Ok(outcomes) => return Ok(outcomes),
+            Err(error) => self.abort(error).await,
+        };
+        self.released.clear();
+        Err(error)
+    }
+
+    async fn run_all(&mut self, calls: Vec<Call>) -> Result<Vec<Outcome>> {
+        let (count, mut outcomes) = (calls.len(), Vec::new());
+        for (place, call) in calls.into_iter().enumerate() {
+            let then = if place + 1 == count { Then::Sync } else { Then::More };
+            outcomes.push(match self.execute(call, then).await? {
+                Reply::Done(outcome) => Some(outcome),
+                Reply::Held => None,
+                Reply::Streaming(mut rows) => Some(rows.collect(u64::MAX).await?),
+                Reply::CopyIn(_) | Reply::CopyOut(_) => {
+                    return Err(SqlError::unsupported("COPY without a connection"));
+                }
+            });
+        }
+        self.sync().await?;
+        self.release().await?;
+        let mut released = self.take_released();
+        Ok(outcomes.into_iter().filter_map(|outcome| outcome.or_else(|| released.next())).collect())
+    }
+}

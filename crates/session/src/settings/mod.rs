@@ -1,0 +1,218 @@
+//! A session's settings, and how transactions undo changes to them.
+
+mod known;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_format::Position;
+use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
+
+use self::known::{KNOWN, Known, Rule};
+pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, SERVER_VERSION};
+pub use self::known::{boolean, is_utf8};
+
+const MAX_CUSTOM_SETTINGS: usize = 1000;
+const MAX_SETTING_BYTES: usize = 8192;
+
+/// One state of every setting. Statements keep the one that they began with.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// What SHOW gives, in the order of `KNOWN`. Invariant: the fields below agree with it.
+    texts: Vec<Text>,
+    /// The application's own, whose names have a dot.
+    custom: Arc<BTreeMap<String, Text>>,
+    pub zone: TimeZone,
+    pub request_id: Text,
+    pub reason: Text,
+    pub as_of: Option<Position>,
+    pub floor: Option<Position>,
+    pub wait_limit: Duration,
+    /// Zero stands for the server's own limit.
+    pub statement_timeout: Duration,
+    /// Zero stands for the server's own limit.
+    pub idle_timeout: Duration,
+    /// `None` follows `is_read_only_by_default`.
+    read_only: Option<bool>,
+    is_read_only_by_default: bool,
+    pub shows_notes: bool,
+    pub shows_warnings: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let mut settings = Self {
+            texts: KNOWN.iter().map(|known| Text::new_static(known.default)).collect(),
+            custom: Arc::default(),
+            zone: TimeZone::default(),
+            request_id: Text::default(),
+            reason: Text::default(),
+            as_of: None,
+            floor: None,
+            wait_limit: Duration::ZERO,
+            statement_timeout: Duration::ZERO,
+            idle_timeout: Duration::ZERO,
+            read_only: None,
+            is_read_only_by_default: false,
+            shows_notes: true,
+            shows_warnings: true,
+        };
+        for known in KNOWN.iter().filter(|known| matches!(known.rule, Rule::Parsed(_))) {
+            settings.set(known.name, known.default).expect("every default is valid");
+        }
+        settings
+    }
+}
+
+impl Settings {
+    pub fn is_read_only(&self) -> bool {
+        self.read_only.unwrap_or(self.is_read_only_by_default)
+    }
+
+    /// The setting's name as PostgreSQL spells it, and its value.
+    pub fn get<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
+        match find(name) {
+            Some((_, known)) if known.name == READ_ONLY => {
+                Ok((READ_ONLY, if self.is_read_only() { "on" } else { "off" }))
+            }
+            Some((place, known)) => Ok((known.name, &self.texts[place])),
+            None => match self.custom.get(&name.to_ascii_lowercase()) {
+                Some(value) => Ok((name, value)),
+                None => Err(unrecognized(name)),
+            },
+        }
+    }
+
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        KNOWN.iter().map(|known| known.name)
+    }
+
+    /// The settings that clients are told of, where they differ from `before`.
+    pub fn reported(&self, before: Option<&Self>) -> impl Iterator<Item = (&'static str, &str)> {
+        let is_new = move |place: usize| before.is_none_or(|b| b.texts[place] != self.texts[place]);
+        (KNOWN.iter().enumerate())
+            .filter(move |(place, known)| known.is_reported && is_new(*place))
+            .map(|(place, known)| (known.name, self.texts[place].as_str()))
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if name.len().max(value.len()) > MAX_SETTING_BYTES {
+            let message = format!("a setting may have at most {MAX_SETTING_BYTES} bytes");
+            return Err(SqlError::limit(message));
+        }
+        let Some((place, known)) = find(name) else { return self.set_custom(name, value) };
+        self.texts[place] = known.apply(self, value)?;
+        Ok(())
+    }
+
+    /// Gives a setting the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Self) -> Result<()> {
+        match find(name) {
+            Some((_, known)) if known.name == POSITION => known.apply(self, "").map(drop),
+            Some((_, known)) if matches!(known.rule, Rule::Fixed) => Ok(()),
+            _ => self.set(name, initial.get(name).map_or("", |(_, value)| value)),
+        }
+    }
+
+    /// Sets what a client cannot.
+    pub fn fix(&mut self, name: &str, value: &str) {
+        let (place, _) = find(name).expect("only known settings are fixed");
+        self.texts[place] = value.into();
+    }
+
+    fn set_custom(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        // A misspelt `daybook.request_id` must not pass for an application's setting.
+        if !name.contains('.') || name.starts_with("daybook.") {
+            return Err(unrecognized(&name));
+        }
+        if self.custom.len() >= MAX_CUSTOM_SETTINGS && !self.custom.contains_key(&name) {
+            let message = format!("a session may have {MAX_CUSTOM_SETTINGS} settings of its own");
+            return Err(SqlError::limit(message));
+        }
+        Arc::make_mut(&mut self.custom).insert(name, value.into());
+        Ok(())
+    }
+
+    /// Clears what applies to one write transaction only.
+    fn clear_label(&mut self) {
+        for name in [REQUEST_ID, known::REASON] {
+            self.set(name, "").expect("an empty label is valid");
+        }
+    }
+}
+
+fn find(name: &str) -> Option<(usize, &'static Known)> {
+    KNOWN.iter().enumerate().find(|(_, known)| known.name.eq_ignore_ascii_case(name))
+}
+
+fn unrecognized(name: &str) -> SqlError {
+    let message = format!("unrecognized configuration parameter \"{name}\"");
+    SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+}
+
+/// The settings in force, and those that each way of ending the transaction would leave.
+#[derive(Clone, Debug)]
+pub struct Scopes {
+    pub current: Arc<Settings>,
+    /// `None` while the transaction has changed nothing.
+    ends: Option<Ends>,
+}
+
+#[derive(Clone, Debug)]
+struct Ends {
+    committed: Arc<Settings>,
+    rolled_back: Arc<Settings>,
+}
+
+impl Scopes {
+    pub fn new(current: Arc<Settings>) -> Self {
+        Self { current, ends: None }
+    }
+
+    /// A local change ends with the transaction, however that ends.
+    pub fn change(
+        &mut self,
+        is_local: bool,
+        change: impl Fn(&mut Settings) -> Result<()>,
+    ) -> Result<()> {
+        let mut changed = Settings::clone(&self.current);
+        change(&mut changed)?;
+        let before = std::mem::replace(&mut self.current, Arc::new(changed));
+        let ends = (self.ends)
+            .get_or_insert_with(|| Ends { committed: before.clone(), rolled_back: before.clone() });
+        if !is_local && Arc::ptr_eq(&ends.committed, &before) {
+            ends.committed = Arc::clone(&self.current);
+        } else if !is_local {
+            change(Arc::make_mut(&mut ends.committed))?;
+        }
+        Ok(())
+    }
+
+    pub fn commit(&mut self) {
+        if let Some(ends) = self.ends.take() {
+            self.current = ends.committed;
+        }
+    }
+
+    pub fn roll_back(&mut self) {
+        if let Some(ends) = self.ends.take() {
+            self.current = ends.rolled_back;
+        }
+    }
+
+    /// Uses up the request id and the reason. Call it after the transaction has ended.
+    pub fn clear_label(&mut self) {
+        if !self.current.request_id.is_empty() || !self.current.reason.is_empty() {
+            Arc::make_mut(&mut self.current).clear_label();
+        }
+    }
+
+    /// The current settings without a request id or a reason, for RESET to return to.
+    pub fn baseline(&self) -> Arc<Settings> {
+        let mut baseline = self.clone();
+        baseline.clear_label();
+        baseline.current
+    }
+}

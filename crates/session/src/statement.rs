@@ -1,0 +1,107 @@
+//! Statements that are ready to be given arguments, and calls that have them.
+
+use std::sync::Arc;
+
+use daybook_value::{Result, Type, Value};
+
+use crate::Column;
+use crate::copy::CopyFrom;
+use crate::plans::Source;
+use crate::syntax::Command;
+
+/// Cloning shares it.
+#[derive(Clone)]
+pub struct Statement(pub(crate) Arc<Prepared>);
+
+pub(crate) struct Prepared {
+    pub action: Action,
+    /// The types of a call's arguments. A later plan may want others, and they are then converted.
+    pub parameters: Vec<Type>,
+    /// An error if the statement does not fit today's schema, though it may fit the past's.
+    pub description: Result<Option<Arc<[Column]>>>,
+}
+
+pub(crate) enum Action {
+    Command(Command),
+    Planned(Arc<Source>),
+    /// A `COPY ... FROM`, once all of its data has come.
+    Load {
+        copy: Arc<CopyFrom>,
+        data: Vec<u8>,
+    },
+}
+
+impl Statement {
+    pub(crate) fn new(
+        action: Action,
+        parameters: Vec<Type>,
+        description: Result<Option<Arc<[Column]>>>,
+    ) -> Self {
+        Self(Arc::new(Prepared { action, parameters, description }))
+    }
+
+    pub fn parameters(&self) -> &[Type] {
+        &self.0.parameters
+    }
+
+    /// The columns that it had when it was prepared, or `None` if it returns no rows.
+    pub fn description(&self) -> Result<Option<&[Column]>> {
+        self.0.description.as_ref().map(Option::as_deref).map_err(Clone::clone)
+    }
+
+    pub fn columns(&self) -> Option<&[Column]> {
+        self.0.description.as_ref().ok()?.as_deref()
+    }
+}
+
+#[derive(Clone)]
+pub struct Call {
+    pub(crate) statement: Statement,
+    pub(crate) arguments: Vec<Value>,
+    /// Whether the client will read the result by its own description.
+    pub(crate) accepts_any_columns: bool,
+}
+
+impl Call {
+    /// `arguments` must have the types of [`Statement::parameters`].
+    pub fn new(statement: Statement, arguments: Vec<Value>) -> Self {
+        assert_eq!(arguments.len(), statement.parameters().len(), "wrong number of arguments");
+        Self { statement, arguments, accepts_any_columns: false }
+    }
+
+    pub(crate) fn described(statement: Statement, arguments: Vec<Value>) -> Self {
+        Self { accepts_any_columns: true, ..Self::new(statement, arguments) }
+    }
+
+    /// Without this, a call is refused if its columns are no longer those it was prepared with.
+    pub fn accept_any_columns(&mut self) {
+        self.accepts_any_columns = true;
+    }
+
+    pub fn returns_rows(&self) -> bool {
+        !matches!(self.statement.0.description, Ok(None))
+    }
+
+    pub(crate) fn action(&self) -> &Action {
+        &self.statement.0.action
+    }
+
+    pub(crate) fn is_write(&self) -> bool {
+        match self.action() {
+            Action::Planned(source) => source.is_write,
+            Action::Load { .. } => true,
+            Action::Command(_) => false,
+        }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let values = self.arguments.iter().map(|value| size_of::<Value>() + value.heap_bytes());
+        values.sum::<usize>()
+            + match self.action() {
+                Action::Planned(source) if !source.is_shared => source.memory_bytes(),
+                Action::Planned(source) => source.sql.len(),
+                Action::Load { data, .. } => data.len(),
+                Action::Command(_) => 0,
+            }
+    }
+}

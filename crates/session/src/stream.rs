@@ -1,0 +1,190 @@
+//! Rows on their way from a query's thread to its client, at the client's pace.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use daybook_value::{Result, SqlError, Value};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::Instant;
+
+use crate::errors;
+use crate::outcome::check_kept_size;
+use crate::{Layout, Outcome, Rows, Tag};
+
+/// A result that fits in one batch is not streamed at all.
+const BATCH_BYTES: usize = 256 << 10;
+
+enum Batch {
+    More(Rows),
+    Last(Rows),
+}
+
+/// The query's end of a stream. It blocks while the client is a batch behind.
+pub(crate) struct RowSender {
+    channel: mpsc::Sender<Result<Batch>>,
+    rows: Rows,
+    deadline: Instant,
+}
+
+/// The client's end, before it is known whether the result is long.
+pub(crate) struct RowReceiver(mpsc::Receiver<Result<Batch>>);
+
+pub(crate) fn channel(deadline: Instant) -> (RowSender, RowReceiver) {
+    let (channel, receiver) = mpsc::channel(1);
+    (RowSender { channel, rows: Rows::default(), deadline }, RowReceiver(receiver))
+}
+
+impl RowSender {
+    pub fn push(&mut self, row: &[Value]) -> Result<()> {
+        self.rows.push(row);
+        if self.rows.memory_bytes() < BATCH_BYTES {
+            return Ok(());
+        }
+        let batch = Batch::More(mem::take(&mut self.rows));
+        self.send(Ok(batch))
+    }
+
+    pub fn finish(mut self, result: Result<()>) {
+        let last = result.map(|()| Batch::Last(mem::take(&mut self.rows)));
+        // If this fails, the receiver is gone or will see the channel close.
+        _ = self.send(last);
+    }
+
+    fn send(&self, batch: Result<Batch>) -> Result<()> {
+        let sent = async { tokio::time::timeout_at(self.deadline, self.channel.send(batch)).await };
+        match Handle::current().block_on(sent) {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(_)) => Err(errors::canceled()),
+            Err(_) => Err(errors::timed_out()),
+        }
+    }
+}
+
+pub(crate) enum Start {
+    Whole(Rows),
+    Long(RowStream),
+}
+
+impl RowReceiver {
+    /// Waits for the first batch.
+    pub async fn start(mut self, layout: &Layout, command: &'static str) -> Result<Start> {
+        Ok(match self.receive().await? {
+            Batch::Last(rows) => Start::Whole(rows),
+            Batch::More(rows) => {
+                let queue = Queue { receiver: self, early: VecDeque::new() };
+                let rest = Some(Rest(Arc::new(Mutex::new(queue))));
+                let (layout, tag) = (layout.clone(), Tag::counted(command, 0));
+                Start::Long(RowStream { layout, tag, rows, next: 0, rest })
+            }
+        })
+    }
+
+    async fn receive(&mut self) -> Result<Batch> {
+        // A sender leaves without a last word only at its deadline, or by a panic.
+        self.0.recv().await.unwrap_or_else(|| Err(errors::timed_out()))
+    }
+}
+
+struct Queue {
+    receiver: RowReceiver,
+    /// Batches taken before the client asked for them.
+    early: VecDeque<Result<Batch>>,
+}
+
+/// The batches still to come. A transaction keeps a handle too, since its query must end before
+/// its next statement can begin.
+#[derive(Clone)]
+pub(crate) struct Rest(Arc<Mutex<Queue>>);
+
+impl Rest {
+    /// Lets the query run to its end, keeping the rows if the client may still ask for them.
+    pub async fn hurry(self) {
+        let is_wanted = Arc::strong_count(&self.0) > 1;
+        let Queue { receiver, early } = &mut *self.0.lock().await;
+        let mut kept_bytes = 0;
+        while let Some(batch) = receiver.0.recv().await {
+            if let (true, Ok(Batch::More(rows))) = (is_wanted, &batch) {
+                kept_bytes += rows.memory_bytes();
+            }
+            if let Err(too_large) = check_kept_size(kept_bytes) {
+                early.push_back(Err::<Batch, SqlError>(too_large));
+                return receiver.0.close();
+            }
+            early.extend(is_wanted.then_some(batch));
+        }
+    }
+
+    async fn next(&self) -> Result<Batch> {
+        let mut queue = self.0.lock().await;
+        match queue.early.pop_front() {
+            Some(batch) => batch,
+            None => queue.receiver.receive().await,
+        }
+    }
+}
+
+/// A result read a row at a time. Dropping it stops the query.
+pub struct RowStream {
+    layout: Layout,
+    tag: Tag,
+    rows: Rows,
+    next: usize,
+    /// `None` once `rows` is the last batch.
+    rest: Option<Rest>,
+}
+
+impl RowStream {
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The tag for a client that has just been given the last `rows` rows.
+    pub fn tag(&self, rows: u64) -> Tag {
+        Tag { command: self.tag.command.clone(), count: self.tag.count.map(|_| rows) }
+    }
+
+    /// After an error, call [`crate::Session::abort`].
+    pub async fn next(&mut self) -> Result<Option<&[Value]>> {
+        while self.next == self.rows.len() {
+            let Some(rest) = &self.rest else { return Ok(None) };
+            (self.rows, self.next) = match rest.next().await? {
+                Batch::More(rows) => (rows, 0),
+                Batch::Last(rows) => {
+                    self.rest = None;
+                    (rows, 0)
+                }
+            };
+        }
+        self.next += 1;
+        Ok(Some(self.rows.row(self.next - 1)))
+    }
+
+    /// Reads up to `limit` more rows into memory.
+    pub async fn collect(&mut self, limit: u64) -> Result<Outcome> {
+        let mut rows = Rows::default();
+        while (rows.len() as u64) < limit
+            && let Some(row) = self.next().await?
+        {
+            rows.keep(row)?;
+        }
+        Ok(Outcome::with_rows(self.tag(rows.len() as u64), self.layout.clone(), rows))
+    }
+
+    pub(crate) fn rest(&self) -> Option<Rest> {
+        self.rest.clone()
+    }
+}
+
+/// An outcome without a table gives no columns and no rows.
+impl From<Outcome> for RowStream {
+    fn from(outcome: Outcome) -> Self {
+        let (layout, rows) = match outcome.table.map(Arc::unwrap_or_clone) {
+            Some(table) => (table.layout, table.rows),
+            None => (Layout { columns: [].into(), context: Default::default() }, Rows::default()),
+        };
+        let tag = outcome.tag.unwrap_or(Tag::counted("SELECT", 0));
+        Self { layout, tag, rows, next: 0, rest: None }
+    }
+}

@@ -1,0 +1,76 @@
+//! Functions that ask about the session or the server.
+
+use std::time::{Duration, Instant};
+
+use daybook_value::{Result, SqlError, Type, Value};
+
+use super::{System, SystemFunction};
+use crate::settings::{POSITION, SERVER_VERSION};
+
+/// How often a sleeping statement looks for a cancel request.
+const SLEEP_STEP: Duration = Duration::from_millis(10);
+
+const fn function(
+    name: &'static str,
+    parameters: &'static [Type],
+    result: Type,
+    call: fn(&System<'_>, &[Value]) -> Result<Value>,
+) -> SystemFunction {
+    SystemFunction { schema: "pg_catalog", name, parameters, result, may_block: false, call }
+}
+
+pub(super) static FUNCTIONS: &[SystemFunction] = &[
+    function("current_user", &[], Type::Name, role),
+    function("current_role", &[], Type::Name, role),
+    function("session_user", &[], Type::Name, role),
+    function("user", &[], Type::Name, role),
+    function("current_database", &[], Type::Name, |_, _| Ok("daybook".into())),
+    function("current_catalog", &[], Type::Name, |_, _| Ok("daybook".into())),
+    function("current_schema", &[], Type::Name, |_, _| Ok("public".into())),
+    function("current_setting", &[Type::Text], Type::Text, current_setting),
+    function("current_setting", &[Type::Text, Type::Bool], Type::Text, current_setting),
+    function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config),
+    function("version", &[], Type::Text, |_, _| Ok(format!("PostgreSQL {SERVER_VERSION}").into())),
+    function("pg_backend_pid", &[], Type::Int4, |system, _| {
+        Ok(system.job.caller.key.session.into())
+    }),
+    function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
+    SystemFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
+];
+
+fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
+    Ok(Value::text(&system.job.caller.name))
+}
+
+fn current_setting(system: &System<'_>, args: &[Value]) -> Result<Value> {
+    let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
+    match system.job.settings.get(name) {
+        // Within a query, that is the position which the query itself reads.
+        Ok((POSITION, _)) => {
+            Ok(daybook_store::Reader::position(system.snapshot).to_string().into())
+        }
+        Ok((_, value)) => Ok(value.into()),
+        Err(_) if args.get(1).is_some_and(Value::is_true) => Ok(Value::Null),
+        Err(error) => Err(error),
+    }
+}
+
+/// A statement may run more than once, so it cannot change the session as it goes.
+fn set_config(_: &System<'_>, _: &[Value]) -> Result<Value> {
+    Err(SqlError::unsupported("set_config within a larger statement")
+        .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
+}
+
+fn sleep(system: &System<'_>, args: &[Value]) -> Result<Value> {
+    let Value::Float8(seconds) = args[0] else { return Ok(Value::Null) };
+    let (started, limit) = (Instant::now(), system.job.shared().options.limits.time);
+    if seconds > limit.as_secs_f64() {
+        return Err(SqlError::limit(format!("a statement may run for at most {limit:?}")));
+    }
+    let wanted = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+    while let Some(left) = wanted.checked_sub(started.elapsed()) {
+        system.check()?;
+        std::thread::sleep(left.min(SLEEP_STEP));
+    }
+    Ok("".into())
+}

@@ -1,0 +1,126 @@
+//! `daybook.log` and `daybook.applied`. Entries live on the log replicas, and are fetched.
+
+use std::ops::RangeInclusive;
+
+use daybook_catalog::{Privileges, spaces};
+use daybook_format::protocol::{Answer, Query, Stretch};
+use daybook_format::{Entry, Position, Tip};
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_write::read_error;
+
+use super::{Emit, System, SystemTable};
+
+pub(super) const LOG: SystemTable = SystemTable {
+    schema: "daybook",
+    name: "log",
+    parameters: None,
+    columns: &[
+        ("position", Type::Int8),
+        ("time", Type::TIMESTAMPTZ),
+        ("actor", Type::Text),
+        ("request_id", Type::Text),
+        ("bytes", Type::Bytea),
+        ("hash", Type::Bytea),
+    ],
+    rows: log,
+};
+
+pub(super) const APPLIED: SystemTable = SystemTable {
+    schema: "daybook",
+    name: "applied",
+    parameters: None,
+    columns: &[("position", Type::Int8), ("hash", Type::Bytea)],
+    rows: applied,
+};
+
+fn log(
+    system: &System<'_>,
+    _: &[Value],
+    bounds: RangeInclusive<i64>,
+    emit: &mut Emit<'_>,
+) -> Result<()> {
+    system.today.check(system.job.caller.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
+    system.for_each_entry(Position::ORIGIN, bounds, |entry, bytes, tip| {
+        let label = entry.body.label;
+        emit(&[
+            position_value(tip.position),
+            entry.header.time.into(),
+            text_or_null(label.actor),
+            text_or_null(label.request_id),
+            Value::bytes(bytes),
+            Value::bytes(&tip.hash.0),
+        ])
+    })
+}
+
+/// The position read, with its hash.
+fn applied(
+    system: &System<'_>,
+    _: &[Value],
+    _: RangeInclusive<i64>,
+    emit: &mut Emit<'_>,
+) -> Result<()> {
+    let (position, mut tip) = (system.snapshot.position(), system.snapshot.view().tip());
+    if position != tip.position {
+        tip = system.fetch(position, position)?.after;
+    }
+    emit(&[position_value(position), Value::bytes(&tip.hash.0)]).map(drop)
+}
+
+pub(super) fn position_value(position: Position) -> Value {
+    Value::Int(position.get() as i64)
+}
+
+pub(super) fn text_or_null(text: &str) -> Value {
+    (!text.is_empty()).then_some(text).into()
+}
+
+impl System<'_> {
+    /// Visits the entries after `after` that are within `bounds`, up to the position read, until
+    /// `visit` returns false.
+    pub(super) fn for_each_entry(
+        &self,
+        after: Position,
+        bounds: RangeInclusive<i64>,
+        mut visit: impl FnMut(&Entry<'_>, &[u8], Tip) -> Result<bool>,
+    ) -> Result<()> {
+        let clamped = |bound: i64| Position::new(bound.max(0) as u64);
+        let mut after = after.max(clamped(*bounds.start()).previous());
+        let last = self.snapshot.position().min(clamped(*bounds.end()));
+        while after < last {
+            self.check()?;
+            let stretch = self.fetch(after, last)?;
+            let mut tip = stretch.before;
+            for bytes in stretch.entries.entries() {
+                let bytes = bytes?;
+                tip = tip.extend(bytes);
+                if !visit(&Entry::decode(bytes)?, bytes, tip)? {
+                    return Ok(());
+                }
+            }
+            after = tip.position;
+        }
+        Ok(())
+    }
+
+    fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
+        let projection = &self.job.shared().projection;
+        let answer =
+            projection.ask_log(Query::Entries { after, last }, self.job.settings.wait_limit);
+        match futures_executor::block_on(answer).map_err(read_error)? {
+            Answer::Entries(stretch)
+                if stretch.before.position == after
+                    && stretch.after.position <= last
+                    && stretch.entries.is_empty() == (after == last)
+                    && stretch.entries.chain(stretch.before) == Ok(stretch.after) =>
+            {
+                Ok(stretch)
+            }
+            _ => Err(SqlError::new(
+                SqlState::DATA_CORRUPTED,
+                format!("a log replica's entries after position {after} do not match their hashes"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The tables and functions that are not in the catalog: the schema `daybook`, and what drivers
+//! ask about their session. To add one, give it a row in `TABLES` or `FUNCTIONS`.
+
+mod changes;
+mod functions;
+mod log;
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use daybook_catalog::Catalog;
+use daybook_query::{Extensions, Host, HostFunction, VirtualTable};
+use daybook_store::Snapshot;
+use daybook_value::{Result, Type, Value};
+
+use self::functions::FUNCTIONS;
+use crate::errors;
+use crate::job::Job;
+
+/// Takes a row, and says whether to go on.
+type Emit<'a> = dyn FnMut(&[Value]) -> Result<bool> + 'a;
+
+struct SystemTable {
+    schema: &'static str,
+    name: &'static str,
+    /// `None` for a table, which is named without brackets.
+    parameters: Option<&'static [Type]>,
+    /// The first is a position, which never falls from row to row.
+    columns: &'static [(&'static str, Type)],
+    /// Runs on a thread that may block. It checks privileges itself.
+    rows: fn(&System<'_>, &[Value], RangeInclusive<i64>, &mut Emit<'_>) -> Result<()>,
+}
+
+static TABLES: &[SystemTable] = &[log::LOG, log::APPLIED, changes::OF_ALL, changes::OF_ONE];
+
+struct SystemFunction {
+    schema: &'static str,
+    name: &'static str,
+    parameters: &'static [Type],
+    result: Type,
+    may_block: bool,
+    call: fn(&System<'_>, &[Value]) -> Result<Value>,
+}
+
+/// The declarations, for binding.
+pub struct SystemNames;
+
+fn is_named(schema: &str, asked: Option<&str>) -> bool {
+    schema == asked.unwrap_or("pg_catalog")
+}
+
+impl Extensions for SystemNames {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        let (id, table) = TABLES.iter().enumerate().find(|(_, table)| {
+            is_named(table.schema, schema)
+                && table.name == name
+                && table.parameters.map(<[_]>::len) == args
+        })?;
+        Some(VirtualTable {
+            id: id as u32,
+            parameters: table.parameters.unwrap_or_default().to_vec(),
+            columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
+            ordered_by: Some(0),
+        })
+    }
+
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
+        let (id, function) = FUNCTIONS.iter().enumerate().find(|(_, function)| {
+            is_named(function.schema, schema)
+                && function.name == name
+                && function.parameters.len() == args
+        })?;
+        Some(HostFunction {
+            id: id as u32,
+            parameters: function.parameters.to_vec(),
+            result: function.result,
+            volatile: function.may_block,
+        })
+    }
+}
+
+/// What one statement's system tables and functions may look at.
+pub struct System<'a> {
+    pub job: &'a Job,
+    pub snapshot: &'a Snapshot,
+    pub today: &'a Catalog,
+    pub deadline: Option<Instant>,
+}
+
+impl System<'_> {
+    /// For loops that may give no row for a long time.
+    fn check(&self) -> Result<()> {
+        if self.job.caller.is_canceled.load(Relaxed) {
+            return Err(errors::canceled());
+        }
+        if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            return Err(errors::timed_out());
+        }
+        Ok(())
+    }
+}
+
+impl Host for System<'_> {
+    fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        (FUNCTIONS[id as usize].call)(self, args)
+    }
+
+    fn rows(
+        &self,
+        id: u32,
+        args: &[Value],
+        bounds: RangeInclusive<i64>,
+        emit: &mut Emit<'_>,
+    ) -> Result<()> {
+        (TABLES[id as usize].rows)(self, args, bounds, emit)
+    }
+}

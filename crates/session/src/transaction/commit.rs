@@ -1,0 +1,223 @@
+//! The ends of a transaction: its commit, or an error made final.
+
+use std::sync::Arc;
+
+use daybook_format::{Label, Position};
+use daybook_projection::Finish;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, Value};
+use daybook_write::{Stamp, commit_error, write_error};
+use tokio::runtime::Handle;
+
+use super::{Step, Work};
+use crate::Outcome;
+use crate::errors::{conflict, is_transient};
+use crate::request::{self, Record, StoredEffect};
+use crate::settings::Settings;
+use crate::witness::Event;
+
+/// An error, once the transaction has been brought in line with it.
+pub struct Aborted {
+    pub error: SqlError,
+    /// If the error stands in for the result of a statement that had been added, whether that
+    /// statement came after BEGIN.
+    pub was_in_block: Option<bool>,
+}
+
+impl Work {
+    /// Runs again until there is no error, or one that is final: true at a fresh position, and
+    /// recorded if the request has an id.
+    pub(super) async fn settle(&mut self) -> Result<()> {
+        while let Some(place) = self.failure {
+            // With a savepoint to return to, an error is not yet the transaction's outcome.
+            let has_way_back = self.run.as_ref().is_some_and(|run| !run.savepoints.is_empty());
+            if self.is_fresh && (has_way_back || self.record_failure(place).await?) {
+                return self.steps[place].result.as_ref().map(drop).map_err(Clone::clone);
+            }
+            self.run_again().await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the request's record and nothing else. Returns false if the run has gone stale.
+    async fn record_failure(&mut self, place: usize) -> Result<bool> {
+        let is_repeat = self.run.as_ref().is_some_and(|run| run.repeat().is_some());
+        if self.request_id.is_empty() || !self.tried_to_write || self.is_recorded || is_repeat {
+            return Ok(true);
+        }
+        self.current().txn.discard_writes();
+        let reason = self.steps[place].order.job.settings.reason.clone();
+        let finish = self.propose(place + 1, &reason).await;
+        // Without its writes, the run no longer matches the steps.
+        self.run = None;
+        if let Finish::Committed(position) = finish? {
+            (self.is_recorded, self.position) = (true, Some(position));
+        }
+        Ok(self.is_recorded)
+    }
+
+    /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
+    async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
+        let run = self.run.as_mut().expect("a run has begun");
+        if !self.request_id.is_empty() {
+            let key = request::key(self.caller.role, &self.request_id);
+            run.txn.put(key, record(&self.steps[..steps]).encode()).map_err(write_error)?;
+        }
+        let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
+        self.attempts.finish(&run.txn, label).await.map_err(commit_error)
+    }
+
+    /// Commits, and gives the results that have not been seen.
+    pub async fn commit(
+        &mut self,
+        settings: &Arc<Settings>,
+        released: &mut Vec<Outcome>,
+    ) -> Result<()> {
+        self.attempts.set_wait_limit(settings.wait_limit);
+        if !self.tried_to_write {
+            return Box::pin(self.commit_reads(released)).await;
+        }
+        self.name_request(settings)?;
+        if self.streaming.is_some() {
+            Box::pin(self.reclaim()).await?;
+        }
+        let position = loop {
+            if let Some(position) = self.try_commit(&settings.reason).await? {
+                break position;
+            }
+            Box::pin(self.run_again()).await?;
+            Box::pin(self.settle()).await?;
+        };
+        self.position = Some(position);
+        let has_more = |step: &Step| {
+            step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty() || e.follow_up.is_some())
+        };
+        if self.steps.iter().any(has_more) {
+            self.fill_stamps(position)?;
+            Box::pin(self.follow_up(position, settings)).await?;
+        }
+        self.hand_over(released);
+        Ok(())
+    }
+
+    /// `None` if the transaction must run again.
+    async fn try_commit(&mut self, reason: &str) -> Result<Option<Position>> {
+        let Some(run) = &self.run else { return Ok(None) };
+        if let Some(repeat) = run.repeat() {
+            if repeat.answered < repeat.record.steps.len() {
+                return Err(request::reused(&self.request_id, repeat.position));
+            }
+            if repeat.record.has_follow_up {
+                Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
+            }
+            return Ok(Some(repeat.position));
+        }
+        Ok(match self.propose(self.steps.len(), reason).await? {
+            Finish::Committed(at) => {
+                self.caller.witness(Event::Commit { at });
+                Some(at)
+            }
+            Finish::Held(position) => Some(position),
+            Finish::RunAgain => None,
+        })
+    }
+
+    /// A transaction that only read takes its place at its snapshot, once that is fresh.
+    async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
+        self.release(released).await?;
+        match self.run.as_ref().and_then(|run| run.repeat()) {
+            // Its reads were answered from the record of a transaction that went on to write.
+            Some(repeat) if repeat.answered > 0 => {
+                Err(request::reused(&self.request_id, repeat.position))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn fill_stamps(&mut self, position: Position) -> Result<()> {
+        let time = self.caller.engine.0.projection.view().latest().stamp(position)?.time;
+        for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
+            let Some(table) = &mut effect.outcome.table else { continue };
+            for &(column, stamp) in &effect.stamps {
+                let value = match stamp {
+                    Stamp::Position => Value::Int(position.get() as i64),
+                    Stamp::Time => time.into(),
+                };
+                Arc::make_mut(table).rows.fill_column(column, &value);
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what must come between the commit and its acknowledgement, such as filling an index.
+    async fn follow_up(&mut self, mut position: Position, settings: &Arc<Settings>) -> Result<()> {
+        let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
+        let follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
+        for follow_up in follow_ups {
+            let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
+            // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
+            let work = tokio::task::spawn_blocking(move || {
+                let label = Label { actor: &caller.name, request_id: "", reason: &settings.reason };
+                let (writer, cancel) = (&caller.engine.0.writer, &caller.is_canceled);
+                let work =
+                    writer.follow_up(*follow_up, position, &label, settings.wait_limit, cancel);
+                Handle::current().block_on(work)
+            });
+            let done =
+                work.await.unwrap_or_else(|error| Err(SqlError::internal(error.to_string())));
+            // The error must not be taken for one of a statement that can still be rolled back.
+            position = done.inspect_err(|_| self.steps.truncate(self.seen))?;
+        }
+        // A repeat can only know the first position, so a request with an id is told that one.
+        if self.request_id.is_empty() {
+            self.position = Some(position);
+        }
+        Ok(())
+    }
+
+    /// Ends a transaction that has failed. If a savepoint kept its error from being recorded,
+    /// that is done now.
+    pub async fn give_up(&mut self) -> Result<()> {
+        let Some(last) = self.steps.len().checked_sub(1) else { return Ok(()) };
+        if self.request_id.is_empty() || self.is_recorded || self.steps[last].result.is_ok() {
+            return Ok(());
+        }
+        while self.run.is_none() || !self.record_failure(last).await? {
+            self.run_again().await?;
+            if self.failure.is_some() {
+                return Err(conflict("another transaction changed this one's error"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the results that are true and come before `error`, and forgets the rest.
+    pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
+        if !is_transient(&error) && self.failure.is_none() && self.seen < self.steps.len() {
+            error = self.confirm().await.err().unwrap_or(error);
+        }
+        if !is_transient(&error) && self.is_fresh {
+            self.hand_over(released);
+        }
+        let was_in_block = self.steps.get(self.seen).map(|step| step.order.is_in_block);
+        if self.failure.take() == Some(self.seen) && !is_transient(&error) {
+            self.seen += 1;
+        } else if self.seen < self.steps.len() {
+            self.run = None;
+        }
+        self.steps.truncate(self.seen);
+        Aborted { error, was_in_block }
+    }
+}
+
+fn record(steps: &[Step]) -> Record {
+    let stored = |step: &Step| {
+        let result = step.result.as_ref().map(StoredEffect::new).map_err(Clone::clone);
+        Some((step.order.fingerprint?, result))
+    };
+    let has_follow_up = |step: &Step| step.result.as_ref().is_ok_and(|e| e.follow_up.is_some());
+    Record {
+        steps: steps.iter().filter_map(stored).collect(),
+        has_follow_up: steps.iter().any(has_follow_up),
+    }
+}

@@ -1,0 +1,330 @@
+//! A transaction's statements, run again and again until their results are final.
+//!
+//! The first run is on whatever snapshot the projection has, which may be stale. If the
+//! transaction reaches its commit before any result is wanted, the leader's check is the only one
+//! needed. Every later run is on a *fresh* snapshot, one that holds all that was acknowledged
+//! before the transaction began, and only then may a result or an error leave early. A run that
+//! changes a result which has left ends the transaction with `40001`.
+
+mod commit;
+mod run;
+mod streaming;
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_projection::{Attempts, ReadAt};
+use daybook_value::{Result, SqlError, SqlState, Text};
+use daybook_write::{Drawn, read_error};
+
+use self::run::Run;
+pub use self::run::{Effect, Order};
+use self::streaming::Streaming;
+use crate::caller::Caller;
+use crate::errors::{conflict, is_transient};
+use crate::job::{Job, Long, Pace};
+use crate::request::Fingerprint;
+use crate::settings::Settings;
+use crate::witness::Event;
+use crate::{Outcome, RowStream};
+
+/// The most that a transaction keeps of its statements and their results.
+const MAX_TRANSCRIPT_BYTES: usize = 320 << 20;
+/// A long run lets other sessions use the thread after this many statements.
+const STEPS_PER_YIELD: usize = 64;
+
+struct Step {
+    order: Order,
+    result: Result<Effect>,
+}
+
+pub struct Work {
+    caller: Arc<Caller>,
+    attempts: Attempts,
+    /// `None` before the first run, and after one that was spoilt or lent to `streaming`.
+    /// Invariant: otherwise it has performed `steps`, up to `failure` if there is one.
+    run: Option<Run>,
+    streaming: Option<Streaming>,
+    steps: Vec<Step>,
+    /// How many of `steps` the client has been given. Invariant: none until `is_fresh`.
+    seen: usize,
+    /// The step, not yet seen, at which the run stopped with an error.
+    failure: Option<usize>,
+    is_fresh: bool,
+    /// The client's token: no run may be older.
+    floor: Position,
+    /// The position that the results seen so far are true at, or that the commit took.
+    position: Option<Position>,
+    /// The catalog, if this transaction has changed it.
+    own_catalog: Option<Arc<Catalog>>,
+    drawn: Arc<Drawn>,
+    request_id: Text,
+    tried_to_write: bool,
+    /// The request's record has committed, or another attempt's had.
+    is_recorded: bool,
+    transcript_bytes: usize,
+}
+
+/// What is left to the session once a statement has been added.
+pub enum Added {
+    Held,
+    /// Every earlier result must be released first.
+    Streaming(RowStream),
+}
+
+impl Work {
+    pub fn new(caller: &Arc<Caller>, settings: &Settings) -> Self {
+        Self {
+            caller: Arc::clone(caller),
+            attempts: caller.engine.0.projection.attempts(settings.wait_limit),
+            run: None,
+            streaming: None,
+            steps: Vec::new(),
+            seen: 0,
+            failure: None,
+            is_fresh: false,
+            floor: Position::ORIGIN,
+            position: None,
+            own_catalog: None,
+            drawn: Arc::default(),
+            request_id: Text::default(),
+            tried_to_write: false,
+            is_recorded: false,
+            transcript_bytes: 0,
+        }
+    }
+
+    pub fn tried_to_write(&self) -> bool {
+        self.tried_to_write
+    }
+
+    /// The position to tell the client, if there is one that it has not been told.
+    pub fn take_position(&mut self) -> Option<Position> {
+        self.position.take()
+    }
+
+    pub fn own_catalog(&self) -> Option<&Arc<Catalog>> {
+        self.own_catalog.as_ref()
+    }
+
+    /// Runs one more statement. An error that this returns is final, or transient.
+    pub async fn add(&mut self, mut order: Order, floor: Position) -> Result<Added> {
+        let job = &order.job;
+        self.attempts.set_wait_limit(job.settings.wait_limit);
+        self.name_request(&job.settings)?;
+        self.tried_to_write |= job.call.is_write();
+        self.floor = self.floor.max(floor);
+        self.charge(size_of::<Step>() + job.call.memory_bytes())?;
+        order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
+        if self.steps.is_empty() && !self.is_fresh {
+            let txn = self.caller.unless_canceled(async {
+                self.attempts.begin(self.floor).await.map_err(read_error)
+            });
+            let txn = txn.await?;
+            self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
+        } else if self.is_fresh || self.run.as_ref().is_none_or(|run| run.position() < floor) {
+            Box::pin(self.catch_up(job)).await?;
+        }
+        let result = match self.current().perform(&order, Pace::Brief).transpose() {
+            Some(result) => result,
+            None => match Box::pin(self.perform_long(&order)).await {
+                Ok((effect, None)) => Ok(effect),
+                Ok((effect, Some(rows))) => {
+                    self.steps.push(Step { order, result: Ok(effect) });
+                    return Ok(Added::Streaming(rows));
+                }
+                Err(error) if self.failure.is_some() => return Err(error),
+                Err(error) => Err(error),
+            },
+        };
+        match &result {
+            Ok(effect) => self.charge(effect.outcome.memory_bytes())?,
+            Err(error) if is_transient(error) => return Err(error.clone()),
+            Err(_) => self.failure = Some(self.steps.len()),
+        }
+        self.steps.push(Step { order, result });
+        if self.failure.is_some() {
+            Box::pin(self.settle()).await?;
+        }
+        self.note_catalog();
+        Ok(Added::Held)
+    }
+
+    fn current(&mut self) -> &mut Run {
+        self.run.as_mut().expect("a run has begun")
+    }
+
+    fn note_catalog(&mut self) {
+        let catalog = &self.current().catalog;
+        self.own_catalog = (catalog.version() == Position::UNCOMMITTED).then(|| catalog.clone());
+    }
+
+    /// A request covers the statements from the one after its id was set.
+    fn name_request(&mut self, settings: &Settings) -> Result<()> {
+        if self.request_id == settings.request_id {
+            return Ok(());
+        }
+        if self.tried_to_write || !self.request_id.is_empty() {
+            let message =
+                "daybook.request_id can be set only once in a transaction, before it writes";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.request_id = settings.request_id.clone();
+        Ok(())
+    }
+
+    fn charge(&mut self, bytes: usize) -> Result<()> {
+        self.transcript_bytes += bytes;
+        if self.transcript_bytes <= MAX_TRANSCRIPT_BYTES {
+            return Ok(());
+        }
+        let limit = MAX_TRANSCRIPT_BYTES >> 20;
+        let message = format!("a transaction's statements and results may take {limit} MiB");
+        Err(SqlError::limit(message).with_hint("Commit more often, or read outside BEGIN."))
+    }
+
+    /// Readies the run for a statement that comes after the client has waited for a result.
+    async fn catch_up(&mut self, job: &Job) -> Result<()> {
+        self.reclaim().await?;
+        let shared = job.shared();
+        // This also refuses if the projection has been cut off for too long to know its roles.
+        let today = shared.projection.read(ReadAt::AtLeast(self.floor), job.settings.wait_limit);
+        let today = self.caller.unless_canceled(async { today.await.map_err(read_error) }).await?;
+        let schema_changed = today.view().schema_changed();
+        // A write must be made under the newest schema. A read needs only its privileges.
+        let needed = if self.tried_to_write { self.floor.max(schema_changed) } else { self.floor };
+        if self.run.as_ref().is_none_or(|run| run.position() < needed) {
+            self.run_again().await?;
+            self.settle().await?;
+        }
+        let run = self.current();
+        run.today =
+            (schema_changed > run.position()).then(|| shared.catalogs.of(&today)).transpose()?;
+        Ok(())
+    }
+
+    /// Makes every result so far final, without committing.
+    pub async fn confirm(&mut self) -> Result<()> {
+        if !self.is_fresh {
+            self.run_again().await?;
+        }
+        self.settle().await
+    }
+
+    /// Confirms the results, for a client that is about to be given them.
+    pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
+        self.confirm().await?;
+        let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
+        if self.steps[self.seen..].iter().any(is_stamped) {
+            return Err(run::stamp_too_early());
+        }
+        self.hand_over(released);
+        Ok(())
+    }
+
+    /// Gives the results that have not been seen, up to the first error. They must be final.
+    fn hand_over(&mut self, released: &mut Vec<Outcome>) {
+        for step in &self.steps[self.seen..] {
+            let Ok(effect) = &step.result else { break };
+            released.extend(effect.streamed.is_none().then(|| effect.outcome.clone()));
+            self.seen += 1;
+        }
+        if let (None, Some(run)) = (self.position, &self.run) {
+            let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
+            self.position = Some(repeat.map_or(run.position(), |repeat| repeat.position));
+        }
+    }
+
+    /// Performs every step on a fresh snapshot, up to the first error that has not been seen.
+    async fn run_again(&mut self) -> Result<()> {
+        self.reclaim().await?;
+        let txn = self.caller.unless_canceled(async {
+            self.attempts.begin_fresh(self.floor).await.map_err(read_error)
+        });
+        let txn = txn.await?;
+        let was_fresh = std::mem::replace(&mut self.is_fresh, true);
+        if let Some(run) = &self.run
+            && !was_fresh
+            && run.position() == daybook_store::Reader::position(&txn)
+        {
+            return Ok(());
+        }
+        self.caller.witness(Event::RunAgain);
+        self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
+        self.failure = None;
+        self.replay().await.inspect_err(|_| self.run = None)
+    }
+
+    async fn replay(&mut self) -> Result<()> {
+        for place in 0..self.steps.len() {
+            if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
+                tokio::task::yield_now().await;
+            }
+            let result = self.perform_again(place).await;
+            let step = &mut self.steps[place];
+            let is_same = match (&step.result, &result) {
+                (_, Err(error)) if is_transient(error) => return Err(error.clone()),
+                (Ok(before), Ok(now)) => before.is_identical(now),
+                (before, now) => before.as_ref().err() == now.as_ref().err(),
+            };
+            if place < self.seen && !is_same {
+                return Err(conflict(
+                    "another transaction changed a result that this one has seen",
+                ));
+            }
+            step.result = result;
+            if place >= self.seen && step.result.is_err() {
+                self.failure = Some(place);
+                break;
+            }
+        }
+        self.note_catalog();
+        Ok(())
+    }
+
+    async fn perform_again(&mut self, place: usize) -> Result<Effect> {
+        let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
+        if step.result.as_ref().is_ok_and(|effect| effect.streamed.is_some()) {
+            return self
+                .lend(step.order.clone(), |run, order| {
+                    match run.stream(&order.job, &mut |_| Ok(())) {
+                        (_, Err(error)) if is_transient(&error) => Err(error),
+                        (digest, _) => Ok(Effect::of_stream(digest)),
+                    }
+                })
+                .await;
+        }
+        match run.perform(&step.order, Pace::Brief)? {
+            Some(effect) => Ok(effect),
+            None => self.lend(step.order.clone(), perform_patiently).await,
+        }
+    }
+
+    /// Long work is done on a fresh snapshot, so that it is seldom done twice.
+    async fn perform_long(&mut self, order: &Order) -> Result<(Effect, Option<RowStream>)> {
+        self.confirm().await?;
+        if order.job.call.is_write() || order.fingerprint.is_some() {
+            return Ok((self.lend(order.clone(), perform_patiently).await?, None));
+        }
+        self.start_stream(&order.job).await
+    }
+
+    /// Moves the run to a thread of its own for one statement.
+    async fn lend(
+        &mut self,
+        order: Order,
+        work: impl FnOnce(&mut Run, &Order) -> Result<Effect> + Send + 'static,
+    ) -> Result<Effect> {
+        let mut run = self.run.take().expect("a run has begun");
+        let settings = Arc::clone(&order.job.settings);
+        let (result, run) =
+            Long::run(&self.caller, &settings, move || (work(&mut run, &order), run)).await?;
+        self.run = Some(run);
+        result
+    }
+}
+
+fn perform_patiently(run: &mut Run, order: &Order) -> Result<Effect> {
+    Ok(run.perform(order, Pace::Patient)?.expect("a patient statement always runs"))
+}

@@ -1,0 +1,258 @@
+//! One run of a transaction's statements, on one snapshot.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_projection::{Savepoint, Transaction};
+use daybook_query::Sink;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_write::{Drawn, FollowUp, Stamp};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::engine::Shared;
+use crate::job::{Job, Pace, Sight, Target};
+use crate::plans::{Plan, Planned, Source};
+use crate::request::{self, Fingerprint, Record};
+use crate::statement::Action;
+use crate::syntax::Command;
+use crate::{Layout, Notice, Outcome, Rows, Tag};
+
+/// What one statement gave.
+#[derive(Default)]
+pub struct Effect {
+    pub outcome: Outcome,
+    /// Columns of the outcome that can be filled in only after the commit.
+    pub stamps: Vec<(usize, Stamp)>,
+    pub follow_up: Option<Box<FollowUp>>,
+    /// Stands for rows that were streamed to the client and not kept.
+    pub streamed: Option<u128>,
+}
+
+impl From<Outcome> for Effect {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, ..Self::default() }
+    }
+}
+
+impl Effect {
+    pub fn of_stream(digest: u128) -> Self {
+        Self { streamed: Some(digest), ..Self::default() }
+    }
+
+    pub fn is_identical(&self, other: &Self) -> bool {
+        self.streamed == other.streamed && self.outcome.is_identical(&other.outcome)
+    }
+}
+
+/// One statement of a transaction.
+#[derive(Clone)]
+pub struct Order {
+    pub job: Job,
+    pub is_alone: bool,
+    /// It came after BEGIN.
+    pub is_in_block: bool,
+    /// Set for each statement of a request that has an id.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+/// An earlier attempt's record, which this run answers from.
+pub struct Repeat {
+    pub record: Record,
+    pub position: Position,
+    /// How many of its statements have been answered.
+    pub answered: usize,
+    /// The transaction began with another query. It may go on for as long as it only reads.
+    pub has_strayed: bool,
+}
+
+pub struct Run {
+    pub txn: Transaction,
+    /// With the transaction's own changes.
+    pub catalog: Arc<Catalog>,
+    /// A newer catalog than the snapshot's, whose privileges then apply.
+    pub today: Option<Arc<Catalog>>,
+    pub drawn: Arc<Drawn>,
+    pub savepoints: Vec<(String, Savepoint, Arc<Catalog>)>,
+    /// The outer `None` means that the request id has not been looked up yet.
+    pub repeat: Option<Option<Box<Repeat>>>,
+}
+
+impl Run {
+    pub fn new(shared: &Shared, txn: Transaction, drawn: Arc<Drawn>) -> Result<Self> {
+        drawn.rewind();
+        let catalog = shared.catalogs.of(txn.snapshot())?;
+        Ok(Self { txn, catalog, today: None, drawn, savepoints: Vec::new(), repeat: None })
+    }
+
+    pub fn repeat(&self) -> Option<&Repeat> {
+        self.repeat.as_ref()?.as_deref()
+    }
+
+    /// `None` if the statement is too long for this pace.
+    pub fn perform(&mut self, order: &Order, pace: Pace) -> Result<Option<Effect>> {
+        if let Some(fingerprint) = order.fingerprint
+            && let Some(effect) = self.answer_from_record(&order.job, fingerprint)?
+        {
+            return Ok(Some(effect));
+        }
+        let job = &order.job;
+        match job.call.action() {
+            Action::Planned(source) => {
+                let Some(planned) = job.plan(source, &self.catalog, pace)? else { return Ok(None) };
+                match &planned.plan {
+                    Plan::Write(plan) if pace == Pace::Brief && !plan.is_direct() => Ok(None),
+                    Plan::Write(plan) => self.write(order, &planned, plan).map(Some),
+                    Plan::Read(plan) => {
+                        let mut rows = Rows::default();
+                        let query = (&**source, &*planned, &**plan);
+                        let is_done =
+                            job.read(query, &self.sight(), pace, &mut |row| rows.keep(row))?;
+                        Ok(is_done.then(|| plan.outcome(job.layout(&planned), rows).into()))
+                    }
+                }
+            }
+            Action::Load { .. } if pace == Pace::Brief => Ok(None),
+            Action::Load { copy, data } => {
+                let loader = copy.loader(&self.catalog)?;
+                let count =
+                    job.write(self.target(order), &[], |run| copy.load(data, &loader, run))?;
+                Ok(Some(
+                    Outcome { tag: Some(Tag::counted("COPY", count)), ..Outcome::default() }.into(),
+                ))
+            }
+            Action::Command(command) => self.mark(command).map(|outcome| Some(outcome.into())),
+        }
+    }
+
+    /// Runs a query into `sink`, and returns a digest of all that it gave, its error included.
+    pub fn stream(&self, job: &Job, sink: &mut Sink<'_>) -> (u128, Result<()>) {
+        let (mut digest, mut bytes) = (Xxh3::new(), Vec::new());
+        let result = self.query(job).and_then(|(source, planned)| {
+            let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
+            let Layout { columns, .. } = job.layout(&planned);
+            digest.update(format!("{columns:?}").as_bytes());
+            let mut sink = |row: &[Value]| {
+                bytes.clear();
+                bytes.push(b'r');
+                request::put_row(&mut bytes, columns.iter().map(|column| column.ty), row);
+                digest.update(&bytes);
+                sink(row)
+            };
+            job.read((source, &planned, plan), &self.sight(), Pace::Patient, &mut sink).map(drop)
+        });
+        result.as_ref().err().inspect(|error| digest.update(error.message.as_bytes()));
+        (digest.digest128(), result)
+    }
+
+    pub fn query<'a>(&self, job: &'a Job) -> Result<(&'a Source, Arc<Planned>)> {
+        let Action::Planned(source) = job.call.action() else {
+            unreachable!("only queries stream")
+        };
+        let planned = job.plan(source, &self.catalog, Pace::Patient)?;
+        Ok((source, planned.expect("a patient job always plans")))
+    }
+
+    fn sight(&self) -> Sight<'_> {
+        let today = self.today.as_ref().unwrap_or(&self.catalog);
+        Sight { reader: &self.txn, snapshot: self.txn.snapshot(), today }
+    }
+
+    fn target(&mut self, order: &Order) -> Target<'_> {
+        let Self { txn, catalog, drawn, .. } = self;
+        Target { txn, catalog, drawn, is_alone: order.is_alone }
+    }
+
+    fn write(
+        &mut self,
+        order: &Order,
+        planned: &Planned,
+        plan: &daybook_write::Plan,
+    ) -> Result<Effect> {
+        let job = &order.job;
+        if order.is_in_block && !plan.stamps().is_empty() {
+            return Err(stamp_too_early());
+        }
+        let arguments = job.arguments(planned, &job.context())?;
+        let done = job.write(self.target(order), &arguments, |run| plan.execute(run))?;
+        if plan.changes_catalog() {
+            self.catalog = job.shared().catalogs.read(&self.txn)?;
+        }
+        let tag = Tag::new(done.command, done.count);
+        let mut outcome = match planned.columns {
+            Some(_) => Outcome::with_rows(tag, job.layout(planned), done.rows.iter().collect()),
+            None => Outcome { tag: Some(tag), ..Outcome::default() },
+        };
+        if job.settings.shows_notes {
+            outcome.notices.extend(done.notices.into_iter().map(Notice::Note));
+        }
+        let follow_up = done.follow_up.map(Box::new);
+        Ok(Effect { outcome, stamps: plan.stamps().to_vec(), follow_up, streamed: None })
+    }
+
+    /// Makes, releases or returns to a savepoint.
+    fn mark(&mut self, command: &Command) -> Result<Outcome> {
+        match command {
+            Command::Savepoint(name) => {
+                self.savepoints.push((name.clone(), self.txn.savepoint(), self.catalog.clone()));
+            }
+            Command::Release(name) => self.savepoints.truncate(self.find_savepoint(name)?),
+            Command::RollbackTo(name) => {
+                let place = self.find_savepoint(name)?;
+                self.savepoints.truncate(place + 1);
+                let (_, savepoint, catalog) = &self.savepoints[place];
+                self.txn.roll_back_to(savepoint);
+                self.catalog = Arc::clone(catalog);
+            }
+            _ => unreachable!("no other command is part of a transaction"),
+        }
+        Ok(Outcome::of(command.savepoint_verb().unwrap_or_default()))
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.savepoints.iter().rposition(|(known, ..)| known == name).ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+
+    /// What an earlier attempt at this request got for this statement. `None` to run it.
+    fn answer_from_record(
+        &mut self,
+        job: &Job,
+        fingerprint: Fingerprint,
+    ) -> Result<Option<Effect>> {
+        let id = &job.settings.request_id;
+        if self.repeat.is_none() {
+            let lifetime = job.shared().options.request_id_lifetime;
+            let found = Record::find(&self.txn, &request::key(job.caller.role, id), lifetime)?;
+            self.repeat = Some(found.map(|(record, position)| {
+                Box::new(Repeat { record, position, answered: 0, has_strayed: false })
+            }));
+        }
+        let Some(Some(repeat)) = &mut self.repeat else { return Ok(None) };
+        match repeat.record.steps.get(repeat.answered) {
+            Some((first, result)) if *first == fingerprint && !repeat.has_strayed => {
+                repeat.answered += 1;
+                result.as_ref().map_err(Clone::clone)?.restore(job.context()).map(Some)
+            }
+            _ if repeat.answered > 0 || job.call.is_write() => {
+                Err(request::reused(id, repeat.position))
+            }
+            _ => {
+                repeat.has_strayed = true;
+                Ok(None)
+            }
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.txn.position()
+    }
+}
+
+pub fn stamp_too_early() -> SqlError {
+    SqlError::unsupported("RETURNING _position or _time before the transaction has committed")
+        .with_hint("Send the statement outside BEGIN, or read daybook.position after COMMIT.")
+}

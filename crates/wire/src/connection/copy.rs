@@ -1,0 +1,102 @@
+//! The COPY sub-protocol.
+
+use std::{mem, vec};
+
+use daybook_session::{Call, CopyIn, CopyOut, Tag, Then};
+use daybook_value::{SqlError, SqlState};
+
+use super::results::Presentation;
+use super::{Connection, Flow, Mode};
+use crate::Fault;
+use crate::backend::{CopyDirection, Signal};
+use crate::frontend::{Fields, tag, violation};
+use crate::input::Input;
+
+pub struct Copying {
+    copy: CopyIn,
+    /// The rest of a simple query's script.
+    pub later_calls: vec::IntoIter<Call>,
+}
+
+impl Connection {
+    pub(super) async fn start_copy_in(
+        &mut self,
+        copy: CopyIn,
+        presentation: Presentation,
+    ) -> Result<(), Fault> {
+        presentation.describe(None, &mut self.out);
+        self.out.copy_response(CopyDirection::In, copy.is_binary(), copy.width());
+        self.send().await?;
+        self.mode = Mode::CopyingIn(Box::new(Copying { copy, later_calls: Default::default() }));
+        Ok(())
+    }
+
+    pub(super) async fn copy_in(
+        &mut self,
+        tag: u8,
+        mut fields: Fields<'_>,
+        input: &Input,
+    ) -> Result<(), Fault> {
+        let Mode::CopyingIn(mut copying) = mem::replace(&mut self.mode, Mode::Normal) else {
+            unreachable!("a COPY message is handled only during a COPY");
+        };
+        match tag {
+            tag::COPY_DATA => copying.copy.push(fields.rest())?,
+            // Drivers send these before they can know that the statement is a COPY.
+            tag::FLUSH | tag::SYNC => {}
+            tag::COPY_DONE => return self.finish_copy_in(*copying, input).await,
+            tag::COPY_FAIL => {
+                let message = format!("COPY from stdin failed: {}", fields.text()?);
+                return Err(SqlError::new(SqlState::QUERY_CANCELED, message).into());
+            }
+            _ => return Err(Fault::Fatal(violation(format!("message type {tag} during COPY")))),
+        }
+        self.mode = Mode::CopyingIn(copying);
+        Ok(())
+    }
+
+    async fn finish_copy_in(&mut self, copying: Copying, input: &Input) -> Result<(), Fault> {
+        let Copying { copy, later_calls } = copying;
+        let reply = self.session.execute(copy.finish(), Then::More).await?;
+        let presentation =
+            Presentation { flow: self.flow, is_described: false, ..Presentation::SIMPLE };
+        self.deliver(reply, presentation, input).await?;
+        match self.flow {
+            Flow::Simple => self.run_script(later_calls, input).await,
+            Flow::Extended => Ok(()),
+        }
+    }
+
+    pub(super) async fn copy_out(
+        &mut self,
+        copy: CopyOut,
+        presentation: &Presentation,
+    ) -> Result<(), Fault> {
+        let CopyOut { mut rows, encoder } = copy;
+        presentation.describe(None, &mut self.out);
+        self.report_parameters();
+        let width = rows.layout().columns.len();
+        self.out.copy_response(CopyDirection::Out, encoder.is_binary(), width);
+        // Some drivers expect the binary header in the same message as the first row.
+        let mut preamble = encoder.header();
+        if !encoder.is_binary() && !preamble.is_empty() {
+            self.out.copy_data(|out| out.append(&mut preamble));
+        }
+        let mut sent = 0;
+        while let Some(row) = rows.next().await? {
+            self.out.copy_data(|out| {
+                out.append(&mut preamble);
+                encoder.row(row, out);
+            });
+            sent += 1;
+            self.send_if_full().await?;
+        }
+        preamble.extend_from_slice(encoder.trailer());
+        if !preamble.is_empty() {
+            self.out.copy_data(|out| out.append(&mut preamble));
+        }
+        self.out.signal(Signal::CopyDone);
+        self.out.command_complete(&Tag::counted("COPY", sent));
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! Gaps in the output for results that the session is holding back.
+//!
+//! Until it commits, a transaction may run again and give other results. The replies around them
+//! are written as usual, and each gap is filled once its result is final. If a statement fails
+//! only on running again, everything after its gap is forgotten, and the client's later messages
+//! are read a second time, now in a failed transaction.
+
+use daybook_session::{Outcome, Session, Statement};
+
+use super::Flow;
+use super::results::Presentation;
+use crate::backend::Messages;
+use crate::input::{Input, Offset};
+
+struct Gap {
+    /// Where the result belongs in the output.
+    at: usize,
+    presentation: Presentation,
+    /// The end of the message that ran the statement.
+    resume: Offset,
+    /// How long `Held::replaced` was then.
+    replaced: usize,
+}
+
+#[derive(Default)]
+pub struct Held {
+    /// Invariant: in order, one for each result that the session has not handed over.
+    gaps: Vec<Gap>,
+    /// What each statement name meant before a message after the first gap changed it.
+    replaced: Vec<(String, Option<Statement>)>,
+    scratch: Vec<u8>,
+}
+
+impl Held {
+    pub fn is_empty(&self) -> bool {
+        self.gaps.is_empty()
+    }
+
+    /// The input from here on may have to be read again.
+    pub fn first_offset(&self) -> Option<Offset> {
+        self.gaps.first().map(|gap| gap.resume)
+    }
+
+    pub fn leave_gap(&mut self, presentation: Presentation, out: &Messages, input: &Input) {
+        let (at, resume, replaced) = (out.len_bytes(), input.offset(), self.replaced.len());
+        self.gaps.push(Gap { at, presentation, resume, replaced });
+    }
+
+    pub fn note_replaced(&mut self, name: &str, before: Option<Statement>) {
+        if !self.is_empty() {
+            self.replaced.push((name.to_owned(), before));
+        }
+    }
+
+    /// Fills the first gaps. Any that remain are only good for [`Held::rewind`].
+    pub fn place(&mut self, outcomes: impl ExactSizeIterator<Item = Outcome>, out: &mut Messages) {
+        let placed = outcomes.len();
+        if placed == 0 {
+            return;
+        }
+        let start = self.gaps[0].at;
+        out.split_into(start, &mut self.scratch);
+        for (place, outcome) in outcomes.enumerate() {
+            let (gap, next) = (&self.gaps[place], self.gaps.get(place + 1));
+            gap.presentation.write(&outcome, out);
+            let end = next.map_or(self.scratch.len(), |next| next.at - start);
+            out.append(&self.scratch[gap.at - start..end]);
+        }
+        self.gaps.drain(..placed);
+        match self.gaps.first_mut() {
+            Some(failed) => failed.at = out.len_bytes(),
+            None => self.replaced.clear(),
+        }
+    }
+
+    /// Goes back to just after the statement of the first gap, if there is one.
+    pub fn rewind(
+        &mut self,
+        input: &mut Input,
+        out: &mut Messages,
+        session: &mut Session,
+    ) -> Option<Flow> {
+        let gap = self.gaps.first()?;
+        let flow = gap.presentation.flow;
+        input.rewind(gap.resume);
+        for (name, before) in self.replaced.drain(gap.replaced..).rev() {
+            session.replace_statement(&name, before);
+        }
+        self.discard(out);
+        Some(flow)
+    }
+
+    /// Forgets the output from the first gap onward.
+    pub fn discard(&mut self, out: &mut Messages) {
+        if let Some(gap) = self.gaps.first() {
+            out.truncate(gap.at);
+        }
+        self.gaps.clear();
+        self.replaced.clear();
+    }
+}

@@ -1,0 +1,238 @@
+//! One client after its login: the message loop, flushing, and recovery from errors.
+
+mod copy;
+mod extended;
+mod held;
+mod results;
+mod simple;
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
+
+use daybook_session::{Session, TransactionStatus};
+use daybook_value::{SqlError, SqlState};
+use tokio::io::AsyncWriteExt;
+
+use self::copy::Copying;
+use self::extended::Portals;
+use self::held::Held;
+use crate::Fault;
+use crate::backend::{Messages, Severity};
+use crate::frontend::{Fields, tag, violation};
+use crate::input::{Input, MAX_MESSAGE_BYTES};
+use crate::login::Stream;
+
+/// Replies are sent unasked once this much is waiting, unless results are held back.
+const SEND_BYTES: usize = 64 << 10;
+/// The most input and output that a pipeline may keep in memory to hold its results back.
+const HOLD_BYTES: usize = 8 << 20;
+
+/// Which of the two protocols a statement came by. They end differently after an error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flow {
+    Simple,
+    Extended,
+}
+
+enum Mode {
+    Normal,
+    /// After an error in the extended protocol.
+    SkippingToSync,
+    CopyingIn(Box<Copying>),
+}
+
+pub struct Connection {
+    stream: Stream,
+    session: Session,
+    out: Messages,
+    held: Held,
+    portals: Portals,
+    mode: Mode,
+    flow: Flow,
+    /// The client may be waiting for what is in `out`.
+    is_flush_due: bool,
+    /// The last thing that the client asked has been answered with ReadyForQuery.
+    is_ready: bool,
+    /// The server wakes this task after it sets this.
+    is_draining: Arc<AtomicBool>,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, session: Session, is_draining: Arc<AtomicBool>) -> Self {
+        Self {
+            stream,
+            session,
+            out: Messages::default(),
+            held: Held::default(),
+            portals: Portals::default(),
+            mode: Mode::Normal,
+            flow: Flow::Simple,
+            is_flush_due: false,
+            is_ready: true,
+            is_draining,
+        }
+    }
+
+    pub async fn run(mut self, mut input: Input) {
+        loop {
+            match self.converse(&mut input).await {
+                Fault::Statement(error) => Box::pin(self.recover(error, &mut input)).await,
+                Fault::Fatal(error) => {
+                    self.held.discard(&mut self.out);
+                    // The connection ends whether or not the client hears why.
+                    _ = self.out.error(Severity::Fatal, &error).send(&mut self.stream).await;
+                    _ = self.stream.shutdown().await;
+                    return;
+                }
+                Fault::Disconnected(_) => return,
+            }
+        }
+    }
+
+    async fn converse(&mut self, input: &mut Input) -> Fault {
+        loop {
+            if let Err(fault) = self.step(input).await {
+                return fault;
+            }
+        }
+    }
+
+    async fn step(&mut self, input: &mut Input) -> Result<(), Fault> {
+        if self.should_send(input) {
+            self.send().await?;
+            self.out.shrink();
+        }
+        match input.next_within(MAX_MESSAGE_BYTES)? {
+            Some(frame) => self.handle(frame.tag, input.fields(&frame), input).await,
+            None => self.receive(input).await,
+        }
+    }
+
+    fn should_send(&self, input: &Input) -> bool {
+        let kept_bytes = self.held.first_offset().map(|first| input.bytes_since(first));
+        let is_full = match kept_bytes {
+            Some(kept_bytes) => kept_bytes + self.out.len_bytes() > HOLD_BYTES,
+            None => self.out.len_bytes() > SEND_BYTES,
+        };
+        // Inside a transaction, what the client has already sent may reach its COMMIT. Until a
+        // result has left, running again can replace it.
+        let may_wait =
+            || self.session.status() == TransactionStatus::Open && input.ahead().next().is_some();
+        is_full || (self.is_flush_due && !may_wait() && !extended::is_sync_next(input))
+    }
+
+    /// Sends everything, once the results that were held back are known to be true.
+    async fn send(&mut self) -> Result<(), Fault> {
+        if !self.held.is_empty() {
+            Box::pin(self.session.release()).await?;
+            self.place_released();
+        }
+        self.is_flush_due = false;
+        Ok(self.out.send(&mut self.stream).await?)
+    }
+
+    async fn receive(&mut self, input: &mut Input) -> Result<(), Fault> {
+        let mut filled = pin!(input.fill(&mut self.stream, self.held.first_offset()));
+        let Some(limit) = self.session.idle_limit() else {
+            return poll_fn(|task| match filled.as_mut().poll(task) {
+                Poll::Pending if self.is_ready && self.is_draining.load(SeqCst) => {
+                    let message = "this projection is shutting down; connect to another";
+                    Poll::Ready(Err(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))))
+                }
+                polled => polled.map_err(Fault::from),
+            })
+            .await;
+        };
+        match tokio::time::timeout(limit, filled).await {
+            Ok(filled) => Ok(filled?),
+            Err(_) => Err(Fault::Fatal(SqlError::new(
+                SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                format!(
+                    "the connection was idle in a transaction for {limit:?}; nothing was written"
+                ),
+            ))),
+        }
+    }
+
+    async fn handle(&mut self, tag: u8, fields: Fields<'_>, input: &Input) -> Result<(), Fault> {
+        match (&self.mode, tag) {
+            (_, tag::TERMINATE) => {
+                return Err(Fault::Disconnected(std::io::ErrorKind::ConnectionAborted.into()));
+            }
+            (Mode::Normal, _) => {}
+            (Mode::SkippingToSync, tag::SYNC) => self.mode = Mode::Normal,
+            (Mode::SkippingToSync, _) => return Ok(()),
+            (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
+        }
+        self.is_ready = false;
+        // An error at Sync is followed by ReadyForQuery at once, as after a simple query.
+        self.flow = match tag {
+            tag::QUERY | tag::SYNC | tag::FUNCTION_CALL => Flow::Simple,
+            _ => Flow::Extended,
+        };
+        match tag {
+            tag::BIND => self.bind(fields)?,
+            tag::EXECUTE => self.execute(fields, input).await?,
+            tag::SYNC => self.sync().await?,
+            tag::QUERY => Box::pin(self.query(fields, input)).await?,
+            tag::PARSE => Box::pin(self.parse(fields, input)).await?,
+            tag::DESCRIBE => self.describe(fields, input).await?,
+            tag::CLOSE => self.close(fields)?,
+            tag::FLUSH => self.is_flush_due = true,
+            // The rest of a COPY that has already failed.
+            tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
+            tag::FUNCTION_CALL => Err(SqlError::unsupported("the function call message"))?,
+            _ => return Err(Fault::Fatal(violation(format!("invalid message type {tag}")))),
+        }
+        Ok(())
+    }
+
+    /// Ends the implicit transaction, if there is one, and invites the next request.
+    async fn sync(&mut self) -> Result<(), Fault> {
+        self.session.sync().await?;
+        self.place_released();
+        self.ready();
+        Ok(())
+    }
+
+    fn ready(&mut self) {
+        self.report_parameters();
+        let status = self.session.status();
+        if status == TransactionStatus::Idle {
+            self.portals.clear();
+        }
+        self.out.ready(status);
+        (self.is_ready, self.is_flush_due) = (true, true);
+    }
+
+    fn report_parameters(&mut self) {
+        self.session.report_parameters(|name, value| self.out.parameter_status(name, value));
+    }
+
+    /// Reports an error. If it belongs to an earlier statement, whose result was held back, the
+    /// conversation goes back to that statement.
+    async fn recover(&mut self, error: SqlError, input: &mut Input) {
+        let error = self.session.abort(error).await;
+        self.place_released();
+        if let Some(flow) = self.held.rewind(input, &mut self.out, &mut self.session) {
+            self.flow = flow;
+            self.portals.clear();
+        }
+        self.report_parameters();
+        self.out.error(Severity::Error, &error);
+        self.is_flush_due = true;
+        self.mode = Mode::Normal;
+        match self.flow {
+            Flow::Simple => self.ready(),
+            Flow::Extended => self.mode = Mode::SkippingToSync,
+        }
+    }
+
+    fn place_released(&mut self) {
+        self.held.place(self.session.take_released(), &mut self.out);
+    }
+}

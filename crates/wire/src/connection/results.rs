@@ -1,0 +1,101 @@
+//! Turning a session's replies into messages.
+
+use daybook_session::{Column, Outcome, Reply, RowStream};
+
+use super::{Connection, Flow, SEND_BYTES};
+use crate::Fault;
+use crate::backend::{Messages, Signal};
+use crate::frontend::Formats;
+use crate::input::Input;
+
+/// How the client asked to see one result.
+#[derive(Clone)]
+pub struct Presentation {
+    pub flow: Flow,
+    pub formats: Formats,
+    /// The result starts with its description.
+    pub is_described: bool,
+}
+
+impl Presentation {
+    pub const SIMPLE: Self =
+        Self { flow: Flow::Simple, formats: Formats::TEXT, is_described: true };
+
+    pub fn describe(&self, columns: Option<&[Column]>, out: &mut Messages) {
+        if self.is_described && (columns.is_some() || self.flow == Flow::Extended) {
+            out.description(columns, &self.formats);
+        }
+    }
+
+    pub fn write(&self, outcome: &Outcome, out: &mut Messages) {
+        outcome.notices.iter().for_each(|notice| out.notice(notice));
+        self.describe(outcome.table.as_ref().map(|table| &*table.layout.columns), out);
+        if let Some(table) = &outcome.table {
+            table.rows.iter().for_each(|row| out.data_row(&table.layout, &self.formats, row));
+        }
+        match &outcome.tag {
+            Some(tag) => out.command_complete(tag),
+            None => out.signal(Signal::EmptyQuery),
+        }
+    }
+}
+
+impl Connection {
+    /// Delivers a whole result, or leaves a gap for it.
+    pub(super) async fn deliver(
+        &mut self,
+        reply: Reply,
+        presentation: Presentation,
+        input: &Input,
+    ) -> Result<(), Fault> {
+        self.place_released();
+        match reply {
+            Reply::Held => self.held.leave_gap(presentation, &self.out, input),
+            Reply::Done(outcome) => {
+                // First, so that a driver knows the position by the time it has the result.
+                self.report_parameters();
+                presentation.write(&outcome, &mut self.out);
+            }
+            Reply::Streaming(mut rows) => {
+                presentation.describe(Some(&rows.layout().columns), &mut self.out);
+                Box::pin(self.stream_rows(&mut rows, &presentation.formats, None)).await?;
+            }
+            Reply::CopyIn(copy) => Box::pin(self.start_copy_in(*copy, presentation)).await?,
+            Reply::CopyOut(copy) => Box::pin(self.copy_out(*copy, &presentation)).await?,
+        }
+        Ok(())
+    }
+
+    /// Sends rows at the pace that the client reads them, until they end or `limit` have gone.
+    /// Returns whether they ended.
+    pub(super) async fn stream_rows(
+        &mut self,
+        rows: &mut RowStream,
+        formats: &Formats,
+        limit: Option<u64>,
+    ) -> Result<bool, Fault> {
+        self.report_parameters();
+        let layout = rows.layout().clone();
+        let mut sent = 0;
+        while limit != Some(sent) {
+            let Some(row) = rows.next().await? else {
+                self.out.command_complete(&rows.tag(sent));
+                return Ok(true);
+            };
+            self.out.data_row(&layout, formats, row);
+            sent += 1;
+            self.send_if_full().await?;
+        }
+        self.out.signal(Signal::PortalSuspended);
+        Ok(false)
+    }
+
+    pub(super) async fn send_if_full(&mut self) -> Result<(), Fault> {
+        if self.out.len_bytes() > SEND_BYTES {
+            self.send().await?;
+            // A fast reader of a long result must not keep the thread from other connections.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! The simple query protocol: a script of statements, with results in text.
+
+use std::vec;
+
+use daybook_session::{Call, Then};
+
+use super::results::Presentation;
+use super::{Connection, Mode};
+use crate::Fault;
+use crate::backend::Signal;
+use crate::frontend::Fields;
+use crate::input::Input;
+
+impl Connection {
+    pub(super) async fn query(
+        &mut self,
+        mut fields: Fields<'_>,
+        input: &Input,
+    ) -> Result<(), Fault> {
+        let sql = fields.text()?;
+        fields.end()?;
+        let calls = self.session.parse_script(sql).await?;
+        if calls.is_empty() {
+            self.out.signal(Signal::EmptyQuery);
+        }
+        self.run_script(calls.into_iter(), input).await
+    }
+
+    /// Runs to the end of the script, or to a COPY that waits for the client's data.
+    pub(super) async fn run_script(
+        &mut self,
+        mut calls: vec::IntoIter<Call>,
+        input: &Input,
+    ) -> Result<(), Fault> {
+        while let Some(call) = calls.next() {
+            let then = if calls.len() == 0 { Then::Sync } else { Then::More };
+            let reply = self.session.execute(call, then).await?;
+            self.deliver(reply, Presentation::SIMPLE, input).await?;
+            if let Mode::CopyingIn(copying) = &mut self.mode {
+                copying.later_calls = calls;
+                return Ok(());
+            }
+        }
+        self.sync().await
+    }
+}

@@ -1,0 +1,33 @@
+//! The PostgreSQL protocol, version 3.0, over TLS.
+//!
+//! This crate only frames and encodes: every decision about SQL is a [`daybook_session::Session`]'s.
+//! A request that ends in Sync costs one read and one write. Left out: replication, the function
+//! call message, GSSAPI, and every login method but SCRAM-SHA-256.
+
+mod backend;
+mod connection;
+mod frontend;
+mod input;
+mod login;
+mod scram;
+mod server;
+mod tls;
+
+use daybook_value::SqlError;
+
+pub use input::MAX_MESSAGE_BYTES;
+pub use server::Server;
+pub use tls::{Tls, TlsError};
+
+/// Why a message could not be carried out.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    /// The client is told, and the connection goes on.
+    #[error(transparent)]
+    Statement(#[from] SqlError),
+    /// The client is told, and the connection ends.
+    #[error(transparent)]
+    Fatal(SqlError),
+    #[error(transparent)]
+    Disconnected(#[from] std::io::Error),
+}

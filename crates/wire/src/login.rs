@@ -1,0 +1,215 @@
+//! From an accepted socket to a session: TLS, the startup message, then SCRAM.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use daybook_session::{CancelKey, Engine, Login, Session};
+use daybook_value::{SqlError, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, Semaphore};
+use tokio_rustls::server::TlsStream;
+
+use crate::backend::{Authentication, Messages, Severity};
+use crate::frontend::{Fields, Opening, Startup, violation};
+use crate::input::Input;
+use crate::scram::{self, Exchange};
+use crate::tls::ALPN;
+use crate::{Fault, Tls};
+
+const LOGIN_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// The largest message before a client has proved who it is. PostgreSQL's figure.
+const MAX_LOGIN_MESSAGE_BYTES: usize = 10_000;
+/// Sockets that have not logged in yet. Later ones wait their turn.
+const MAX_WAITING: usize = 4096;
+/// How long a wrong password holds up every attempt from its address for its role.
+const FAILURE_PAUSE: Duration = Duration::from_millis(500);
+const TURNSTILES: usize = 4096;
+/// The first byte of a TLS handshake. No startup message is long enough to begin with it.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+pub type Stream = TlsStream<TcpStream>;
+
+pub struct Door {
+    tls: parking_lot::RwLock<Tls>,
+    engine: Engine,
+    waiting: Semaphore,
+    /// A proof is checked while holding the lock that its address and role hash to, so guessing
+    /// on many connections at once is no faster than guessing on one.
+    turnstiles: Vec<Mutex<()>>,
+    hasher: RandomState,
+}
+
+impl Door {
+    pub fn new(tls: Tls, engine: Engine) -> Self {
+        Self {
+            tls: tls.into(),
+            engine,
+            waiting: Semaphore::new(MAX_WAITING),
+            turnstiles: (0..TURNSTILES).map(|_| Mutex::new(())).collect(),
+            hasher: RandomState::new(),
+        }
+    }
+
+    pub fn set_tls(&self, tls: Tls) {
+        *self.tls.write() = tls;
+    }
+
+    /// `None` if the client was refused, went away, or only came to cancel a statement.
+    pub async fn admit(
+        &self,
+        socket: TcpStream,
+        is_draining: bool,
+    ) -> Option<(Stream, Input, Session)> {
+        match tokio::time::timeout(LOGIN_TIME_LIMIT, self.try_admit(socket, is_draining))
+            .await
+            .ok()?
+        {
+            Ok(admitted) => admitted,
+            Err(error) => {
+                tracing::debug!(%error, "a SQL connection ended before its login");
+                None
+            }
+        }
+    }
+
+    async fn try_admit(
+        &self,
+        socket: TcpStream,
+        is_draining: bool,
+    ) -> Result<Option<(Stream, Input, Session)>, Fault> {
+        let _place = self.waiting.acquire().await;
+        socket.set_nodelay(true)?;
+        let (peer, tls) = (socket.peer_addr()?, self.tls.read().clone());
+        let Some(mut stream) = self.secure(socket, &tls).await? else { return Ok(None) };
+        let mut input = Input::new();
+        match self.log_in(&mut stream, &mut input, peer, &tls, is_draining).await {
+            Ok(session) => Ok(session.map(|session| (stream, input, session))),
+            Err(Fault::Statement(error) | Fault::Fatal(error)) => {
+                Messages::default().error(Severity::Fatal, &error).send(&mut stream).await?;
+                stream.shutdown().await?;
+                Ok(None)
+            }
+            Err(disconnected) => Err(disconnected),
+        }
+    }
+
+    /// Starts TLS. Nothing is read ahead here, so no plain byte can pass for an encrypted one.
+    async fn secure(&self, mut socket: TcpStream, tls: &Tls) -> Result<Option<Stream>, Fault> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        if first == [TLS_HANDSHAKE] {
+            let stream = tls.acceptor.accept(socket).await?;
+            return Ok((stream.get_ref().1.alpn_protocol() == Some(ALPN)).then_some(stream));
+        }
+        loop {
+            match read_opening(&mut socket).await? {
+                Opening::AskGss => socket.write_all(b"N").await?,
+                Opening::AskTls => {
+                    socket.write_all(b"S").await?;
+                    return Ok(Some(tls.acceptor.accept(socket).await?));
+                }
+                // Before version 17, libpq cancels without TLS.
+                Opening::Cancel(key) => return Ok(self.cancel(key)),
+                Opening::Startup(_) => {
+                    let code = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+                    let error = SqlError::new(code, "Daybook accepts only TLS connections")
+                        .with_hint("Connect with sslmode=verify-full or sslmode=require.");
+                    Messages::default().error(Severity::Fatal, &error).send(&mut socket).await?;
+                    return Ok(None);
+                }
+            }
+        }
+    }
+
+    fn cancel<T>(&self, key: CancelKey) -> Option<T> {
+        self.engine.cancel(key);
+        None
+    }
+
+    async fn log_in(
+        &self,
+        stream: &mut Stream,
+        input: &mut Input,
+        peer: SocketAddr,
+        tls: &Tls,
+        is_draining: bool,
+    ) -> Result<Option<Session>, Fault> {
+        let Startup { role, settings, unknown_options, is_newer } =
+            match read_opening(stream).await? {
+                Opening::Startup(startup) => startup,
+                Opening::Cancel(key) => return Ok(self.cancel(key)),
+                Opening::AskTls | Opening::AskGss => Err(violation("TLS has already started"))?,
+            };
+        if is_draining {
+            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this projection is shutting down"))?;
+        }
+        let mut out = Messages::default();
+        if is_newer || !unknown_options.is_empty() {
+            out.negotiate_version(&unknown_options);
+        }
+        let login = self.engine.begin_login(&role, Some(peer)).await?;
+
+        let end_point = tls.end_point.as_deref();
+        out.authentication(Authentication::Offer(scram::mechanisms(end_point)));
+        out.send(stream).await?;
+        let mut fields = read_answer(stream, input).await?;
+        let mechanism = fields.text()?;
+        let client_first = daybook_value::text::utf8(fields.sized()?.unwrap_or_default())?;
+        let (verifier, nonce) = (login.verifier().clone(), scram::new_nonce());
+        let exchange = Exchange::start(mechanism, client_first, end_point, verifier, &nonce)?;
+        out.authentication(Authentication::Continue(exchange.server_first()));
+        out.send(stream).await?;
+
+        let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
+        let (login, server_final) = self.check(login, peer, &exchange, &client_final).await?;
+        let mut session = login.accept(&settings)?;
+        out.authentication(Authentication::Final(&server_final));
+        out.authentication(Authentication::Done);
+        session.report_parameters(|name, value| out.parameter_status(name, value));
+        out.cancel_key(session.cancel_key());
+        out.ready(session.status());
+        out.send(stream).await?;
+        Ok(Some(session))
+    }
+
+    async fn check(
+        &self,
+        login: Login,
+        peer: SocketAddr,
+        exchange: &Exchange,
+        client_final: &str,
+    ) -> Result<(Login, String), SqlError> {
+        let turnstile = self.hasher.hash_one((peer.ip(), login.role())) as usize % TURNSTILES;
+        let _turn = self.turnstiles[turnstile].lock().await;
+        match exchange.finish(client_final) {
+            Some(server_final) => Ok((login, server_final)),
+            None => {
+                let refusal = login.refuse();
+                tokio::time::sleep(FAILURE_PAUSE).await;
+                Err(refusal)
+            }
+        }
+    }
+}
+
+async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, Fault> {
+    let length = stream.read_u32().await? as usize;
+    if !(8..=MAX_LOGIN_MESSAGE_BYTES).contains(&length) {
+        return Err(violation("invalid length of startup message").into());
+    }
+    let mut body = vec![0; length - 4];
+    stream.read_exact(&mut body).await?;
+    Ok(Opening::decode(&body)?)
+}
+
+async fn read_answer<'a>(stream: &mut Stream, input: &'a mut Input) -> Result<Fields<'a>, Fault> {
+    loop {
+        match input.next_within(MAX_LOGIN_MESSAGE_BYTES)? {
+            Some(frame) if frame.tag == b'p' => return Ok(input.fields(&frame)),
+            Some(_) => return Err(violation("expected a SASL response").into()),
+            None => input.fill(stream, None).await?,
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! All the SQL connections of one projection.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use daybook_session::Engine;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::Tls;
+use crate::connection::Connection;
+use crate::login::Door;
+
+/// The pause after a failed `accept`, and between looks at a drain's progress.
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Cloning shares it. It may serve while the projection is still recovering: connections are then
+/// refused with `57P03`.
+#[derive(Clone)]
+pub struct Server(Arc<Shared>);
+
+struct Shared {
+    door: Door,
+    is_draining: Arc<AtomicBool>,
+    /// Each session's task, registered once so that an ordinary read pays nothing for draining.
+    sessions: Mutex<HashMap<u64, Waker>>,
+    next_session: AtomicU64,
+}
+
+impl Server {
+    pub fn new(tls: Tls, engine: Engine) -> Self {
+        Self(Arc::new(Shared {
+            door: Door::new(tls, engine),
+            is_draining: Arc::default(),
+            sessions: Mutex::default(),
+            next_session: AtomicU64::new(0),
+        }))
+    }
+
+    /// Gives later connections another certificate.
+    pub fn set_tls(&self, tls: Tls) {
+        self.0.door.set_tls(tls);
+    }
+
+    /// Serves everything that connects to `listener`, until the future is dropped.
+    pub async fn serve(self, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    let server = self.clone();
+                    tokio::spawn(async move { server.connection(socket).await });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a SQL connection");
+                    tokio::time::sleep(PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Serves one client, from the first byte that it sends. Give each a task of its own.
+    pub async fn connection(&self, socket: TcpStream) {
+        let is_draining = &self.0.is_draining;
+        // Boxed so that the login's state is freed, not carried for the life of the connection.
+        let admitted = Box::pin(self.0.door.admit(socket, is_draining.load(SeqCst))).await;
+        let Some((stream, input, session)) = admitted else { return };
+        let registered = Registered(&self.0, self.0.next_session.fetch_add(1, Relaxed));
+        let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
+        self.0.sessions.lock().insert(registered.1, waker);
+        Box::pin(Connection::new(stream, session, Arc::clone(is_draining)).run(input)).await;
+    }
+
+    /// Refuses new connections with `57P03`, and ends each session with `57P01` once it is idle
+    /// outside a transaction. Returns when none is left.
+    pub async fn drain(&self) {
+        self.0.is_draining.store(true, SeqCst);
+        self.0.sessions.lock().values().for_each(Waker::wake_by_ref);
+        while !self.0.sessions.lock().is_empty() {
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+struct Registered<'a>(&'a Shared, u64);
+
+impl Drop for Registered<'_> {
+    fn drop(&mut self) {
+        self.0.sessions.lock().remove(&self.1);
+    }
+}
