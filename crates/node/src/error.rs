@@ -18,6 +18,9 @@ pub enum NodeError {
     #[error("{0}")]
     Store(StoreError),
 
+    #[error("the certificate cannot serve SQL clients: {0}")]
+    Tls(daybook_wire::TlsError),
+
     #[error("another process is using {0}; stop it first")]
     InUse(PathBuf),
 

@@ -95,7 +95,11 @@ impl Front {
             Protocol::Https => {
                 Box::pin(http::secure(socket, &self.node, self.routes.clone())).await
             }
-            Protocol::Sql => {}
+            Protocol::Sql => {
+                if let Some(sql) = self.node.role.sql() {
+                    sql.connection(socket).await;
+                }
+            }
         }
     }
 

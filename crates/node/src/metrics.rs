@@ -34,6 +34,7 @@ pub(crate) fn render(node: &Node) -> String {
         Role::Projection(handle) => {
             projection(&mut page, handle);
             store(&mut page, handle);
+            clients(&mut page, handle.engine.stats());
         }
     }
     page.0
@@ -111,4 +112,16 @@ fn store(page: &mut Page, handle: &ProjectionHandle) {
     page.add("store_dropped_versions_total", stats.dropped_versions, "Versions removed below the horizon.");
     page.add("store_damage_total", handle.health.damages.load(Relaxed), "Times that a damaged file was found.");
     page.flag("store_troubled", handle.health.problem().is_some(), "Whether writing or checking its files is failing.");
+}
+
+#[rustfmt::skip]
+fn clients(page: &mut Page, stats: daybook_session::Stats) {
+    page.add("sql_connections", stats.connections, "Open sessions.");
+    page.add("sql_long_statements", stats.long_statements, "Statements running on threads of their own.");
+    page.add("sql_logins_total", stats.logins, "Successful logins.");
+    page.add("sql_failed_logins_total", stats.failed_logins, "Refused logins.");
+    page.add("sql_reads_total", stats.reads, "Reads answered.");
+    page.add("sql_commits_total", stats.commits, "Transactions committed.");
+    page.add("sql_reruns_total", stats.reruns, "Times that a transaction was run again.");
+    page.add("sql_errors_total", stats.errors, "Errors sent to clients.");
 }

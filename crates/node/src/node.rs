@@ -166,6 +166,13 @@ async fn reload(membership: Arc<Membership>) {
 }
 
 impl Role {
+    pub fn sql(&self) -> Option<&daybook_wire::Server> {
+        match self {
+            Self::Log(_) => None,
+            Self::Projection(projection) => Some(&projection.server),
+        }
+    }
+
     pub async fn query(&self, query: Query) -> Option<Answer> {
         match self {
             Self::Log(log) => log.query(query).await,

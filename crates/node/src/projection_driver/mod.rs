@@ -8,15 +8,19 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use daybook_cluster::{Address, Event, Lane, Membership, Network, Peer, Settings, frame};
+use daybook_cluster::{
+    Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
+};
 use daybook_disk::Disk;
 use daybook_format::{ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
 };
+use daybook_session::Engine;
 use daybook_store::{Options, Store, StoreError};
+use daybook_wire::{Server, Tls};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::node::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
@@ -26,8 +30,13 @@ mod workers;
 
 pub(crate) use workers::StoreHealth;
 
+/// How long a stopping projection waits for its clients' transactions.
+const DRAIN_LIMIT: Duration = Duration::from_secs(5);
+
 pub(crate) struct ProjectionHandle {
     pub projection: Projection,
+    pub engine: Engine,
+    pub server: Server,
     pub health: Arc<StoreHealth>,
 }
 
@@ -53,6 +62,7 @@ impl ProjectionHandle {
         events: mpsc::Receiver<Event>,
     ) -> Result<(Self, Driver), NodeError> {
         let (settings, roster) = (&membership.first_config().settings, membership.roster());
+        let cluster_key = membership.home().secret(membership.me(), KeyFile::Cluster)?;
         let health = Arc::new(StoreHealth::default());
         let store = open_store(disk, settings, &health).map_err(NodeError::Store)?;
         let logs = roster.logs().count() as u8;
@@ -63,10 +73,15 @@ impl ProjectionHandle {
         let waker = Arc::new(Waker::default());
         let projection = Projection::new(config, store, waker.clone());
 
+        let engine = Engine::new(projection.clone(), cluster_key.expose(), Default::default());
+        let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
+        tokio::spawn(engine.clone().housekeep());
+        tokio::spawn(follow_certificate(membership.clone(), server.clone()));
+
         let peers = workers::start(&projection, network, membership, &health);
         let driver =
             ProjectionDriver { projection: projection.clone(), network: network.clone(), peers };
-        Ok((Self { projection, health }, tokio::spawn(driver.run(events, waker))))
+        Ok((Self { projection, engine, server, health }, tokio::spawn(driver.run(events, waker))))
     }
 
     pub fn condition(&self, address: &Address) -> Condition {
@@ -99,6 +114,9 @@ impl ProjectionHandle {
 
     /// Lets clients finish, then saves what is applied, so that a restart has little to replay.
     pub async fn drain(&self) -> Result<(), NodeError> {
+        if timeout(DRAIN_LIMIT, self.server.drain()).await.is_err() {
+            tracing::warn!("some clients were still busy");
+        }
         self.projection.store().flush().map_err(NodeError::Store)
     }
 }
@@ -126,6 +144,22 @@ fn open_store(
             Store::open(disk, options)
         }
         opened => opened,
+    }
+}
+
+fn sql_tls(credentials: &Credentials) -> Result<Tls, NodeError> {
+    Tls::new(vec![credentials.certificate.clone()], credentials.key.clone_key())
+        .map_err(NodeError::Tls)
+}
+
+async fn follow_certificate(membership: Arc<Membership>, server: Server) {
+    let mut credentials = membership.watch_credentials();
+    credentials.mark_changed();
+    while credentials.changed().await.is_ok() {
+        match sql_tls(&membership.credentials()) {
+            Ok(tls) => server.set_tls(tls),
+            Err(error) => tracing::warn!(%error, "keeping the old certificate"),
+        }
     }
 }
 

@@ -1,0 +1,7 @@
+//! Tests that run the real binary: every node a process, on real sockets and disks.
+
+mod commands;
+mod crashes;
+mod harness;
+mod members;
+mod monitoring;

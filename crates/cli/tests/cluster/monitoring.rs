@@ -1,0 +1,50 @@
+//! `/metrics`, the example alerts, and what the nodes print.
+
+use std::collections::BTreeSet;
+
+use daybook_cluster::{KeyFile, Peer};
+
+use crate::harness::Cluster;
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+
+#[tokio::test]
+async fn every_metric_that_an_alert_names_is_served() {
+    let cluster = Cluster::up(1, 1).await;
+    let mut served = BTreeSet::new();
+    for member in cluster.config().roster.node {
+        let page = daybook_node::survey::get(&member.address, "/metrics").await.unwrap();
+        for line in str::from_utf8(&page).unwrap().lines().filter(|line| !line.starts_with('#')) {
+            let (name, value) = line.split_once(' ').unwrap();
+            assert!(value.parse::<f64>().is_ok(), "{line}");
+            served.insert(name.to_owned());
+        }
+    }
+    let words = ALERTS.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    let named: BTreeSet<_> =
+        words.filter(|word| word.starts_with("daybook_")).map(String::from).collect();
+    assert!(named.len() > 10);
+    assert_eq!(named.difference(&served).next(), None);
+}
+
+#[tokio::test]
+async fn nodes_print_no_secret_and_no_record() {
+    let cluster = Cluster::up(1, 1).await;
+    let client = cluster.connect("proj1").await;
+    for sql in [
+        "CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER)",
+        "INSERT INTO t VALUES ('private-value', 1)",
+        "INSERT INTO t VALUES ('private-value', 2)",
+        "INSERT INTO t VALUES ('other', 'private-value')",
+        "CREATE ROLE auditor LOGIN PASSWORD 'private-value'",
+        "SELECT private-value FROM",
+    ] {
+        _ = daybook_client::run(&client, sql).await;
+    }
+    let password = cluster.home().key_text(Peer::Operator, KeyFile::AdminPassword).unwrap();
+    let printed = cluster.printed();
+    assert_eq!(printed.len(), 3);
+    for (path, text) in printed {
+        assert!(!text.contains("private-value") && !text.contains(password.trim()), "{path:?}");
+    }
+}
