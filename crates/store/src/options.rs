@@ -28,7 +28,7 @@ pub struct Options {
     pub fan_in: usize,
     /// Runs with fewer versions are cheap to rewrite, and merge four at a time.
     pub small_run_versions: u64,
-    /// Runs with at least this many versions will be kept long, and are packed more tightly.
+    /// Runs with at least this many versions are packed more tightly, and merge four at a time.
     pub old_run_versions: u64,
     /// With this many runs the store counts as full, until merging catches up.
     pub max_runs: usize,
@@ -53,7 +53,7 @@ impl Default for Options {
             file_bytes: 64 * MIB,
             fan_in: 32,
             small_run_versions: 32 << 10,
-            old_run_versions: 64 << 20,
+            old_run_versions: 32 << 20,
             max_runs: 256,
             step_versions: 4096,
             chunk_bytes: MIB,

@@ -9,7 +9,9 @@ use crate::Options;
 use crate::layout::Layout;
 use crate::run::Run;
 
-const SMALL_FAN_IN: usize = 4;
+/// For small runs, which cost little to rewrite, and for old ones, whose filters may not fit in
+/// memory, so that each can cost a lookup a read from the disk.
+const NARROW_FAN_IN: usize = 4;
 
 /// A cleanup that would free nothing waits this long for each version that it rewrites: about
 /// fifty times what the rewriting costs.
@@ -18,12 +20,23 @@ const CLEANUP_WAIT_MICROS_PER_VERSION: f64 = 20.0;
 /// The share of garbage at which a cleanup stops waiting.
 const URGENT_GARBAGE: f64 = 0.5;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Small(u32),
+    Middle(u32),
+    Old(u32),
+}
+
 /// A run's tier, and how many runs of that tier to merge.
-fn tier(versions: u64, options: &Options) -> (u32, usize) {
-    let small_fan_in = SMALL_FAN_IN.min(options.fan_in);
-    match versions / options.small_run_versions.max(1) {
-        0 => (versions.max(1).ilog(small_fan_in as u64), small_fan_in),
-        size => (u64::BITS + size.ilog(options.fan_in as u64), options.fan_in),
+fn tier(versions: u64, options: &Options) -> (Tier, usize) {
+    let narrow = NARROW_FAN_IN.min(options.fan_in);
+    let level = |floor: u64, fan_in: usize| (versions / floor.max(1)).checked_ilog(fan_in as u64);
+    if let Some(level) = level(options.old_run_versions, narrow) {
+        (Tier::Old(level), narrow)
+    } else if let Some(level) = level(options.small_run_versions, options.fan_in) {
+        (Tier::Middle(level), options.fan_in)
+    } else {
+        (Tier::Small(level(1, narrow).unwrap_or(0)), narrow)
     }
 }
 
