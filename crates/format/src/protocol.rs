@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, LinkName, LogId, Position, Proposal, Reads, Refusal, Term, Timestamp, Tip};
+use crate::{
+    Batch, Hash, LinkName, LogId, Position, Proposal, Reads, Refusal, Term, Timestamp, Tip,
+};
 
 /// From a projection to a log replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,12 @@ pub enum Query {
     /// The entries in `after + 1..=last`: about a megabyte of them, and at least one unless
     /// `after == last`, which asks only for the hash there.
     Entries { after: Position, last: Position },
+    /// The signed checkpoint of the tree over entries `1..=size`.
+    Checkpoint { size: Position },
+    /// The RFC 6962 proof that entry `position` is in the tree of `size`.
+    Inclusion { position: Position, size: Position },
+    /// The RFC 6962 proof that the tree of `size` starts with that of `old_size`.
+    Consistency { old_size: Position, size: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,4 +110,6 @@ pub enum Answer {
     Entries(Stretch),
     /// This replica has not committed that far, or its copy is damaged. Ask another.
     Unavailable,
+    Checkpoint(String),
+    Proof(Vec<Hash>),
 }

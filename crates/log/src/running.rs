@@ -93,6 +93,10 @@ impl Running {
                     core.out.client(client, FromLog::Answer { ask, answer: Answer::Unavailable });
                 }
             }
+            // The tree is kept beside the replica, and its driver takes what that can answer.
+            (ToLog::Query { ask, .. }, _) => {
+                core.out.client(client, FromLog::Answer { ask, answer: Answer::Unavailable });
+            }
             (message, Some(leader)) => leader.serve(core, client, message),
             (_, None) => {
                 let leadership = self.raft.leadership(core);

@@ -18,6 +18,8 @@ mod metrics;
 mod node;
 pub mod process;
 mod projection_driver;
+mod prover;
+mod remote_log;
 pub mod report;
 pub mod survey;
 

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc as blocking};
 use std::time::Duration;
 
-use daybook_cluster::{Event, Lane, Membership, Network, Peer, frame};
+use daybook_cluster::{Event, KeyFile, Lane, Membership, Network, Peer, frame};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{LogId, ProjectionId};
 use daybook_log::{
     ClientId, Config, Effect, Input, Job, Lane as DiskLane, Replica, Role, Status, TICK, Trouble,
 };
+use daybook_proof::{Name, NoteKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -21,6 +22,8 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use crate::marker::MarkerPlace;
 use crate::node::{Condition, Driver};
 use crate::process::{Priority, spawn_worker};
+use crate::prover::{Prover, TreeGauges};
+use crate::remote_log::RemoteLog;
 use crate::report::{LogReport, NodeState, RoleReport};
 use crate::{NodeError, clock};
 
@@ -35,6 +38,14 @@ const QUERY_LIMIT: Duration = Duration::from_secs(5);
 enum Local {
     Input(Input),
     Query(Query, oneshot::Sender<Answer>),
+    /// One of the tree's answers.
+    Effect(Effect),
+}
+
+async fn ask(local: mpsc::UnboundedSender<Local>, query: Query) -> Option<Answer> {
+    let (reply, answer) = oneshot::channel();
+    local.send(Local::Query(query, reply)).ok()?;
+    timeout(QUERY_LIMIT, answer).await.ok()?.ok()
 }
 
 pub(crate) struct LogHandle {
@@ -42,6 +53,7 @@ pub(crate) struct LogHandle {
     replica: Arc<Mutex<Replica>>,
     local: mpsc::UnboundedSender<Local>,
     keeps_marker: bool,
+    pub tree: Arc<TreeGauges>,
 }
 
 impl LogHandle {
@@ -55,10 +67,13 @@ impl LogHandle {
     ) -> Result<(Self, Driver), NodeError> {
         let replicas = membership.roster().logs().count();
         let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
-        let replica = Replica::open(config, disk, marker.disk, clock::now());
+        let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let replica = Arc::new(Mutex::new(replica.map_err(NodeError::Log)?));
         let (local, locals) = mpsc::unbounded_channel();
+        let prover = start_prover(membership, disk, &local)?;
+        let tree = prover.gauges.clone();
         let driver = LogDriver {
+            prover,
             replica: replica.clone(),
             network: network.clone(),
             writes: workers("write", 1, Priority::Normal, &local),
@@ -68,7 +83,7 @@ impl LogHandle {
             last_ask: 0,
             stopping: false,
         };
-        let handle = Self { replica, local, keeps_marker: marker.lasting };
+        let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
         Ok((handle, tokio::spawn(driver.run(events, locals))))
     }
 
@@ -97,9 +112,7 @@ impl LogHandle {
     }
 
     pub async fn query(&self, query: Query) -> Option<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.local.send(Local::Query(query, reply)).ok()?;
-        timeout(QUERY_LIMIT, answer).await.ok()?.ok()
+        ask(self.local.clone(), query).await
     }
 
     /// Passes the leadership on, if this replica has it and another can take it.
@@ -110,6 +123,18 @@ impl LogHandle {
             Err(_) => Ok(()),
         }
     }
+}
+
+fn start_prover(
+    membership: &Membership,
+    disk: Arc<dyn Disk>,
+    local: &mpsc::UnboundedSender<Local>,
+) -> Result<Prover, NodeError> {
+    let secret = membership.home().secret(membership.me(), KeyFile::Checkpoint)?;
+    let key = NoteKey::new(Name::of_log(membership.cluster()), secret.expose());
+    let (asks, replies) = (local.clone(), local.clone());
+    let log = RemoteLog::new(move |query| ask(asks.clone(), query));
+    Ok(Prover::start(disk, key, log, move |effect| _ = replies.send(Local::Effect(effect))))
 }
 
 /// Starts threads that run jobs and return the results to the core.
@@ -135,6 +160,7 @@ fn workers(
 struct LogDriver {
     replica: Arc<Mutex<Replica>>,
     network: Network,
+    prover: Prover,
     writes: blocking::Sender<Job>,
     reads: blocking::Sender<Job>,
     chores: blocking::Sender<Job>,
@@ -157,13 +183,20 @@ impl LogDriver {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tell_changes(&mut told),
-                Some(local) = locals.recv() => inputs.push(self.local_input(local)),
+                Some(local) = locals.recv() => inputs.extend(self.local_input(local)),
                 _ = events.recv_many(&mut arrived, EVENTS_PER_STEP) => {}
             }
             arrived.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENTS_PER_STEP));
-            inputs
-                .extend(std::iter::from_fn(|| locals.try_recv().ok()).map(|l| self.local_input(l)));
+            inputs.extend(
+                std::iter::from_fn(|| locals.try_recv().ok()).filter_map(|l| self.local_input(l)),
+            );
             inputs.extend(arrived.drain(..).filter_map(remote_input));
+            inputs.retain(|input| match input {
+                Input::Client { from, message: ToLog::Query { ask, query } } => {
+                    !self.prover.take(*from, *ask, query)
+                }
+                _ => true,
+            });
 
             let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), &mut effects);
             stepped.map_err(NodeError::Log)?;
@@ -174,20 +207,22 @@ impl LogDriver {
         Ok(())
     }
 
-    fn local_input(&mut self, local: Local) -> Input {
+    fn local_input(&mut self, local: Local) -> Option<Input> {
         match local {
             Local::Input(input) => {
                 self.stopping |= matches!(input, Input::HandOver);
-                input
+                Some(input)
             }
             Local::Query(query, reply) => {
                 self.last_ask += 1;
                 self.queries.retain(|_, reply| !reply.is_closed());
                 self.queries.insert(self.last_ask, reply);
-                Input::Client {
-                    from: OPERATOR,
-                    message: ToLog::Query { ask: self.last_ask, query },
-                }
+                let message = ToLog::Query { ask: self.last_ask, query };
+                Some(Input::Client { from: OPERATOR, message })
+            }
+            Local::Effect(effect) => {
+                self.perform(effect);
+                None
             }
         }
     }
@@ -224,6 +259,7 @@ impl LogDriver {
     /// Logs a change of standing, once.
     fn tell_changes(&self, told: &mut Option<Status>) {
         let now = self.replica.lock().status();
+        self.prover.heard(&now);
         let standing = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
         if told.as_ref().map(standing) != Some(standing(&now)) {
             let leader = now.leader.map_or("none".into(), |leader| leader.to_string());

@@ -8,6 +8,7 @@ use daybook_log::{Role as LogRole, Status, Trouble};
 use crate::Node;
 use crate::node::Role;
 use crate::projection_driver::ProjectionHandle;
+use crate::prover::TreeGauges;
 use crate::report::NodeState;
 
 #[derive(Default)]
@@ -30,7 +31,10 @@ pub(crate) fn render(node: &Node) -> String {
     let mut page = Page::default();
     any_node(&mut page, node);
     match &node.role {
-        Role::Log(handle) => log(&mut page, &handle.status()),
+        Role::Log(handle) => {
+            log(&mut page, &handle.status());
+            tree(&mut page, &handle.tree);
+        }
         Role::Projection(handle) => {
             projection(&mut page, handle);
             store(&mut page, handle);
@@ -80,6 +84,12 @@ fn log(page: &mut Page, status: &Status) {
     page.add("log_sealed_segments_total", counters.segments_sealed, "Segments sealed and compressed.");
     page.add("log_repairs_total", counters.segments_repaired, "Damaged segments replaced from a peer.");
     page.add("log_scrub_passes_total", counters.scrub_passes, "Complete checks of its files.");
+}
+
+#[rustfmt::skip]
+fn tree(page: &mut Page, gauges: &TreeGauges) {
+    page.add("tree_size", gauges.size.load(Relaxed), "The last entry that its Merkle tree covers.");
+    page.add("tree_repairs_total", gauges.mended.load(Relaxed), "Times that damaged hashes were computed again.");
 }
 
 #[rustfmt::skip]

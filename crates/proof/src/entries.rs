@@ -1,0 +1,78 @@
+//! Reading a log, wherever it is kept.
+
+use daybook_format::protocol::Stretch;
+use daybook_format::{Hash, Position, Tip};
+
+/// A log from position 1: a running replica, a stopped one's folder, or a backup.
+pub trait Entries {
+    /// Some of the first entries of `after + 1..=last`, and at least one unless `after == last`,
+    /// which asks only for the hash there. The hashes are the stored ones; [`Walk`] checks them.
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EntriesError {
+    /// The words name the position or the file.
+    #[error("{0}")]
+    Unreadable(String),
+
+    #[error("the hash that the log stores at position {0} is not that of the entries before it")]
+    Unjoined(Position),
+
+    #[error(
+        "the entries at positions {first} to {last} do not have the hash stored after them, so one \
+         was altered, dropped, added or moved"
+    )]
+    Unchained { first: Position, last: Position },
+}
+
+/// Goes forward through a log, recomputing the chain.
+pub struct Walk<'a> {
+    log: &'a dyn Entries,
+    tip: Tip,
+    /// Of the stretch last returned.
+    leaves: Vec<Hash>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(log: &'a dyn Entries, after: Tip) -> Self {
+        Self { log, tip: after, leaves: Vec::new() }
+    }
+
+    /// Starts in the middle, taking the log's word for the hash there.
+    pub fn from_position(log: &'a dyn Entries, after: Position) -> Result<Self, EntriesError> {
+        Ok(Self::new(log, log.read(after, after)?.after))
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip
+    }
+
+    /// The next entries up to `last`, or `None` once it is there.
+    pub fn next(&mut self, last: Position) -> Result<Option<Stretch>, EntriesError> {
+        if self.tip.position >= last {
+            return Ok(None);
+        }
+        let stretch = self.log.read(self.tip.position, last)?;
+        if stretch.before != self.tip {
+            return Err(EntriesError::Unjoined(self.tip.position));
+        }
+        let first = self.tip.position.next();
+        let unchained = EntriesError::Unchained { first, last: stretch.after.position.max(first) };
+        self.leaves.clear();
+        for entry in stretch.entries.entries() {
+            self.leaves.push(Hash::leaf(entry.map_err(|_| unchained.clone())?));
+        }
+        let tip = self.leaves.iter().fold(self.tip, |tip, &leaf| tip.extend_leaf(leaf));
+        if tip != stretch.after || !(first..=last).contains(&tip.position) {
+            return Err(unchained);
+        }
+        self.tip = tip;
+        Ok(Some(stretch))
+    }
+
+    /// The leaf hashes of the stretch last returned.
+    pub fn leaves(&self) -> &[Hash] {
+        &self.leaves
+    }
+}

@@ -1,0 +1,102 @@
+//! The tree's files, which lie in a log replica's folder.
+//!
+//! Only the head has a checksum. A tile is checked by hashing it and looking in its parent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::{Hash, Tip};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::tile::WIDTH;
+use crate::{Frontier, Tile, TileId};
+
+const PREFIX: &str = "tree-";
+/// Ends with the version of the head and of the tiles' files.
+const MAGIC: &[u8] = b"daytree\x01";
+const TILE_BYTES: usize = WIDTH * size_of::<Hash>();
+
+#[derive(Debug, thiserror::Error)]
+pub enum TreeFileError {
+    #[error("cannot read or write {file}: {cause}")]
+    Io { file: String, cause: io::Error },
+
+    #[error("{} is damaged, or from a newer Daybook", TreeFiles::HEAD)]
+    BadHead,
+}
+
+fn failed(file: &str) -> impl FnOnce(io::Error) -> TreeFileError {
+    move |cause| TreeFileError::Io { file: file.into(), cause }
+}
+
+#[derive(Clone, Debug)]
+pub struct TreeFiles(pub Arc<dyn Disk>);
+
+impl TreeFiles {
+    pub const HEAD: &str = "tree-head";
+
+    /// A tile's file and offset. Few tiles of leaves are kept, so each has a file of its own.
+    pub fn place(id: TileId) -> (String, u64) {
+        match id.level {
+            0 => (format!("{PREFIX}0-{}", id.index), 0),
+            level => (format!("{PREFIX}{level}"), id.index * TILE_BYTES as u64),
+        }
+    }
+
+    /// The chain's tip and the tree's edge when they were last saved.
+    pub fn head(&self) -> Result<Option<(Tip, Frontier)>, TreeFileError> {
+        let decode = |bytes: Vec<u8>| {
+            let (content, checksum) = bytes.split_last_chunk()?;
+            let body = content.strip_prefix(MAGIC)?;
+            let (tip, edge): (Tip, Frontier) = postcard::from_bytes(body).ok()?;
+            let is_sound = xxh3_64(content) == u64::from_le_bytes(*checksum)
+                && edge.is_well_formed()
+                && edge.size() == tip.position;
+            is_sound.then_some((tip, edge))
+        };
+        let bytes = self.0.read(Self::HEAD).map_err(failed(Self::HEAD))?;
+        bytes.map(|bytes| decode(bytes).ok_or(TreeFileError::BadHead)).transpose()
+    }
+
+    /// A whole tile, unchecked, or `None` if it is not there.
+    pub fn tile(&self, id: TileId) -> Result<Option<Tile>, TreeFileError> {
+        use io::ErrorKind::{NotFound, UnexpectedEof};
+        let ((name, offset), mut bytes) = (Self::place(id), [0; TILE_BYTES]);
+        match self.0.open(&name).and_then(|file| file.read_at(offset, &mut bytes)) {
+            Ok(()) => Ok(Some(bytes.as_chunks().0.iter().copied().map(Hash).collect())),
+            Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
+            Err(error) => Err(failed(&name)(error)),
+        }
+    }
+
+    /// Makes the tiles durable, and then the head that vouches for them.
+    pub(crate) fn save(
+        &self,
+        tiles: &BTreeMap<TileId, Tile>,
+        tip: Tip,
+        edge: &Frontier,
+    ) -> Result<(), TreeFileError> {
+        let mut written = BTreeSet::new();
+        for (&id, tile) in tiles {
+            let (name, offset) = Self::place(id);
+            let bytes: Vec<u8> = tile.iter().flat_map(|hash| hash.0).collect();
+            let file = match self.0.open(&name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => self.0.create(&name),
+                opened => opened,
+            };
+            file.and_then(|file| file.write_at(offset, &bytes)).map_err(failed(&name))?;
+            written.insert(name);
+        }
+        for name in &written {
+            self.0.open(name).and_then(|file| file.sync()).map_err(failed(name))?;
+        }
+        if !written.is_empty() {
+            self.0.sync().map_err(failed("the data folder"))?;
+        }
+        let mut head = postcard::to_extend(&(tip, edge), MAGIC.to_vec()).expect("a head encodes");
+        head.extend(xxh3_64(&head).to_le_bytes());
+        self.0.replace(Self::HEAD, &head).map_err(failed(Self::HEAD))
+    }
+}
