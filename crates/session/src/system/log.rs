@@ -108,7 +108,7 @@ impl System<'_> {
         let projection = &self.job.shared().projection;
         let answer =
             projection.ask_log(Query::Entries { after, last }, self.job.settings.wait_limit);
-        match futures_executor::block_on(answer).map_err(read_error)? {
+        match pollster::block_on(answer).map_err(read_error)? {
             Answer::Entries(stretch)
                 if stretch.before.position == after
                     && stretch.after.position <= last

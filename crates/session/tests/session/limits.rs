@@ -1,0 +1,83 @@
+//! Limits, expiry and cancelling.
+
+use std::time::Duration;
+
+use daybook_session::Options;
+use daybook_value::SqlState;
+
+use crate::{Cluster, say};
+
+#[tokio::test]
+async fn a_full_projection_refuses_until_a_session_ends() {
+    let cluster = Cluster::with(Options { max_connections: 1, ..Options::default() });
+    let first = cluster.session(0, "admin").await;
+    let refusal = cluster.engines[0].session("admin").await.err().unwrap();
+    assert_eq!(refusal.code, SqlState::PROGRAM_LIMIT_EXCEEDED);
+    drop(first);
+    assert!(cluster.engines[0].session("admin").await.is_ok());
+}
+
+#[tokio::test]
+async fn an_expired_request_id_is_free_again_and_then_deleted() {
+    let cluster =
+        Cluster::with(Options { request_id_lifetime: Duration::ZERO, ..Options::default() });
+    let session = &mut cluster.session(0, "admin").await;
+    say(session, "CREATE TABLE t (k INT)").await;
+    for _ in 0..2 {
+        say(session, "SET daybook.request_id = 'x'; INSERT INTO t VALUES (1)").await;
+        // The log's clock moves only with its entries.
+        say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+    }
+    assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 2"]);
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(1));
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(0));
+}
+
+#[tokio::test]
+async fn a_live_request_id_is_not_deleted() {
+    let cluster = Cluster::start();
+    say(
+        &mut cluster.session(0, "admin").await,
+        "SET daybook.request_id = 'x'; CREATE TABLE t (k INT)",
+    )
+    .await;
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(0));
+}
+
+/// On one thread, so the short statements can only finish if the long one is elsewhere.
+#[tokio::test]
+async fn a_long_query_delays_no_other_and_can_be_canceled() {
+    let cluster = Cluster::start();
+    let (mut slow, quick) =
+        (cluster.session(0, "admin").await, &mut cluster.session(0, "admin").await);
+    let key = slow.cancel_key();
+    let running = tokio::spawn(async move {
+        let canceled =
+            say(&mut slow, "SELECT count(*) FROM generate_series(1, 1000000000000)").await;
+        [canceled, say(&mut slow, "SELECT 1").await].concat()
+    });
+    while cluster.engines[0].stats().long_statements == 0 {
+        assert_eq!(say(quick, "SELECT 2").await, ["| 2"]);
+    }
+    assert_eq!(say(quick, "SELECT 3").await, ["| 3"]);
+    cluster.engines[0].cancel(key);
+    assert_eq!(running.await.unwrap(), ["error 57014", "| 1"]);
+}
+
+#[tokio::test]
+async fn a_role_that_does_not_exist_looks_the_same_everywhere() {
+    let cluster = Cluster::start();
+    let mut verifiers = Vec::new();
+    for (projection, role) in [(0, "nobody"), (1, "nobody"), (0, "admin")] {
+        verifiers.push(
+            cluster.engines[projection].begin_login(role, None).await.unwrap().verifier().clone(),
+        );
+    }
+    assert_eq!(verifiers[0].salt, verifiers[1].salt);
+    let shapes: Vec<_> = verifiers.iter().map(|v| (v.salt.len(), v.iterations)).collect();
+    assert_eq!(shapes[0], shapes[2]);
+    assert_eq!(
+        cluster.engines[0].session("nobody").await.err().unwrap().code,
+        SqlState::INVALID_PASSWORD
+    );
+}

@@ -1,0 +1,55 @@
+//! Sessions on a cluster in one process.
+
+mod concurrency;
+mod limits;
+mod stories;
+
+use daybook_catalog::{ClusterKey, genesis};
+use daybook_projection::standalone::Standalone;
+use daybook_session::{Engine, Options, Outcome, Session};
+
+const KEY: [u8; 32] = [7; 32];
+
+/// Two projections.
+struct Cluster {
+    engines: [Engine; 2],
+    _running: Standalone,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        Self::with(Options::default())
+    }
+
+    fn with(options: Options) -> Self {
+        let running = Standalone::start(&genesis("admin", "secret", &ClusterKey::new(KEY)), 2);
+        let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, options.clone()));
+        Self { engines, _running: running }
+    }
+
+    /// A session that a busy machine cannot make time out.
+    async fn session(&self, projection: usize, role: &str) -> Session {
+        let login = self.engines[projection % 2].begin_login(role, None).await.unwrap();
+        login.accept(&[("daybook.wait_limit".into(), "1min".into())]).unwrap()
+    }
+}
+
+/// Its rows, or else its tag.
+fn lines(outcome: &Outcome) -> Vec<String> {
+    let line = |row: Vec<Option<String>>| {
+        row.iter().map(|value| value.as_deref().unwrap_or("NULL")).collect::<Vec<_>>().join(" | ")
+    };
+    match &outcome.table {
+        Some(table) => {
+            table.text_rows().map(|row| format!("| {}", line(row)).trim_end().into()).collect()
+        }
+        None => outcome.tag.iter().map(ToString::to_string).collect(),
+    }
+}
+
+async fn say(session: &mut Session, script: &str) -> Vec<String> {
+    match session.query(script).await {
+        Ok(outcomes) => outcomes.iter().flat_map(lines).collect(),
+        Err(error) => vec![format!("error {}", error.code)],
+    }
+}
