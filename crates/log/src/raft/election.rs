@@ -105,8 +105,8 @@ impl Election {
         is_leading: bool,
     ) {
         let (theirs, ours) = ((canvass.last_term, canvass.last), log_rank(core));
-        let abstains = planted("catch-up-then-vote") && !core.me.confirmed && core.term() > Term(2);
-        let is_fit = term == core.term() && theirs >= ours && !is_leading && !abstains;
+
+        let is_fit = term == core.term() && theirs >= ours && !is_leading;
         if canvass.poll.is_some() {
             let patience = core.config.timing.election * 3 / 4;
             let has_leader = self.heard.is_some_and(|(_, at)| core.now.time.since(at) < patience);

@@ -131,23 +131,21 @@ impl Raft {
         says: &Says,
     ) -> bool {
         let to = match says {
-            Says::Ballot(_) | Says::Canvass(_) if planted("no-incarnation-in-votes") => {
-                return true;
-            }
             Says::Ballot(ballot) => Some(ballot.to),
             Says::Ack(ack) => Some(ack.to),
             Says::Canvass(_) => None,
             _ => return true,
         };
+        let is_unchecked = planted("no-incarnation-in-votes") && !matches!(says, Says::Ack(_));
         if core.has_retired(from, incarnation) {
             reached("log-retired-incarnation-ignored");
             if to.is_some() && self.ghosts.hear_retired(from, core.now.time) {
                 core.say(from, Says::Retired(incarnation));
             }
-            return false;
+            return is_unchecked;
         }
         self.ghosts.hear_living(from);
-        to.is_none_or(|to| to == core.me.incarnation) || ignores_incarnations()
+        to.is_none_or(|to| to == core.me.incarnation) || is_unchecked || ignores_incarnations()
     }
 
     /// That peer, if it was the leader, has probably gone.

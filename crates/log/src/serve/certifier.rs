@@ -6,13 +6,18 @@
 use daybook_format::codec::Decoder;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{
-    Body, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Rebase, Refusal, Write, key,
+    Body, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Rebase, Refusal, Write, key,
 };
+
+use smallvec::SmallVec;
 
 use super::ranges::{RangeSet, WrittenKeys};
 use crate::storage::Storage;
 
 const BUCKET_SLOTS: usize = 4;
+
+/// A larger body has enough keys of its own to keep the memory busy.
+const MAX_WARMED_BYTES: usize = 4096;
 
 /// The high half of a key's hash above the write's offset in its body, then its position.
 /// Plain words, so that a new table is zero pages and costs an election nothing.
@@ -52,6 +57,21 @@ impl Certifier {
     fn bucket(&self, hash: KeyHash) -> std::ops::Range<usize> {
         let first = (hash.get() as usize).wrapping_mul(BUCKET_SLOTS) & (self.slots.len() - 1);
         first..first + BUCKET_SLOTS
+    }
+
+    /// Loads the buckets that these proposals will need. Back to back, the cache misses overlap.
+    pub fn warm(&self, proposals: &[Proposal]) {
+        let mut hashes = SmallVec::<[KeyHash; 256]>::new();
+        for proposal in proposals.iter().filter(|it| it.body.len() <= MAX_WARMED_BYTES) {
+            hashes.extend(proposal.reads.keys.iter().copied());
+            let writes = Body::decode(&proposal.body).into_iter().flat_map(|body| body.writes());
+            hashes.extend(writes.map(|write| KeyHash::of(write.key)));
+        }
+        let ends = hashes
+            .iter()
+            .map(|&hash| self.bucket(hash))
+            .map(|it| self.slots[it.start][0] ^ self.slots[it.end - 1][1]);
+        std::hint::black_box(ends.fold(0, |all, word| all ^ word));
     }
 
     fn since(&self, snapshot: Position, hash: KeyHash) -> Since {

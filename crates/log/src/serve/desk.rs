@@ -127,6 +127,7 @@ impl Desk {
         is_open: bool,
     ) {
         let (mut judged, mut refusals) = (self.links[&link].judged, Vec::new());
+        self.certifier.warm(&proposals);
         for proposal in proposals {
             let sequence = proposal.sequence;
             if Some(sequence) <= judged {

@@ -132,3 +132,22 @@ fn a_replaced_process_that_still_runs_no_longer_counts() {
     assert!(cluster.leader().is_some_and(|it| [leader, a, b].contains(&it)));
     cluster.heal_and_check();
 }
+
+#[test]
+fn a_replaced_process_returns_only_when_its_replacement_has_gone() {
+    let mut cluster = Cluster::running(5, 9);
+    let [_, doubled, ..] = cluster.cast();
+    cluster.double(doubled, SimDisk::new(0));
+    cluster.split(&[5]);
+    cluster.until("the replacement is confirmed", 5000, Cluster::all_confirmed);
+    let incarnations = |it: &Cluster| [doubled, 5].map(|machine| it.status(machine).incarnation);
+    let before = incarnations(&cluster);
+    cluster.split(&[]);
+    cluster.run(5000);
+    assert_eq!(incarnations(&cluster), before);
+
+    cluster.kill(doubled);
+    cluster.until("the old process counts again", 5000, |it| {
+        it.status(5).confirmed && it.status(5).incarnation != before[1]
+    });
+}
