@@ -77,6 +77,10 @@ that incarnations already cover. The weakness is two operators with two copies o
 same generation; `member` locks the folder and refuses if any node is ahead of it, which narrows that
 but does not close it.
 
+The first version told every node at once. The process test then showed a removed projection's
+clients getting `40003`: the log had cut it off between their proposals and the verdicts. Now the node
+that leaves hears first and drains or hands over, for at most ten seconds, before anyone else is told.
+
 The list pins each node's public key, so a certificate is only a dated statement about that key.
 Renewal therefore sends no secret, and needs no restart.
 

@@ -137,7 +137,7 @@ impl Change {
         layout.check()?;
 
         self.config.roster.admit(self.authority.enrol(name, address.clone())?);
-        self.publish().await?;
+        self.publish(name).await?;
         let bundle = bundle::write(&self.home, name, false)?;
         say!(
             "{name} is at {address}. Unpack {} into an empty folder there, and run",
@@ -151,19 +151,26 @@ impl Change {
         self.config.member(name)?;
         ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
         self.config.roster.retire(name);
-        self.publish().await?;
+        self.publish(name).await?;
         say!("{name} is removed and its key revoked. Its data folder can be deleted.");
         Ok(())
     }
 
-    async fn publish(&mut self) -> anyhow::Result<()> {
+    /// `changed` hears first, so that it can finish its work while its old key still opens doors.
+    async fn publish(&mut self, changed: Peer) -> anyhow::Result<()> {
+        self.config.check()?;
         self.authority.seal(&mut self.config.roster)?;
-        self.home.save_config(&self.config)?;
-        self.home.save_admin_url(&self.config)?;
         let tell = async |node: Peer| -> Result<(), ControlError> {
             Control::connect(&self.operator, node).await?.adopt(self.config.roster.clone()).await
         };
-        let nodes = || self.survey.nodes.iter().map(|node| node.name);
+        if self.survey.node(changed).is_some_and(|node| node.process.is_some()) {
+            // Its key is revoked whether or not it obeys.
+            _ = tell(changed).await;
+        }
+        self.home.save_config(&self.config)?;
+        self.home.save_admin_url(&self.config)?;
+        let nodes =
+            || self.survey.nodes.iter().map(|node| node.name).filter(|&name| name != changed);
         let outcomes = join_all(nodes().map(tell)).await;
         let told = outcomes.iter().flatten().count();
         say!(

@@ -41,11 +41,39 @@ pub struct Settings {
     pub stale_after_ms: u64,
     /// What a projection's store may keep in memory: recent versions, filters and indexes.
     pub store_memory_mib: usize,
+    /// What a projection's sorts, joins and groups may use together. One statement gets half.
+    pub query_memory_mib: usize,
+    /// The longest that a statement may run.
+    pub query_limit_seconds: u64,
+    /// SQL sessions on one projection.
+    pub max_connections: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { stale_after_ms: 10_000, store_memory_mib: 1216 }
+        Self {
+            stale_after_ms: 10_000,
+            store_memory_mib: 1216,
+            query_memory_mib: 2048,
+            query_limit_seconds: 900,
+            max_connections: 10_000,
+        }
+    }
+}
+
+impl Settings {
+    fn check(&self) -> Result<(), ClusterError> {
+        let within = |name, value: u64, least, most| {
+            require(
+                (least..=most).contains(&value),
+                format_args!("{name} must be {least} to {most}"),
+            )
+        };
+        within("stale_after_ms", self.stale_after_ms, 500, 3_600_000)?;
+        within("store_memory_mib", self.store_memory_mib as u64, 64, 1 << 22)?;
+        within("query_memory_mib", self.query_memory_mib as u64, 16, 1 << 22)?;
+        within("query_limit_seconds", self.query_limit_seconds, 1, 7 * 86_400)?;
+        within("max_connections", self.max_connections as u64, 1, 1_000_000)
     }
 }
 
@@ -70,7 +98,7 @@ impl Config {
         format!("{PREAMBLE}{}", toml::to_string(self).expect("a configuration encodes"))
     }
 
-    pub(crate) fn check(&self) -> Result<(), ClusterError> {
+    pub fn check(&self) -> Result<(), ClusterError> {
         let nodes = &self.roster.node;
         require(
             nodes.is_sorted_by(|a, b| a.name < b.name)
@@ -78,14 +106,7 @@ impl Config {
                 && self.roster.logs().enumerate().all(|(index, id)| id.index() == index),
             "nodes must be listed once each and in order: log1, log2... and then projections",
         )?;
-        require(
-            (500..=3_600_000).contains(&self.settings.stale_after_ms),
-            "stale_after_ms must be between 500 and 3600000",
-        )?;
-        require(
-            (64..=1 << 22).contains(&self.settings.store_memory_mib),
-            "store_memory_mib must be between 64 and 4194304",
-        )?;
+        self.settings.check()?;
         self.layout().check()
     }
 

@@ -84,6 +84,13 @@ impl Membership {
         }
     }
 
+    /// Whether a roster is newer than today's, and revokes this member's key.
+    pub fn is_dismissed_by(&self, roster: &Roster) -> bool {
+        let key = tls::key_of(&self.credentials().certificate, self.cluster(), self.me);
+        roster.generation > self.roster().generation
+            && roster.member(self.me).map(|member| &member.tls_key) != key.as_ref()
+    }
+
     /// Takes up a roster from the network if it is newer, and saves it. It takes effect even
     /// if saving fails, because a full disk must not keep a revoked key alive.
     pub fn adopt(&self, roster: Roster) -> Result<(), ClusterError> {

@@ -44,6 +44,7 @@ impl Control {
         Ok(Self(handshake::dial(operator, node, Lane::Bulk).await?.stream))
     }
 
+    /// A node whose key the roster revokes winds down first, and may exit before it replies.
     pub async fn adopt(&mut self, roster: Roster) -> Result<(), ControlError> {
         self.ask(Request::Adopt(roster)).await.map(drop)
     }
@@ -70,7 +71,13 @@ impl Control {
 pub(crate) async fn serve(node: &Node, mut stream: Stream) {
     while let Ok(request) = frame::receive(&mut stream, MAX_FRAME_BYTES).await {
         let reply: Reply = match request {
-            Request::Adopt(roster) => change(node, |me| me.adopt(roster)).await,
+            Request::Adopt(roster) => {
+                // Once its peers hear of this roster, no verdict could reach this node's clients.
+                if node.membership.is_dismissed_by(&roster) {
+                    node.wind_down().await;
+                }
+                change(node, |me| me.adopt(roster)).await
+            }
             Request::InstallCertificate(pem) => {
                 change(node, |me| me.install_certificate(pem)).await
             }

@@ -4,6 +4,7 @@
 //! threads of its own, so a sync runs beside the sends and never behind a read.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, mpsc as blocking};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use daybook_log::{
 use daybook_proof::{Name, NoteKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::marker::MarkerPlace;
 use crate::node::{Condition, Driver};
@@ -81,7 +82,6 @@ impl LogHandle {
             chores: workers("seal", 1, Priority::Background, &local),
             queries: BTreeMap::new(),
             last_ask: 0,
-            stopping: false,
         };
         let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
         Ok((handle, tokio::spawn(driver.run(events, locals))))
@@ -116,12 +116,14 @@ impl LogHandle {
     }
 
     /// Passes the leadership on, if this replica has it and another can take it.
-    pub async fn hand_over(&self, driver: Driver) -> Result<(), NodeError> {
+    pub async fn hand_over(&self) {
         _ = self.local.send(Local::Input(Input::HandOver));
-        match timeout(HAND_OVER_LIMIT, driver).await {
-            Ok(ended) => ended.expect("a panic in a driver aborts"),
-            Err(_) => Ok(()),
+        let deadline = Instant::now() + HAND_OVER_LIMIT;
+        while !self.replica.lock().can_stop() && Instant::now() < deadline {
+            sleep(Duration::from_millis(1)).await;
         }
+        // The last messages are written when their connections' tasks next run.
+        sleep(Duration::from_millis(1)).await;
     }
 }
 
@@ -166,7 +168,6 @@ struct LogDriver {
     chores: blocking::Sender<Job>,
     queries: BTreeMap<u64, oneshot::Sender<Answer>>,
     last_ask: u64,
-    stopping: bool,
 }
 
 impl LogDriver {
@@ -174,12 +175,12 @@ impl LogDriver {
         mut self,
         mut events: mpsc::Receiver<Event>,
         mut locals: mpsc::UnboundedReceiver<Local>,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Infallible, NodeError> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut arrived, mut inputs, mut effects) = (Vec::new(), Vec::new(), Vec::new());
         let mut told = None;
-        while !(self.stopping && self.replica.lock().can_stop()) {
+        loop {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tell_changes(&mut told),
@@ -202,17 +203,11 @@ impl LogDriver {
             stepped.map_err(NodeError::Log)?;
             effects.drain(..).for_each(|effect| self.perform(effect));
         }
-        // The last messages are written when their connections' tasks next run.
-        tokio::task::yield_now().await;
-        Ok(())
     }
 
     fn local_input(&mut self, local: Local) -> Option<Input> {
         match local {
-            Local::Input(input) => {
-                self.stopping |= matches!(input, Input::HandOver);
-                Some(input)
-            }
+            Local::Input(input) => Some(input),
             Local::Query(query, reply) => {
                 self.last_ask += 1;
                 self.queries.retain(|_, reply| !reply.is_closed());

@@ -1,8 +1,10 @@
 //! One node's life: start, serve, and stop in good order.
 
+use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
@@ -41,6 +43,7 @@ pub(crate) struct Node {
     pub role: Role,
     address: Address,
     data: PathBuf,
+    stopping: AtomicBool,
 }
 
 pub(crate) enum Role {
@@ -89,7 +92,7 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
     let disk = patiently(|| folder::open(&options.data, cluster, name)).await?;
 
     let (network, events) = Network::start(membership.clone());
-    let (role, mut driver) = match name {
+    let (role, driver) = match name {
         Peer::Log(id) => {
             let folder = marker::folder(&options.marker_root, cluster, member);
             let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
@@ -110,18 +113,26 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
         listener.map_err(|cause| NodeError::Listen { address: address.clone(), cause })?;
     tracing::info!(%name, %cluster, %address, version = env!("CARGO_PKG_VERSION"), "started");
     let (address, data) = (member.address.clone(), options.data.clone());
-    let node = Arc::new(Node { membership, network, role, address, data });
+    let node = Arc::new(Node {
+        membership,
+        network,
+        role,
+        address,
+        data,
+        stopping: AtomicBool::new(false),
+    });
     tokio::spawn(front::serve(listener, node.clone()));
     tokio::spawn(reload(node.membership.clone()));
 
     tokio::select! {
-        ended = &mut driver => return ended.expect("a panic in a driver aborts"),
+        ended = driver => return ended.expect("a panic in a driver aborts").map(drop),
         () = signalled => tracing::info!("stopping"),
         reason = dismissed(&node.membership) => tracing::warn!(%reason, "stopping"),
     }
-    match &node.role {
-        Role::Log(log) => log.hand_over(driver).await?,
-        Role::Projection(projection) => projection.drain().await?,
+    node.wind_down().await;
+    if let Role::Projection(handle) = &node.role {
+        // So that a restart has little to replay.
+        handle.projection.store().flush().map_err(NodeError::Store)?;
     }
     tracing::info!("stopped");
     Ok(())
@@ -182,11 +193,23 @@ impl Role {
 }
 
 impl Node {
+    /// Gives up whatever others depend on, so that this node's going costs nobody an error.
+    pub async fn wind_down(&self) {
+        self.stopping.store(true, Relaxed);
+        match &self.role {
+            Role::Log(log) => log.hand_over().await,
+            Role::Projection(projection) => projection.drain().await,
+        }
+    }
+
     pub fn report(&self) -> Report {
-        let Condition { state, problem, role } = match &self.role {
+        let Condition { mut state, problem, role } = match &self.role {
             Role::Log(log) => log.condition(),
             Role::Projection(projection) => projection.condition(&self.address),
         };
+        if state == NodeState::Serving && self.stopping.load(Relaxed) {
+            state = NodeState::Recovering;
+        }
         Report { name: self.membership.me(), state, problem, role, process: Some(self.process()) }
     }
 
@@ -215,5 +238,5 @@ impl Node {
     }
 }
 
-/// The task that steps a core. It ends only if the core fails or has agreed to stop.
-pub(crate) type Driver = tokio::task::JoinHandle<Result<(), NodeError>>;
+/// The task that steps a core. It ends only if the core fails.
+pub(crate) type Driver = tokio::task::JoinHandle<Result<Infallible, NodeError>>;

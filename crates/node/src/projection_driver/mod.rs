@@ -4,6 +4,7 @@
 //! applied entry its client, without waking another thread. Whatever touches files is in
 //! [`workers`].
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -73,7 +74,8 @@ impl ProjectionHandle {
         let waker = Arc::new(Waker::default());
         let projection = Projection::new(config, store, waker.clone());
 
-        let engine = Engine::new(projection.clone(), cluster_key.expose(), Default::default());
+        let engine =
+            Engine::new(projection.clone(), cluster_key.expose(), session_options(settings));
         let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
         tokio::spawn(engine.clone().housekeep());
         tokio::spawn(follow_certificate(membership.clone(), server.clone()));
@@ -112,12 +114,11 @@ impl ProjectionHandle {
         Condition { state, problem, role }
     }
 
-    /// Lets clients finish, then saves what is applied, so that a restart has little to replay.
-    pub async fn drain(&self) -> Result<(), NodeError> {
+    /// Refuses new clients, and lets the present ones finish their transactions.
+    pub async fn drain(&self) {
         if timeout(DRAIN_LIMIT, self.server.drain()).await.is_err() {
             tracing::warn!("some clients were still busy");
         }
-        self.projection.store().flush().map_err(NodeError::Store)
     }
 }
 
@@ -147,6 +148,17 @@ fn open_store(
     }
 }
 
+fn session_options(settings: &Settings) -> daybook_session::Options {
+    let mut options = daybook_session::Options {
+        max_connections: settings.max_connections,
+        ..Default::default()
+    };
+    options.limits.process_memory_bytes = settings.query_memory_mib << 20;
+    options.limits.memory_bytes = options.limits.process_memory_bytes / 2;
+    options.limits.time = Duration::from_secs(settings.query_limit_seconds);
+    options
+}
+
 fn sql_tls(credentials: &Credentials) -> Result<Tls, NodeError> {
     Tls::new(vec![credentials.certificate.clone()], credentials.key.clone_key())
         .map_err(NodeError::Tls)
@@ -174,7 +186,7 @@ impl ProjectionDriver {
         self,
         mut events: mpsc::Receiver<Event>,
         waker: Arc<Waker>,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Infallible, NodeError> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
