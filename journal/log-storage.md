@@ -1,0 +1,74 @@
+# The log's storage
+
+The formats are in `docs/log.md`. Timings are from a shared 32-core machine under load.
+
+## Never overwrite a synced frame
+
+Raft replaces the end of a log. Three ways to store that, weighed on paper:
+
+| Way | Trouble |
+|---|---|
+| Cut the file in place | The cut can fall inside a frame whose first entries were acknowledged, and rewriting it is not atomic. It also loses the preallocation. |
+| Append a frame that supersedes earlier ones | Damage can hide the superseding frame, and then nobody knows where the cut was. |
+| Start a new segment, named for its first position | A rename and a folder sync, after some leader changes. Chosen. |
+
+So frames in a file are contiguous, and names alone say which file holds a position.
+
+## Torn or damaged
+
+Each frame records how much of its file was synced when it was written. A bad frame is damage if a later
+frame says that it had been synced, and a torn write otherwise. Only the very last write is ambiguous. The
+marker covers that case, and an idle or stopping replica writes an empty frame after it, which also gives
+offline tools the commit point.
+
+The same field solves the failed sync. The writer stops at the first failure, so only the last write can be
+cached but not on disk. Starting rewrites just that, in place, and syncs.
+
+## Repair is sealing
+
+I expected to need a block-level repair. But sealing already copies a range of positions into a new file,
+so repair is sealing that asks peers for what it cannot read. It covers flipped bits, lost footers, missing
+files and open segments with one piece of code, and needs no agreement between replicas about where segments
+end. The price is rewriting up to 64 MiB for one bit.
+
+That left two gaps.
+
+- A hole found at start may hide a roster entry or uncommitted entries, so the replica cannot take part at
+  all until it is filled (`mend.rs`). Waiting for ever would deadlock a cluster that needs all five, if the
+  hole's entries were only ever on this disk. So it is given up when that can be shown.
+- An open segment is sealed only once it has committed, and committing may need a follower that needs the
+  damaged entries. The leader therefore borrows them from a peer. I added this for a stuck seed whose real
+  cause turned out to be different (see `bugs.md`); a scripted test then showed that this deadlock is real too.
+
+## Preallocation
+
+A sync costs 0.3 ms in an allocated file and 1 to 1.7 ms when appending (the design's figures), but writing
+zeros first doubles the bytes written. Full-size segments are therefore reused after sealing. A random salt
+in each name seeds the checksums, so old frames never validate. If no spare is ready, appends simply grow
+the current file: a write never waits for allocation.
+
+## Compression
+
+30 MB of an open segment from the `measure` example, with `zstd -b`, one core:
+
+| Block | Level 1 | Level 3 | Level 6 |
+|---|---|---|---|
+| 32 KiB | 1.63×, 204 MB/s | 1.65×, 139 MB/s | 1.66×, 81 MB/s |
+| 128 KiB | **1.69×, 281 MB/s** | 1.88×, 138 MB/s | 1.90×, 71 MB/s |
+| 1 MiB | 1.79×, 289 MB/s | 2.21×, 166 MB/s | 2.27×, 57 MB/s |
+
+All five replicas compress everything, and compression was already the largest item in the profile, so level
+1. Blocks of 1 MiB would make each lookup decompress for over a millisecond. The result is 143 to 145 bytes an
+entry, for bodies of 237 bytes. That example's words are random letters, so real text should do better.
+Longer blocks gain by seeing more of the vocabulary, which suggests a dictionary for each segment; not tried.
+
+## What is not as good as it could be
+
+- Starting lists the folder: 23,000 names for six billion entries, by extrapolation. The rest is reading the
+  open segments, 97 to 154 ms here at one and two million entries.
+- A refill goes through ordinary appends: the leader decompresses, and the follower hashes, writes and
+  compresses again. With both sides' work done in turn on one thread it ran at 350,000 entries a second
+  (about 90 MB/s uncompressed). Copying sealed files would send 1.8 times fewer bytes and skip that CPU, but
+  needs a second protocol and a log with gaps. At this rate six billion entries take about five hours.
+- The scrub reads through the page cache. Its first version chased the end of the log, and under load never
+  finished a pass, so it never went back to old entries. A pass now has a fixed end.
