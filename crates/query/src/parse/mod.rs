@@ -6,17 +6,17 @@
 
 mod read_clause;
 mod respell;
+mod shape;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 pub use read_clause::{ReadClause, ReadPoint};
 
-use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES, MAX_TOKENS};
+use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES};
 
 const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -41,7 +41,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
             sql.len()
         )));
     }
-    check_token_count(sql)?;
+    shape::check_token_count(sql)?;
     let tokens = Tokenizer::new(&DIALECT, sql)
         .tokenize_with_location()
         .map_err(|error| SqlError::syntax(format!("syntax error: {error}")))?;
@@ -105,10 +105,10 @@ fn parse_whole<T>(
     tokens: Vec<TokenWithSpan>,
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
-    check_shape(&tokens)?;
-    // The parser counts up to three levels for each of ours, as in `(SELECT (`.
+    shape::check_shape(&tokens)?;
+    // Above anything that passed that check, since the parser may report it as a syntax error.
     let mut parser = Parser::new(&DIALECT)
-        .with_recursion_limit(3 * MAX_NESTING + 8)
+        .with_recursion_limit(3 * MAX_NESTING + MAX_CHAIN)
         .with_tokens_with_locations(tokens);
     let tree = rule(&mut parser).map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
@@ -124,119 +124,4 @@ fn parse_whole<T>(
 
 pub(crate) fn too_deep() -> SqlError {
     SqlError::limit(format!("the statement is nested more than {MAX_NESTING} levels deep"))
-}
-
-/// A token takes about a hundred bytes and its tree several hundred, so they are counted before
-/// they are made. The count is rough: a word or a quoted string is one, as is any other byte.
-fn check_token_count(sql: &str) -> Result<()> {
-    if sql.len() <= MAX_TOKENS {
-        return Ok(());
-    }
-    let (mut count, mut in_word, mut in_string) = (0, false, false);
-    for byte in sql.bytes() {
-        let is_word = byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
-        count += usize::from(!(in_string || is_word && in_word));
-        in_string ^= byte == b'\'';
-        in_word = is_word;
-    }
-    if count > MAX_TOKENS {
-        return Err(SqlError::limit(format!(
-            "the statement has more than {MAX_TOKENS} words, signs and spaces; split it or use COPY"
-        )));
-    }
-    Ok(())
-}
-
-/// Bounds the depth of the tree that these tokens can make. The parser builds `a + b + c ...`
-/// and `a UNION b UNION c ...` in a loop, so its own recursion limit does not.
-fn check_shape(tokens: &[TokenWithSpan]) -> Result<()> {
-    /// One pair of brackets.
-    #[derive(Default)]
-    struct Level {
-        /// Operators since the last comma, and the depth of the deepest brackets among them.
-        operators: usize,
-        inner: usize,
-        /// The greatest depth of any earlier item of this level's list.
-        deepest: usize,
-        /// These chain across commas.
-        set_operators: usize,
-    }
-    impl Level {
-        fn item_depth(&self) -> usize {
-            self.deepest.max(self.operators + self.inner)
-        }
-        fn depth(&self) -> usize {
-            self.item_depth() + self.set_operators
-        }
-    }
-
-    let mut outer: Vec<Level> = Vec::new();
-    let mut level = Level::default();
-    for token in tokens {
-        match &token.token {
-            Token::LParen | Token::LBracket => {
-                level.operators += usize::from(token.token == Token::LBracket);
-                outer.push(std::mem::take(&mut level));
-            }
-            Token::RParen | Token::RBracket => {
-                let depth = level.depth() + 1;
-                level = outer.pop().unwrap_or_default();
-                level.inner = level.inner.max(depth);
-            }
-            Token::Comma => {
-                (level.deepest, level.operators, level.inner) = (level.item_depth(), 0, 0)
-            }
-            Token::Word(word) => match word.keyword {
-                Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS => {
-                    level.set_operators += 1;
-                }
-                keyword => level.operators += usize::from(is_operator(keyword)),
-            },
-            Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => {}
-            Token::Period => {}
-            _ => level.operators += 1,
-        }
-        if outer.len() > MAX_NESTING {
-            return Err(too_deep());
-        }
-        if level.depth() > MAX_CHAIN {
-            return Err(SqlError::limit(format!(
-                "an expression chains more than {MAX_CHAIN} operators; use IN or = ANY for long lists"
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Whether a word can wrap what stands before it in a new node.
-fn is_operator(keyword: Keyword) -> bool {
-    use Keyword as K;
-    matches!(
-        keyword,
-        K::AND
-            | K::OR
-            | K::XOR
-            | K::NOT
-            | K::IS
-            | K::NOTNULL
-            | K::IN
-            | K::BETWEEN
-            | K::LIKE
-            | K::ILIKE
-            | K::SIMILAR
-            | K::RLIKE
-            | K::REGEXP
-            | K::MATCH
-            | K::GLOB
-            | K::MEMBER
-            | K::AT
-            | K::COLLATE
-            | K::OPERATOR
-            | K::OVERLAPS
-            | K::DIV
-            | K::JOIN
-            | K::PIVOT
-            | K::UNPIVOT
-            | K::ARRAY
-    )
 }

@@ -247,6 +247,8 @@ fn access(
     let (outer_rows, alone) = (progress.rows.max(1.0), &relation.alone);
     let mut options = vec![(Access::Repeated, Vec::new(), outer_rows * (alone.cost + cost::SCAN))];
     if !(relation.is_lateral || progress.choices.is_empty()) {
+        // If the outer rows are more than they seem, repeating a whole member has no bound.
+        options.retain(|_| keys.is_empty());
         let (outer_keys, inner_keys) =
             keys.iter().map(|key| (key.outer.clone(), key.inner.clone())).unzip();
         // Large tables miss the caches, and may not fit the memory limit.
@@ -260,7 +262,11 @@ fn access(
             cost,
         ));
     }
-    if let Some((step, _)) = relation.driven.as_ref().filter(|(_, after)| progress.has(after)) {
+    if let Some((step, _)) = relation
+        .driven
+        .as_ref()
+        .filter(|(step, after)| step.cost < alone.cost / 2.0 && progress.has(after))
+    {
         options.push((Access::Driven, Vec::new(), outer_rows * (step.cost + cost::SEEK)));
     }
     if let (Node::Scan(scan), false) = (&relation.node, conditions.is_empty())

@@ -1,0 +1,13 @@
+//! The query engine over a real store, without the layers above it.
+
+mod agreement;
+mod database;
+mod distorted;
+mod limits;
+mod plans;
+mod postgres;
+mod random;
+mod refusals;
+mod same_rows;
+mod select1;
+mod versions;

@@ -1,0 +1,101 @@
+//! One statement at one position gives the same rows in the same order, however it is run.
+
+use std::collections::BTreeSet;
+
+use daybook_query::{Context, Env, Limits};
+
+use crate::agreement::{CORPUS, lines};
+use crate::database::{Database, answer};
+use crate::distorted::Distorted;
+use crate::random::{Generator, TABLES, seeds};
+
+const CHANGES: &str = "
+    INSERT INTO one SELECT a, b + 1, c, d FROM one WHERE a % 3 = 0;
+    DELETE FROM two WHERE d = 1;
+    INSERT INTO two SELECT a, b + 2, 'w4', d FROM two WHERE a % 4 = 1;
+    DELETE FROM one WHERE a % 5 = 0;
+    INSERT INTO one VALUES (5, 5, 'w5', 5);
+";
+
+/// Checks each query against its answer on one core, and returns the kinds of step that were used.
+fn compare(
+    database: &Database,
+    queries: impl Iterator<Item = String>,
+    tries: u64,
+) -> BTreeSet<String> {
+    let (settings, mut steps) = (daybook_value::Context::default(), BTreeSet::new());
+    for sql in queries {
+        let Ok((plan, _, snapshot)) = database.prepare(&sql) else { continue };
+        let expected = answer(&plan, &snapshot, &[], Limits { cores: 1, ..Limits::default() });
+        for seed in 0..tries {
+            let reader = Distorted { snapshot: snapshot.clone(), seed: seed ^ sql.len() as u64 };
+            let limits = Limits { cores: 1 + seed as usize % 4, ..Limits::default() };
+            let explained = plan
+                .explain(&Env::new(&reader, &[], &Context::new(&settings)), false)
+                .unwrap_or_default();
+            assert_eq!(
+                answer(&plan, &reader, &[], limits),
+                expected,
+                "{sql}\n{}",
+                explained.join("\n")
+            );
+            let titles = explained
+                .iter()
+                .filter_map(|line| line.trim_start_matches([' ', '-', '>']).split_once("  (rows"));
+            steps.extend(titles.map(|(title, _)| title.split(" on ").next().unwrap().to_owned()));
+        }
+    }
+    steps
+}
+
+#[test]
+fn estimates_cuts_and_cores_change_the_plan_but_never_the_rows() {
+    let mut database = Database::new(TABLES);
+    database.write(CHANGES);
+    let random = seeds(400).map(|seed| Generator::new(seed, true).query());
+    let steps = compare(&database, lines(CORPUS).map(str::to_owned).chain(random), 4);
+    for method in ["Hash", "Merge", "Nested Loop"] {
+        for kind in ["", " Left", " Semi", " Anti"] {
+            assert!(
+                steps.contains(&format!("{method}{kind} Join")),
+                "{method}{kind} is not in {steps:?}"
+            );
+        }
+    }
+    assert!(steps.contains("Index Scan using two_c_d"), "{steps:?}");
+}
+
+#[test]
+fn sorts_groups_and_hash_tables_too_large_for_one_bucket_keep_their_order() {
+    let database = Database::new(
+        "CREATE TABLE big (id INT, k INT, n NUMERIC, PRIMARY KEY (id));
+         INSERT INTO big SELECT id, id * 7919 % 20011, round(id % 3, id % 4) FROM generate_series(1, 50000) id",
+    );
+    let queries = [
+        "SELECT id FROM big ORDER BY k % 100 DESC",
+        "SELECT id FROM big ORDER BY k % 100 DESC LIMIT 700 OFFSET 3",
+        "SELECT k, count(*), min(n), sum(n) FROM big GROUP BY k",
+        "SELECT n, count(DISTINCT k), sum(id::float8 / 7) FROM big GROUP BY n",
+        "SELECT DISTINCT k % 5000, n FROM big",
+        "SELECT id, lag(id) OVER (PARTITION BY k % 999 ORDER BY n) FROM big",
+        "SELECT x.id, y.id FROM big x JOIN big y USING (k)",
+    ];
+    compare(&database, queries.into_iter().map(str::to_owned), 8);
+    let sorted = database.rows("SELECT k FROM big ORDER BY k");
+    assert!(sorted.len() == 50_000 && sorted.iter().map(|k| k.parse::<i32>().unwrap()).is_sorted());
+}
+
+#[test]
+fn a_join_gives_its_rows_as_nested_loops_over_the_tables_as_written() {
+    let database = Database::new(TABLES);
+    let join = "SELECT two.a, two.b, word.c FROM two JOIN word ON word.b = two.b WHERE word.a > 5";
+    assert_eq!(database.rows(join), database.rows(&format!("{join} ORDER BY 1, 2, 3")));
+}
+
+#[test]
+fn a_condition_that_fails_only_on_rows_that_the_join_drops_fails_in_no_plan() {
+    let database = Database::new(TABLES);
+    let sql = "SELECT * FROM one JOIN two USING (a) WHERE 10 / two.a > 1 AND one.a IN (1, 2)";
+    assert!(!database.rows(sql).is_empty());
+    compare(&database, [sql.to_owned()].into_iter(), 32);
+}
