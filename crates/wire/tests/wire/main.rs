@@ -1,0 +1,48 @@
+//! The protocol, message by message, against a cluster in one process.
+
+mod client;
+mod copy;
+mod login;
+mod pipelines;
+
+use std::net::SocketAddr;
+
+use daybook_catalog::{ClusterKey, genesis};
+use daybook_projection::standalone::Standalone;
+use daybook_session::{Engine, Options};
+use daybook_wire::{Server, Tls};
+use rustls::pki_types::CertificateDer;
+use tokio::net::TcpListener;
+
+use crate::client::Client;
+
+const KEY: [u8; 32] = [7; 32];
+
+struct Cluster {
+    address: SocketAddr,
+    certificate: CertificateDer<'static>,
+    server: Server,
+    engine: Engine,
+    _running: Standalone,
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let running = Standalone::start(&genesis("admin", "secret", &ClusterKey::new(KEY)), 1);
+        let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let certificate = identity.cert.der().clone();
+        let tls = Tls::new(vec![certificate.clone()], identity.signing_key.into()).unwrap();
+        let engine = Engine::new(running.projection(0), KEY, Options::default());
+        let server = Server::new(tls, engine.clone());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(server.clone().serve(listener));
+        Self { address, certificate, server, engine, _running: running }
+    }
+
+    async fn client(&self) -> Client {
+        let mut client = Client::connect(self, false).await;
+        assert_eq!(client.log_in("admin", "secret", None).await, "ready I");
+        client
+    }
+}
