@@ -52,6 +52,15 @@ impl Statement {
     pub fn columns(&self) -> Option<&[Column]> {
         self.0.description.as_ref().ok()?.as_deref()
     }
+
+    /// An estimate, counting what it shares with other sessions.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        match &self.0.action {
+            Action::Planned(source) => source.memory_bytes(),
+            Action::Load { data, .. } => data.len(),
+            Action::Command(_) => 0,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -98,10 +107,8 @@ impl Call {
         let values = self.arguments.iter().map(|value| size_of::<Value>() + value.heap_bytes());
         values.sum::<usize>()
             + match self.action() {
-                Action::Planned(source) if !source.is_shared => source.memory_bytes(),
-                Action::Planned(source) => source.sql.len(),
-                Action::Load { data, .. } => data.len(),
-                Action::Command(_) => 0,
+                Action::Planned(source) if source.is_shared => source.sql.len(),
+                _ => self.statement.memory_bytes(),
             }
     }
 }

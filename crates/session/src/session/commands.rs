@@ -44,8 +44,8 @@ impl Session {
 
     async fn rare_command(&mut self, command: &Command, call: &Call, then: Then) -> Result<Reply> {
         match command {
-            Command::Savepoint(name) | Command::Release(name) | Command::RollbackTo(name) => {
-                return self.savepoint(command, name, call).await;
+            Command::Savepoint(_) | Command::Release(_) | Command::RollbackTo(_) => {
+                return self.savepoint(command, call).await;
             }
             Command::Execute { name, arguments } => {
                 let call = self.bind_by_text(name, arguments).await?;
@@ -68,7 +68,7 @@ impl Session {
                 Outcome::of("DEALLOCATE")
             }
             Command::Deallocate(None) => {
-                self.statements.retain(|name, _| name.is_empty());
+                self.forget_named_statements();
                 Outcome::of("DEALLOCATE ALL")
             }
             Command::DiscardAll => self.discard_all()?,
@@ -150,7 +150,7 @@ impl Session {
         Ok(())
     }
 
-    async fn savepoint(&mut self, command: &Command, name: &str, call: &Call) -> Result<Reply> {
+    async fn savepoint(&mut self, command: &Command, call: &Call) -> Result<Reply> {
         if self.status == TransactionStatus::Idle {
             return Err(needs_block(command.savepoint_verb().unwrap_or_default()));
         }
@@ -158,17 +158,10 @@ impl Session {
             return Err(doubt.clone());
         }
         let reply = self.add(call.clone(), Position::ORIGIN, false, false).await?;
-        let place = self.saved_scopes.iter().rposition(|(known, _)| known == name);
-        match (command, place) {
-            (Command::Savepoint(_), _) => {
-                self.saved_scopes.push((name.into(), self.scopes.clone()))
-            }
-            (Command::RollbackTo(_), Some(place)) => {
-                self.saved_scopes.truncate(place + 1);
-                self.scopes = self.saved_scopes[place].1.clone();
-            }
-            // Kept after RELEASE, which is undone if a held statement turns out to have failed.
-            _ => {}
+        if let (Command::RollbackTo(_), Some(work)) = (command, &self.work)
+            && let Some(scopes) = work.saved_scopes()
+        {
+            self.scopes = scopes.clone();
         }
         self.status = TransactionStatus::Open;
         Ok(reply)
@@ -179,7 +172,7 @@ impl Session {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.statements.clear();
+        self.forget_named_statements();
         self.position = None;
         self.reset_all("DISCARD ALL")
     }

@@ -59,8 +59,6 @@ pub struct Session {
     doubt: Option<SqlError>,
     released: Vec<Outcome>,
     scopes: Scopes,
-    /// The settings at each savepoint.
-    saved_scopes: Vec<(String, Scopes)>,
     /// What RESET returns to.
     baseline: Arc<Settings>,
     /// The settings that the client was last told of.
@@ -68,6 +66,8 @@ pub struct Session {
     position: Option<Position>,
     is_position_reported: bool,
     statements: HashMap<Box<str>, Statement>,
+    /// Invariant: the sum of the memory of `statements`.
+    statement_bytes: usize,
     cursors: HashMap<String, RowStream>,
 }
 
@@ -83,11 +83,11 @@ impl Session {
             released: Vec::new(),
             baseline: scopes.baseline(),
             scopes,
-            saved_scopes: Vec::new(),
             reported: None,
             position: None,
             is_position_reported: true,
             statements: HashMap::default(),
+            statement_bytes: 0,
             cursors: HashMap::default(),
         }
     }
@@ -134,7 +134,7 @@ impl Session {
     }
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
-        self.caller().is_canceled.store(false, Relaxed);
+        self.forget_cancel();
         match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await,
             _ => self.run(call, then).await,
@@ -178,10 +178,14 @@ impl Session {
         is_alone: bool,
         is_last: bool,
     ) -> Result<Reply> {
-        let job = self.job(call);
+        let is_command = matches!(call.action(), Action::Command(_));
+        let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
         let work = self.work.get_or_insert_with(|| Work::new(&job.caller, &job.settings));
         let is_in_block = self.status != TransactionStatus::Idle;
-        match work.add(Order { job, is_alone, is_in_block, fingerprint: None }, floor).await? {
+        match work
+            .add(Order { job, is_alone, is_in_block, fingerprint: None, scopes }, floor)
+            .await?
+        {
             Added::Streaming(rows) => {
                 Box::pin(self.release()).await?;
                 Ok(Reply::Streaming(Box::new(rows)))
@@ -273,8 +277,12 @@ impl Session {
             self.scopes.clear_label();
         }
         (self.status, self.began, self.doubt) = (TransactionStatus::Idle, None, None);
-        self.saved_scopes.clear();
         self.cursors.clear();
+    }
+
+    /// A cancel request that came between statements is not for the next one.
+    fn forget_cancel(&self) {
+        self.caller().is_canceled.store(false, Relaxed);
     }
 
     fn take_position(&mut self) {

@@ -15,6 +15,7 @@ use crate::syntax::{self, Command, Operand, SettingUse};
 use crate::{Call, Column, Statement};
 
 const MAX_PREPARED_STATEMENTS: usize = 10_000;
+const MAX_PREPARED_BYTES: usize = 1 << 30;
 /// In one script.
 const MAX_STATEMENTS: usize = 100_000;
 
@@ -36,6 +37,7 @@ impl Session {
         declared: &[Type],
         freshness: Freshness,
     ) -> Result<Statement> {
+        self.forget_cancel();
         let mut statements = syntax::split(sql);
         let (sql, None) = (statements.next().unwrap_or(""), statements.next()) else {
             return Err(SqlError::syntax(
@@ -66,7 +68,9 @@ impl Session {
         let (parameters, description) = match planned {
             Ok(planned) => (planned.parameters.clone(), Ok(planned.columns.clone())),
             // Until the arguments come, it is not known which schema applies.
-            Err(error) if names_position && !source.is_write => {
+            Err(error)
+                if names_position && !source.is_write && error.code != SqlState::WAIT_LIMIT =>
+            {
                 (source.declared_types(), Err(error))
             }
             Err(error) => return Err(error),
@@ -141,7 +145,7 @@ impl Session {
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
     pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
-        self.caller().is_canceled.store(false, std::sync::atomic::Ordering::Relaxed);
+        self.forget_cancel();
         self.with_text(script, |shared, script| {
             if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
                 let message = format!("a script may have at most {MAX_STATEMENTS} statements");
@@ -176,9 +180,13 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
-        if self.statements.len() >= MAX_PREPARED_STATEMENTS && !name.is_empty() {
-            let message =
-                format!("a session may keep {MAX_PREPARED_STATEMENTS} prepared statements");
+        let is_full = self.statements.len() >= MAX_PREPARED_STATEMENTS
+            || self.statement_bytes >= MAX_PREPARED_BYTES;
+        if is_full && !name.is_empty() {
+            let message = format!(
+                "a session may keep {MAX_PREPARED_STATEMENTS} prepared statements, in {} MiB",
+                MAX_PREPARED_BYTES >> 20
+            );
             return Err(SqlError::limit(message));
         }
         Ok(())
@@ -190,10 +198,18 @@ impl Session {
         name: &str,
         statement: Option<Statement>,
     ) -> Option<Statement> {
-        match statement {
+        self.statement_bytes += statement.as_ref().map_or(0, Statement::memory_bytes);
+        let before = match statement {
             Some(statement) => self.statements.insert(name.into(), statement),
             None => self.statements.remove(name),
-        }
+        };
+        self.statement_bytes -= before.as_ref().map_or(0, Statement::memory_bytes);
+        before
+    }
+
+    pub(super) fn forget_named_statements(&mut self) {
+        self.statements.retain(|name, _| name.is_empty());
+        self.statement_bytes = self.statements.values().map(Statement::memory_bytes).sum();
     }
 }
 

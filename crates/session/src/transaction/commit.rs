@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_format::{Label, Position};
 use daybook_projection::Finish;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Stamp, commit_error, write_error};
 use tokio::runtime::Handle;
 
@@ -165,8 +165,11 @@ impl Work {
             });
             let done =
                 work.await.unwrap_or_else(|error| Err(SqlError::internal(error.to_string())));
-            // The error must not be taken for one of a statement that can still be rolled back.
-            position = done.inspect_err(|_| self.steps.truncate(self.seen))?;
+            position = done.map_err(|error| {
+                // The error must not be taken for one of a statement that can still be undone.
+                self.steps.truncate(self.seen);
+                if is_transient(&error) { unfinished(position, &error) } else { error }
+            })?;
         }
         // A repeat can only know the first position, so a request with an id is told that one.
         if self.request_id.is_empty() {
@@ -208,6 +211,16 @@ impl Work {
         self.steps.truncate(self.seen);
         Aborted { error, was_in_block }
     }
+}
+
+/// The cause's own code would say that nothing was written.
+fn unfinished(position: Position, cause: &SqlError) -> SqlError {
+    let message = format!(
+        "the transaction committed at position {position}, but an index that it made may be unfinished"
+    );
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail(cause.to_string())
+        .with_hint("Do not repeat the transaction. Drop the index and create it again.")
 }
 
 fn record(steps: &[Step]) -> Record {

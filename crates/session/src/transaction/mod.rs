@@ -25,7 +25,7 @@ use crate::caller::Caller;
 use crate::errors::{conflict, is_transient};
 use crate::job::{Job, Long, Pace};
 use crate::request::Fingerprint;
-use crate::settings::Settings;
+use crate::settings::{Scopes, Settings};
 use crate::witness::Event;
 use crate::{Outcome, RowStream};
 
@@ -108,6 +108,11 @@ impl Work {
         self.own_catalog.as_ref()
     }
 
+    /// The settings as they were at the newest savepoint.
+    pub fn saved_scopes(&self) -> Option<&Scopes> {
+        self.run.as_ref()?.savepoints.last().map(|mark| &*mark.scopes)
+    }
+
     /// Runs one more statement. An error that this returns is final, or transient.
     pub async fn add(&mut self, mut order: Order, floor: Position) -> Result<Added> {
         let job = &order.job;
@@ -117,6 +122,8 @@ impl Work {
         self.floor = self.floor.max(floor);
         self.charge(size_of::<Step>() + job.call.memory_bytes())?;
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
+        // A record cannot speak for what follows the commit, so no constraint may be checked then.
+        order.is_alone &= order.fingerprint.is_none();
         if self.steps.is_empty() && !self.is_fresh {
             let txn = self.caller.unless_canceled(async {
                 self.attempts.begin(self.floor).await.map_err(read_error)
@@ -216,7 +223,9 @@ impl Work {
     pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
         let is_stamped = |step: &Step| step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty());
-        if self.steps[self.seen..].iter().any(is_stamped) {
+        if let Some(early) = self.steps[self.seen..].iter().position(is_stamped) {
+            self.failure = Some(self.seen + early);
+            self.steps[self.seen + early].result = Err(run::stamp_too_early());
             return Err(run::stamp_too_early());
         }
         self.hand_over(released);

@@ -15,9 +15,13 @@ use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
 use crate::plans::{Plan, Planned, Source};
 use crate::request::{self, Fingerprint, Record};
+use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::{Layout, Notice, Outcome, Rows, Tag};
+
+/// Each holds a copy of the keys written before it.
+const MAX_SAVEPOINTS: usize = 100;
 
 /// What one statement gave.
 #[derive(Default)]
@@ -55,6 +59,8 @@ pub struct Order {
     pub is_in_block: bool,
     /// Set for each statement of a request that has an id.
     pub fingerprint: Option<Fingerprint>,
+    /// For a command about a savepoint, the session's settings.
+    pub scopes: Option<Arc<Scopes>>,
 }
 
 /// An earlier attempt's record, which this run answers from.
@@ -67,6 +73,14 @@ pub struct Repeat {
     pub has_strayed: bool,
 }
 
+/// What a savepoint returns to.
+pub struct Mark {
+    name: String,
+    writes: Savepoint,
+    catalog: Arc<Catalog>,
+    pub scopes: Arc<Scopes>,
+}
+
 pub struct Run {
     pub txn: Transaction,
     /// With the transaction's own changes.
@@ -74,7 +88,7 @@ pub struct Run {
     /// A newer catalog than the snapshot's, whose privileges then apply.
     pub today: Option<Arc<Catalog>>,
     pub drawn: Arc<Drawn>,
-    pub savepoints: Vec<(String, Savepoint, Arc<Catalog>)>,
+    pub savepoints: Vec<Mark>,
     /// The outer `None` means that the request id has not been looked up yet.
     pub repeat: Option<Option<Box<Repeat>>>,
 }
@@ -122,7 +136,9 @@ impl Run {
                     Outcome { tag: Some(Tag::counted("COPY", count)), ..Outcome::default() }.into(),
                 ))
             }
-            Action::Command(command) => self.mark(command).map(|outcome| Some(outcome.into())),
+            Action::Command(command) => {
+                self.mark(command, order).map(|outcome| Some(outcome.into()))
+            }
         }
     }
 
@@ -192,17 +208,24 @@ impl Run {
     }
 
     /// Makes, releases or returns to a savepoint.
-    fn mark(&mut self, command: &Command) -> Result<Outcome> {
+    fn mark(&mut self, command: &Command, order: &Order) -> Result<Outcome> {
         match command {
-            Command::Savepoint(name) => {
-                self.savepoints.push((name.clone(), self.txn.savepoint(), self.catalog.clone()));
+            Command::Savepoint(_) if self.savepoints.len() >= MAX_SAVEPOINTS => {
+                let message = format!("at most {MAX_SAVEPOINTS} savepoints may be open at once");
+                return Err(SqlError::limit(message));
             }
+            Command::Savepoint(name) => self.savepoints.push(Mark {
+                name: name.clone(),
+                writes: self.txn.savepoint(),
+                catalog: Arc::clone(&self.catalog),
+                scopes: order.scopes.clone().expect("a savepoint comes with the settings"),
+            }),
             Command::Release(name) => self.savepoints.truncate(self.find_savepoint(name)?),
             Command::RollbackTo(name) => {
                 let place = self.find_savepoint(name)?;
                 self.savepoints.truncate(place + 1);
-                let (_, savepoint, catalog) = &self.savepoints[place];
-                self.txn.roll_back_to(savepoint);
+                let Mark { writes, catalog, .. } = &self.savepoints[place];
+                self.txn.roll_back_to(writes);
                 self.catalog = Arc::clone(catalog);
             }
             _ => unreachable!("no other command is part of a transaction"),
@@ -211,7 +234,7 @@ impl Run {
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize> {
-        self.savepoints.iter().rposition(|(known, ..)| known == name).ok_or_else(|| {
+        self.savepoints.iter().rposition(|mark| mark.name == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");
             SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
         })

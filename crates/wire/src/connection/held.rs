@@ -54,13 +54,14 @@ impl Held {
 
     /// Fills the first gaps. Any that remain are only good for [`Held::rewind`].
     pub fn place(&mut self, outcomes: impl ExactSizeIterator<Item = Outcome>, out: &mut Messages) {
-        let placed = outcomes.len();
+        // The statement whose own commit has just failed has a result too, but never had a gap.
+        let placed = outcomes.len().min(self.gaps.len());
         if placed == 0 {
             return;
         }
         let start = self.gaps[0].at;
         out.split_into(start, &mut self.scratch);
-        for (place, outcome) in outcomes.enumerate() {
+        for (place, outcome) in outcomes.take(placed).enumerate() {
             let (gap, next) = (&self.gaps[place], self.gaps.get(place + 1));
             gap.presentation.write(&outcome, out);
             let end = next.map_or(self.scratch.len(), |next| next.at - start);

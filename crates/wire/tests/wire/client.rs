@@ -39,7 +39,9 @@ impl Client {
         }
         let mut roots = RootCertStore::empty();
         roots.add(cluster.certificate.clone()).unwrap();
-        let mut config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let mut config =
+            ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols.extend(is_direct.then(|| b"postgresql".to_vec()));
         let connector = TlsConnector::from(Arc::new(config));
         let stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
@@ -61,7 +63,9 @@ impl Client {
         };
         let mut scram = ScramSha256::new(password.as_bytes(), binding);
         let length = (scram.message().len() as u32).to_be_bytes();
-        self.raw(b'p', &[&texts(&[mechanism]), &length[..], scram.message()].concat()).flush().await;
+        self.raw(b'p', &[&texts(&[mechanism]), &length[..], scram.message()].concat())
+            .flush()
+            .await;
         scram.update(&self.message().await.unwrap().1[4..]).unwrap();
         self.raw(b'p', scram.message()).flush().await;
         match self.message().await.unwrap() {

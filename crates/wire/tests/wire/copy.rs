@@ -25,12 +25,19 @@ async fn awkward_values_survive_every_format() {
     client.script(TABLE).answer().await;
     let text = b"1\t\\N\n2\t\n3\ta,\"b\"\\n\\t\\\\N\n4\t\\\\.\n";
     assert_eq!(load(&mut client, "", text).await, "copy in, COPY 4, ready I");
-    assert_eq!(dump(&mut client, "CSV HEADER").await, b"k,s\n1,\n2,\"\"\n3,\"a,\"\"b\"\"\n\t\\N\"\n4,\\.\n");
+    assert_eq!(
+        dump(&mut client, "CSV HEADER").await,
+        b"k,s\n1,\n2,\"\"\n3,\"a,\"\"b\"\"\n\t\\N\"\n4,\\.\n"
+    );
     let odd = "(FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL 'none', HEADER)";
     for options in ["", "CSV", odd, "BINARY", "WITH DELIMITER AS E'\\b' NULL AS '-'"] {
         let data = dump(&mut client, options).await;
         client.script("DELETE FROM t").answer().await;
-        assert_eq!(load(&mut client, options, &data).await, "copy in, COPY 4, ready I", "{options}");
+        assert_eq!(
+            load(&mut client, options, &data).await,
+            "copy in, COPY 4, ready I",
+            "{options}"
+        );
         assert_eq!(dump(&mut client, "").await, text, "{options}");
     }
 }
@@ -49,7 +56,11 @@ async fn a_bad_file_loads_nothing_and_names_its_line() {
         ("(FORMAT csv, HEADER match)", b"s,k\n", "22P04 (COPY t, line 1)"),
         ("", b"1\t\xff\n", "22021 (COPY t, line 1, column s)"),
         ("", b"1\ta\n\\.\n2\tb\n", "22P04 (COPY t, line 2)"),
-        ("BINARY", b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0", "22P04 (COPY t, line 1, column k)"),
+        (
+            "BINARY",
+            b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0",
+            "22P04 (COPY t, line 1, column k)",
+        ),
     ] {
         let answer = load(&mut client, options, data).await;
         assert_eq!(answer, format!("copy in, error {error}, ready I"));

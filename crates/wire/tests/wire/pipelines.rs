@@ -6,7 +6,9 @@ use crate::client::Client;
 async fn with_table() -> (Cluster, Client, Client) {
     let cluster = Cluster::start().await;
     let (mut a, b) = (cluster.client().await, cluster.client().await);
-    a.script("CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)").answer().await;
+    a.script("CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)")
+        .answer()
+        .await;
     (cluster, a, b)
 }
 
@@ -57,7 +59,15 @@ async fn an_error_found_on_running_again_appears_at_its_own_statement() {
     b.script("INSERT INTO t VALUES (2, 9)").answer().await;
     assert_eq!(a.sync().answer().await, "[0], SELECT 1, error 23505, ready I");
     // Nothing after the error happened, not even the Parse.
-    assert_eq!(a.parse("later", "SELECT count(*) FROM t").bind("later", &[]).execute(0).sync().answer().await, "[2], SELECT 1, ready I");
+    assert_eq!(
+        a.parse("later", "SELECT count(*) FROM t")
+            .bind("later", &[])
+            .execute(0)
+            .sync()
+            .answer()
+            .await,
+        "[2], SELECT 1, ready I"
+    );
 }
 
 #[tokio::test]
@@ -87,14 +97,46 @@ async fn a_flushed_result_counts_as_seen() {
 }
 
 #[tokio::test]
+async fn a_position_that_is_wanted_before_the_commit_is_refused() {
+    let (_cluster, mut a, _) = with_table().await;
+    a.run("DELETE FROM t").run("INSERT INTO t VALUES (2, 0) RETURNING _position").raw(b'H', &[]);
+    assert_eq!(a.until("error", 1).await, "DELETE 1, error 0A000");
+    assert_eq!(
+        a.sync().run("SELECT k FROM t").sync().until("ready", 2).await,
+        "ready I, [1], SELECT 1, ready I"
+    );
+}
+
+#[tokio::test]
+async fn a_repeat_with_fewer_statements_is_refused_at_its_commit() {
+    let (_cluster, mut a, _) = with_table().await;
+    let start = "SET daybook.request_id = 'x'; DELETE FROM t";
+    a.script(&format!("{start}; INSERT INTO t VALUES (2, 0)")).answer().await;
+    assert_eq!(a.script(start).answer().await, "SET, error 22023, ready I");
+}
+
+#[tokio::test]
 async fn a_portal_gives_a_long_result_in_parts() {
     let (_cluster, mut a, _) = with_table().await;
-    a.run("BEGIN").parse("", "SELECT g FROM generate_series(1, 50000) g").bind("", &[]).execute(2).sync();
+    a.run("BEGIN")
+        .parse("", "SELECT g FROM generate_series(1, 50000) g")
+        .bind("", &[])
+        .execute(2)
+        .sync();
     assert_eq!(a.answer().await, "BEGIN, [1], [2], suspended, ready T");
     assert!(a.execute(49_997).sync().answer().await.ends_with("[49999], suspended, ready T"));
-    assert_eq!(a.execute(5).execute(5).sync().answer().await, "[50000], SELECT 1, SELECT 0, ready T");
-    a.parse("", "INSERT INTO t VALUES (2, 0), (3, 0) RETURNING k").bind("", &[]).execute(1).execute(0);
-    assert_eq!(a.run("COMMIT").sync().answer().await, "[2], suspended, [3], INSERT 0 1, COMMIT, ready I");
+    assert_eq!(
+        a.execute(5).execute(5).sync().answer().await,
+        "[50000], SELECT 1, SELECT 0, ready T"
+    );
+    a.parse("", "INSERT INTO t VALUES (2, 0), (3, 0) RETURNING k")
+        .bind("", &[])
+        .execute(1)
+        .execute(0);
+    assert_eq!(
+        a.run("COMMIT").sync().answer().await,
+        "[2], suspended, [3], INSERT 0 1, COMMIT, ready I"
+    );
     assert_eq!(a.execute(0).sync().answer().await, "error 34000, ready I");
 }
 
@@ -112,5 +154,8 @@ async fn a_bound_position_chooses_the_schema() {
 
     a.script("DROP TABLE t").answer().await;
     a.parse("", "SELECT v FROM t AS OF POSITION $1 WHERE k = $2").bind("", &[&past, "1"]);
-    assert_eq!(a.describe("P").execute(0).sync().answer().await, "1 columns, [0], SELECT 1, ready I");
+    assert_eq!(
+        a.describe("P").execute(0).sync().answer().await,
+        "1 columns, [0], SELECT 1, ready I"
+    );
 }

@@ -11,6 +11,7 @@ use super::Scope;
 use super::insert::Layout;
 use super::rules::Rules;
 use super::staging::Staging;
+use crate::run::ROWS_PER_CHECK;
 use crate::{Run, names};
 
 /// Inserts rows that already have their columns' types. Like a [`crate::Plan`], it may only run in
@@ -58,8 +59,12 @@ impl Loader {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
         let mut staging = Staging::new(&self.catalog, &self.rules, None);
-        let (env, mut row) = (run.env(), vec![Value::Null; table.columns.len()]);
-        for values in rows {
+        let mut row = vec![Value::Null; table.columns.len()];
+        for (count, values) in (1..).zip(rows) {
+            let env = run.env();
+            if count % ROWS_PER_CHECK == 0 {
+                env.check()?;
+            }
             if values.len() != self.layout.given.len() {
                 return Err(SqlError::internal("a loaded row has the wrong number of values"));
             }
@@ -70,8 +75,10 @@ impl Loader {
             self.layout.complete(&mut row, (run, &env), &mut staging)?;
             staging.insert(run, &row)?;
             staging.report(run, &env, &mut row)?;
+            drop(env);
+            // Row by row, so that the caller knows which one was a duplicate.
+            staging.write_keys(run)?;
         }
-        drop(env);
         staging.write(run)?;
         Ok(staging.into_results().0)
     }

@@ -207,8 +207,15 @@ impl<'s> Staging<'s> {
         foreign::settle(run, self.catalog, self.rules, references)
     }
 
-    /// Writes this table's keys. All removals go first, so that rows may trade unique values.
+    /// Writes this table's changes, and returns what foreign keys have yet to make of them.
     pub fn write_own(&mut self, run: &mut Run<'_>) -> Result<References> {
+        self.write_keys(run)?;
+        self.counters.save(run.txn)?;
+        Ok(std::mem::take(&mut self.references))
+    }
+
+    /// Writes the keys staged so far. All removals go first, so that rows may trade unique values.
+    pub fn write_keys(&mut self, run: &mut Run<'_>) -> Result<()> {
         for Staged { kind, key, value } in &mut self.writes {
             match kind {
                 Kind::Remove => {
@@ -231,8 +238,7 @@ impl<'s> Staging<'s> {
             }
             .map_err(too_large)?;
         }
-        self.counters.save(run.txn)?;
-        Ok(std::mem::take(&mut self.references))
+        Ok(())
     }
 
     #[cold]
