@@ -139,11 +139,14 @@ impl Change {
         self.config.roster.admit(self.authority.enrol(name, address.clone())?);
         self.publish(name).await?;
         let bundle = bundle::write(&self.home, name, false)?;
-        say!(
-            "{name} is at {address}. Unpack {} into an empty folder there, and run",
-            bundle.display()
-        );
-        say!("  daybook node --config cluster.toml --name {name}");
+        if address.is_loopback() {
+            let config = self.home.config_path().display();
+            say!("{name} is at {address}. To start it on this machine, run");
+            say!("  daybook node --config {config} --name {name}");
+        } else {
+            say!("{name} is at {address}. Unpack {} there, and run", bundle.display());
+            say!("  daybook node --config cluster.toml --name {name}");
+        }
         Ok(())
     }
 
