@@ -84,6 +84,11 @@ impl Build {
         wait_limit: Duration,
         cancel: &AtomicBool,
     ) -> Result<Position> {
+        // The transaction that added the index may have gone on to drop it.
+        let at_commit = writer.projection.view().at(added);
+        if at_commit.is_ok_and(|at| writer.catalogs.of(&at).is_ok_and(|c| self.find(&c).is_err())) {
+            return Ok(added);
+        }
         let mut left = Some(self.table.range());
         let mut filled = Ok(());
         while let Some(range) = left.take() {
