@@ -30,7 +30,8 @@ const SETUP: &str = "
     INSERT INTO prescriptions VALUES ('88-4410', 1, 1, 'Dr Maria Castellanos-Whitfield',
       'warfarin sodium 5 mg oral tablet', 30, 0, 'active', repeat('x', 80), '2026-03-03')";
 
-const STATEMENTS: [(&str, &[&str]); 4] = [
+const STATEMENTS: [(&str, &[&str]); 5] = [
+    ("UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1 AND _position > 0", &["88-4410"]),
     ("UPDATE prescriptions SET fills = fills + 1 WHERE rx_id = $1", &["88-4410"]),
     (
         "UPDATE prescriptions SET quantity = $2, directions = $3 WHERE rx_id = $1",

@@ -96,7 +96,10 @@ fn statement(rng: &mut ChaCha8Rng, columns: &[&str]) -> String {
         let among = if rng.random() { columns } else { &COLUMNS };
         pick(rng, among).to_owned()
     };
-    while rng.random_bool(0.35) {
+    if rng.random_bool(0.3) {
+        sql += &format!(" AND {} {} {}", columns[0], pick(rng, &["<", "<=", ">", ">="]), number(rng));
+    }
+    while rng.random_bool(0.3) {
         let mut sides =
             [related(rng), if rng.random_bool(0.2) { related(rng) } else { number(rng) }];
         sides.rotate_left(rng.random_range(0..2));
