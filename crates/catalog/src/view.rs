@@ -17,6 +17,8 @@ pub struct View {
     pub columns: Vec<ViewColumn>,
     /// What the names in `sql` meant when it was written.
     pub sources: Vec<Source>,
+    /// Whether earlier positions have another query under the same id.
+    pub was_replaced: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -58,7 +58,9 @@ impl Script {
     fn print_error(&mut self, error: &SqlError) -> std::fmt::Result {
         use SqlState as S;
         // These quote positions, which the cluster's own entries move from run to run.
-        if let S::BEYOND_COMMIT | S::BEFORE_HORIZON | S::OBJECT_NOT_IN_PREREQUISITE_STATE = error.code {
+        if let S::BEYOND_COMMIT | S::BEFORE_HORIZON | S::OBJECT_NOT_IN_PREREQUISITE_STATE =
+            error.code
+        {
             return writeln!(self.output, "ERROR {}", error.code);
         }
         writeln!(self.output, "ERROR {} {}", error.code, error.message)?;
@@ -87,7 +89,8 @@ async fn scripts_print_what_they_say() {
             std::fs::write(&file, &script.output).unwrap();
             continue;
         }
-        for (number, (printed, expected)) in (1..).zip(script.output.lines().zip(expected.lines())) {
+        for (number, (printed, expected)) in (1..).zip(script.output.lines().zip(expected.lines()))
+        {
             assert_eq!(printed, expected, "{}:{number}", file.display());
         }
         assert_eq!(script.output, expected);

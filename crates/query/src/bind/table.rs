@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Relation, Table};
+use daybook_catalog::{Catalog, Relation, Table, spaces};
 use daybook_format::Space;
 use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, Type};
 use sqlparser::ast;
@@ -35,7 +35,10 @@ impl Binder<'_> {
     fn relation(&mut self, schema: Option<&str>, name: &str) -> Option<Relation> {
         let in_host_view = self.views.last().is_some_and(|view| view.id.is_none());
         let is_public = schema.map_or(!in_host_view, |schema| schema == "public");
-        let relation = self.catalog().relation(name).filter(|_| is_public)?.clone();
+        let relation = match (schema, name) {
+            (Some("daybook"), "holds") => spaces::holds().clone().into(),
+            _ => self.catalog().relation(name).filter(|_| is_public)?.clone(),
+        };
         let used =
             RelationUse { id: relation.id(), name: name.to_owned(), through: self.open_view() };
         if !self.relations.contains(&used) {

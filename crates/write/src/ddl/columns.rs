@@ -124,7 +124,9 @@ impl Editor<'_, '_> {
                 column.not_null = false;
                 self.set_not_null(&mut table, place)?;
             }
-            Op::SetDataType { data_type, using: None, had_set: _ } => {
+            Op::SetDataType { data_type, using, had_set: _ }
+                if using.as_ref().is_none_or(|using| is_plain_cast(using, name, data_type)) =>
+            {
                 return self.change_type(table, place, storable_type(data_type)?);
             }
             other => return Err(SqlError::unsupported(format_args!("ALTER COLUMN ... {other}"))),
@@ -225,6 +227,22 @@ impl Editor<'_, '_> {
         self.catalog.put_relation(table);
         self.mend_views(id, &format!("alter the type of column {name}"), false, |_| false)
     }
+}
+
+/// Whether a `USING` clause only spells out the cast, as migration tools do.
+fn is_plain_cast(using: &ast::Expr, column: &ast::Ident, to: &ast::DataType) -> bool {
+    let ast::Expr::Cast {
+        kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+        expr,
+        data_type,
+        format: None,
+        ..
+    } = using
+    else {
+        return false;
+    };
+    data_type == to
+        && matches!(&**expr, ast::Expr::Identifier(name) if identifier(name) == identifier(column))
 }
 
 /// Whether a cast that changes the stored bytes keeps every value, whatever the settings.

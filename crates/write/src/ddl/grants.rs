@@ -147,6 +147,17 @@ impl Editor<'_, '_> {
         if !self.catalog.inherits(self.run.role, owner) {
             self.require_superuser("give a relation to a role that one is not a member of")?;
         }
+        // Whoever reviews the query sees only today's, and AS OF would run the earlier ones too.
+        let has_hidden_past = relation.as_view().is_some_and(|view| view.was_replaced);
+        let old = self.catalog.owner(relation.id());
+        if has_hidden_past && !self.catalog.is_superuser(old) && !self.catalog.inherits(old, owner)
+        {
+            return Err(SqlError::unsupported(
+                "changing the owner of a view that has been replaced",
+            )
+            .with_detail("Its earlier queries would gain the new owner's privileges.")
+            .with_hint("Drop the view, and create it again as the new owner."));
+        }
         self.catalog.access_mut(relation.id()).owner = owner;
         self.follow_up().everywhere = true;
         Ok(())

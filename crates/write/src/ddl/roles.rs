@@ -224,20 +224,17 @@ fn edit(catalog: &mut Catalog, id: RoleId, change: impl FnOnce(&mut Role) -> boo
     }
 }
 
-/// Removes a role with its grants and memberships. The administrator gets its dropped tables.
+/// Removes a role with its grants and memberships. It stays the owner of what it dropped: a dropped
+/// view still runs at earlier positions, and must not gain an heir's privileges.
 fn forget(catalog: &mut Catalog, id: RoleId) {
     catalog.remove_role(id);
     let members = catalog.roles().filter(|role| role.member_of.contains(&id));
     for member in members.map(|role| role.id).collect::<Vec<_>>() {
         edit(catalog, member, |member| member.member_of.remove(&id));
     }
-    let naming = catalog.accesses().filter(|(_, a)| a.owner == id || a.grants.contains_key(&id));
-    for relation in naming.map(|(relation, _)| relation).collect::<Vec<_>>() {
-        let access = catalog.access_mut(relation);
-        access.grants.remove(&id);
-        if access.owner == id {
-            access.owner = RoleId::ADMINISTRATOR;
-        }
+    let granting = catalog.accesses().filter(|(_, access)| access.grants.contains_key(&id));
+    for relation in granting.map(|(relation, _)| relation).collect::<Vec<_>>() {
+        catalog.access_mut(relation).grants.remove(&id);
     }
 }
 

@@ -50,13 +50,21 @@ impl Editor<'_, '_> {
         let sql = stored_text(query, parse_query)?;
         let (mut columns, read) = self.bind_view(&self.catalog, query)?;
         rename_columns(&mut columns, renames)?;
+        let was_replaced = replaced.is_some();
         let id = match replaced {
             Some(old) => self.check_replacement(&old, &columns, &read)?,
             None => self.new_relation(&name)?,
         };
         let sources = read.iter().filter_map(|&id| self.catalog.relation_by_id(id)).map(Source::of);
         let sources = sources.collect();
-        self.catalog.put_relation(View { id, name: name.clone(), sql, columns, sources });
+        self.catalog.put_relation(View {
+            id,
+            name: name.clone(),
+            sql,
+            columns,
+            sources,
+            was_replaced,
+        });
         self.mend_views(id, &format!("replace view {name}"), false, |_| false)
     }
 

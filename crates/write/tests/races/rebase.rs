@@ -97,7 +97,8 @@ fn statement(rng: &mut ChaCha8Rng, columns: &[&str]) -> String {
         pick(rng, among).to_owned()
     };
     if rng.random_bool(0.3) {
-        sql += &format!(" AND {} {} {}", columns[0], pick(rng, &["<", "<=", ">", ">="]), number(rng));
+        sql +=
+            &format!(" AND {} {} {}", columns[0], pick(rng, &["<", "<=", ">", ">="]), number(rng));
     }
     while rng.random_bool(0.3) {
         let mut sides =
