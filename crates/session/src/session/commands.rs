@@ -20,7 +20,7 @@ impl Session {
         if !command.ends_failure() {
             self.resume()?;
         }
-        let outcome = match command {
+        let mut outcome = match command {
             Command::Empty => Outcome::default(),
             Command::Vacuous(tag) => Outcome::of(tag),
             Command::Begin { tag, is_read_only } => self.begin(tag, *is_read_only)?,
@@ -31,7 +31,7 @@ impl Session {
             }
             Command::SetMode { is_read_only, is_local } => {
                 self.set_mode(*is_read_only, *is_local)?;
-                self.warn_if_lost(*is_local, "SET")
+                Outcome::of("SET")
             }
             Command::ResetAll => self.reset_all("RESET")?,
             Command::Show(_) | Command::ShowAll | Command::Settings(_) => {
@@ -39,6 +39,9 @@ impl Session {
             }
             _ => return Box::pin(self.rare_command(command, &call, then)).await,
         };
+        if then == Then::Sync {
+            self.warn_of_lost_settings(&mut outcome);
+        }
         Ok(Reply::Done(outcome))
     }
 

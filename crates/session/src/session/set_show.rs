@@ -20,7 +20,7 @@ impl Session {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.baseline),
         })?;
-        Ok(self.warn_if_lost(is_local, tag))
+        Ok(Outcome::of(tag))
     }
 
     pub(super) fn set_mode(&mut self, is_read_only: Option<bool>, is_local: bool) -> Result<()> {
@@ -31,12 +31,16 @@ impl Session {
         })
     }
 
-    pub(super) fn warn_if_lost(&self, is_local: bool, tag: &'static str) -> Outcome {
-        if !is_local || self.status != TransactionStatus::Idle {
-            return Outcome::of(tag);
+    /// For a command that ends its request. A request id that vanished unnoticed would leave a
+    /// retry unprotected.
+    pub(super) fn warn_of_lost_settings(&self, outcome: &mut Outcome) {
+        if self.status == TransactionStatus::Idle && self.work.is_none() && self.scopes.has_local()
+        {
+            let message = "a local setting outside BEGIN has ended before any statement used it";
+            outcome
+                .notices
+                .extend(self.warning("", SqlState::NO_ACTIVE_SQL_TRANSACTION, message).notices);
         }
-        let message = "outside BEGIN, a local setting lasts only to the end of this request";
-        self.warning(tag, SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
     }
 
     pub(super) fn warning(&self, tag: &'static str, code: SqlState, message: &str) -> Outcome {

@@ -171,6 +171,10 @@ impl Scopes {
         Self { current, ends: None }
     }
 
+    pub fn has_local(&self) -> bool {
+        self.ends.as_ref().is_some_and(|ends| !Arc::ptr_eq(&ends.committed, &self.current))
+    }
+
     /// A local change ends with the transaction, however that ends.
     pub fn change(
         &mut self,

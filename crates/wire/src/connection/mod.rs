@@ -120,8 +120,8 @@ impl Connection {
         };
         // Inside a transaction, what the client has already sent may reach its COMMIT. Until a
         // result has left, running again can replace it.
-        let may_wait =
-            || self.session.status() == TransactionStatus::Open && input.ahead().next().is_some();
+        let is_open = kept_bytes.is_some() || self.session.status() == TransactionStatus::Open;
+        let may_wait = || is_open && input.ahead().next().is_some();
         is_full || (self.is_flush_due && !may_wait() && !extended::is_sync_next(input))
     }
 

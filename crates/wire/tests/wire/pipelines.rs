@@ -116,6 +116,17 @@ async fn a_repeat_with_fewer_statements_is_refused_at_its_commit() {
 }
 
 #[tokio::test]
+async fn a_request_id_that_ends_unused_draws_a_warning() {
+    let (_cluster, mut a, _) = with_table().await;
+    let set = "SELECT set_config('daybook.request_id', 'x', true)";
+    assert_eq!(a.run(set).sync().answer().await, "notice, [x], SELECT 1, ready I");
+    assert_eq!(
+        a.run(set).run("DELETE FROM t").sync().answer().await,
+        "[x], SELECT 1, DELETE 1, ready I"
+    );
+}
+
+#[tokio::test]
 async fn a_portal_gives_a_long_result_in_parts() {
     let (_cluster, mut a, _) = with_table().await;
     a.run("BEGIN")
