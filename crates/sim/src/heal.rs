@@ -2,51 +2,74 @@
 
 use std::time::Duration;
 
-use daybook_format::Position;
+use daybook_format::{Position, Time};
 use daybook_projection::State;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::workload::{Program, Statement, check_whole_state};
+use crate::workload::{Outcome, Program, check_whole_state};
 use crate::world::{Node, Weather, World};
 
 /// How long a healed quorum may take to commit again, refills and repairs included.
 const LOG_RECOVERY: Duration = Duration::from_secs(10);
 /// `A - w` in the catch-up bound, in entries a second. Tiny windows and files, the slowest
-/// simulated disk and the longest round trip set it, since applying takes no simulated time.
+/// simulated disk and the longest round trip set it.
 const CATCH_UP_RATE: f64 = 500.0;
 /// A damaged store is outside the bound: it must first be found and replaced.
 const REPAIR: Duration = Duration::from_secs(10);
+/// A projection is current if it has everything that committed this long ago.
+const CURRENT_WITHIN: Duration = Duration::from_millis(100);
+
+/// When one projection must be current.
+pub struct Deadline {
+    index: usize,
+    /// The commit point when it was set.
+    commit: Position,
+    from: Time,
+    bound: Duration,
+}
 
 impl World {
     /// Ends the faults, checks the catch-up bound, and then that every projection is whole.
     pub fn heal_and_check(&mut self) {
         self.heal();
-        let commit = self.checker.borrow().commit();
         self.start_load();
-        let committing =
-            self.run_until(LOG_RECOVERY, |world| world.checker.borrow().commit() > commit);
-        assert!(committing, "nothing committed within {LOG_RECOVERY:?} of healing");
-        self.check_catch_up();
-        self.loaded = false;
+        let (healed, commit) = (self.now, self.checker.borrow().commit());
+        // A delay has healed once the last message or disk job that it held up is through.
+        let mut deadlines = self.catch_up_deadlines(self.delays_end.max(healed), CATCH_UP_RATE);
+        while self.checker.borrow().commit() == commit {
+            let in_time = self.now.since(healed) < LOG_RECOVERY;
+            assert!(in_time, "nothing committed within {LOG_RECOVERY:?} of healing");
+            self.watch(&mut deadlines);
+        }
+        // A projection that had everything has only now something to follow.
+        deadlines.extend(self.catch_up_deadlines(self.now, CATCH_UP_RATE));
+        self.meet(deadlines);
+        self.check_whole();
+    }
+
+    /// Ends the load, and checks that every projection commits and holds the model's state.
+    pub fn check_whole(&mut self) {
+        (self.loaded, self.stream) = (false, None);
         let idle = |world: &Self| world.projections.iter().all(|node| node.requests() == 0);
         assert!(self.run_until(Duration::from_secs(60), idle), "a request never ended");
-        for index in 0..self.projections.len() {
+        for index in self.members() {
             self.check_works(index);
         }
     }
 
     fn heal(&mut self) {
-        self.note(|| "HEAL".to_owned());
         self.profile.faults.clear();
         self.profile.outage = Duration::ZERO;
-        self.network.cut.clear();
+        self.note(|| "HEAL".to_owned());
+        self.mend_network();
         self.network.weather = Weather { latency: self.network.weather.latency, ..Weather::CALM };
         for node in self.nodes() {
             self.mend_disk(node);
-            self.resume(node);
             self.machine(node).disk.disarm();
-            if matches!(node, Node::Log(index) if self.logs[index].handing_over || self.logs[index].replaced)
+            self.resume(node);
+            if let Node::Log(index) = node
+                && (self.logs[index].handing_over || self.logs[index].replaced)
             {
                 self.retire(node);
             }
@@ -57,14 +80,12 @@ impl World {
         let mut sound: Vec<_> = replicas.iter().filter(|&&index| self.is_sound(index)).collect();
         sound.shuffle(&mut self.rng);
         if let Some(core) = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7)) {
-            replicas
-                .iter()
-                .filter(|index| !core.contains(index))
-                .for_each(|&index| self.maroon(index));
+            let rest = replicas.iter().filter(|index| !core.contains(index));
+            rest.for_each(|&index| self.maroon(index));
         }
     }
 
-    fn is_sound(&self, index: usize) -> bool {
+    pub fn is_sound(&self, index: usize) -> bool {
         let confirmed = self.logs[index].replica.as_ref().is_some_and(|log| log.status().confirmed);
         confirmed && !self.is_unreliable(index)
     }
@@ -93,22 +114,39 @@ impl World {
         status.is_some_and(|status| status.state == State::Serving && status.replayed >= position)
     }
 
-    /// Each projection, `B` entries behind, is current within `1 s + B / (A - w)`.
-    pub fn check_catch_up(&mut self) {
-        let (started, commit) = (self.now, self.checker.borrow().commit());
-        let mut bounds: Vec<(Duration, usize)> = (self.projections.iter().zip(0..))
-            .map(|(node, index)| {
-                let replayed = node.projection().map(|projection| projection.status().replayed);
-                let behind = commit.since(replayed.unwrap_or_default());
-                let repair = if node.machine.damaged { REPAIR } else { Duration::ZERO };
-                (repair + Duration::from_secs_f64(1.0 + behind as f64 / CATCH_UP_RATE), index)
-            })
-            .collect();
-        bounds.sort();
-        for (bound, index) in bounds {
-            let left = bound.saturating_sub(self.now.since(started));
-            let current = self.run_until(left, |world| world.has_applied(index, commit));
-            assert!(current, "proj{} had not reached {commit} {bound:?} after healing", index + 1);
+    /// How many committed entries a projection lacks.
+    pub fn backlog(&self, index: usize) -> u64 {
+        let replayed = self.projections[index].projection().map(|it| it.view().tip().position);
+        self.checker.borrow().commit().since(replayed.unwrap_or_default())
+    }
+
+    /// Each projection, `B` entries behind, must be current within `1 s + B / (A - w)` of `from`.
+    /// `rate` is `A - w`.
+    pub fn catch_up_deadlines(&self, from: Time, rate: f64) -> Vec<Deadline> {
+        let commit = self.checker.borrow().commit();
+        let deadline = |index: usize| {
+            let repair = if self.projections[index].needs_repair { REPAIR } else { Duration::ZERO };
+            let bound = repair + Duration::from_secs_f64(1.0 + self.backlog(index) as f64 / rate);
+            Deadline { index, commit, from, bound }
+        };
+        self.members().into_iter().map(deadline).collect()
+    }
+
+    pub fn meet(&mut self, mut deadlines: Vec<Deadline>) {
+        while !deadlines.is_empty() {
+            self.watch(&mut deadlines);
+        }
+    }
+
+    /// Runs for a moment, drops the deadlines that are met, and asserts that none has passed.
+    fn watch(&mut self, deadlines: &mut Vec<Deadline>) {
+        self.run_for(Duration::from_millis(2));
+        let lately = Time(self.now.0.saturating_sub(CURRENT_WITHIN.as_micros() as u64));
+        let recent = self.checker.borrow().commit_at(lately);
+        deadlines.retain(|due| !self.has_applied(due.index, recent.max(due.commit)));
+        for Deadline { index, from, bound, .. } in deadlines {
+            let in_time = self.now.since(*from) < *bound;
+            assert!(in_time, "proj{} was not current {bound:?} after healing", *index + 1);
         }
     }
 
@@ -117,17 +155,17 @@ impl World {
         self.profile.wait_limit = REPAIR;
         // A damaged store may meet its damage now, and must then be mended.
         for _ in 0..if self.projections[index].machine.damaged { 3 } else { 1 } {
-            let before = self.checker.borrow().transactions.acknowledged;
-            self.transact(index, Program(vec![Statement::Put { row: 0, note: 0, open: true }]));
-            self.run_until(REPAIR * 2, |world| world.projections[index].requests() == 0);
+            let receipt = self.transact(index, Program::put(0, 0));
+            self.run_until(REPAIR * 2, |_| receipt.outcome().is_some());
             let view = self.projections[index].projection().map(|projection| projection.view());
-            let checker = self.checker.borrow();
-            if checker.transactions.acknowledged > before
-                && view.is_some_and(|view| check_whole_state(&view.latest(), &checker).is_ok())
+            let whole = |view: daybook_store::View| {
+                check_whole_state(&view.latest(), &self.checker.borrow()).is_ok()
+            };
+            if matches!(receipt.outcome(), Some(Outcome::Acknowledged(_)))
+                && view.is_some_and(whole)
             {
                 return;
             }
-            drop(checker);
             self.run_for(REPAIR);
         }
         panic!("proj{} cannot commit and read after healing", index + 1);

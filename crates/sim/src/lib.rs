@@ -6,6 +6,8 @@
 //! - `faults` breaks things, in a mix that `profile` draws for each seed.
 //! - `check` knows the right answers, and shares no code with the store.
 //! - `heal` ends each run by requiring progress from a healed majority.
+//! - `script` runs the named scenarios, under the same checks.
+//! - `planted` proves the checks, by having them catch known bugs.
 //!
 //! A broken promise is a panic, like a failed assertion in the code under test. [`run`] turns
 //! either into a violation.
@@ -14,10 +16,14 @@ mod campaign;
 mod check;
 mod faults;
 mod heal;
+mod planted;
 mod profile;
 mod run;
+mod script;
 mod workload;
 mod world;
 
 pub use campaign::campaign;
-pub use run::{Report, Tally, run};
+pub use planted::{Catch, PLANTED_BUGS, hunt, with_bug};
+pub use run::{RARE_PATHS, Report, Tally, run};
+pub use script::{SCENARIOS, run_script};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_store::Options;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -14,17 +15,28 @@ pub struct Profile {
     pub projections: u16,
     /// Whether files, windows and caches are so small that a short run reaches every bound.
     pub tiny: bool,
+    /// Whether the faults all aim at the log's elections, which are made ten times as quick.
+    pub stormy: bool,
     pub feed_from_leader: bool,
     pub freshness: Duration,
     pub rebuild_backlog: u64,
+    pub donor_bytes_per_second: u64,
     pub wait_limit: Duration,
     pub weather: Weather,
     /// The usual time of one disk job.
     pub disk_time: Duration,
+    /// The time that a projection takes to apply one entry.
+    pub apply_time: Duration,
+    /// How long a log replica lets inputs gather, to take them in one step.
+    pub step_gap: Duration,
+    /// One in this many of a replica's syncs is checked against its disk.
+    pub audit_every: u32,
     /// How many keys the clients share. Few keys make many conflicts.
     pub keys: u32,
     pub request_gap: Duration,
     pub moves_horizon: bool,
+    /// The most entries that a moving horizon leaves behind it.
+    pub retained: u64,
     /// The faults of this run, each with its weight.
     pub faults: Vec<(FaultKind, u32)>,
     pub fault_gap: Duration,
@@ -40,15 +52,21 @@ impl Profile {
             logs: 5,
             projections,
             tiny: false,
+            stormy: false,
             feed_from_leader: false,
             freshness: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
+            donor_bytes_per_second: 1 << 30,
             wait_limit: Duration::from_secs(5),
             weather: Weather::CALM,
             disk_time: Duration::from_micros(300),
-            keys: 1000,
+            apply_time: Duration::from_micros(3),
+            step_gap: Duration::from_micros(50),
+            audit_every: 512,
+            keys: 200,
             request_gap: Duration::from_millis(5),
             moves_horizon: false,
+            retained: 100,
             faults: Vec::new(),
             fault_gap: Duration::MAX,
             outage: Duration::ZERO,
@@ -56,40 +74,80 @@ impl Profile {
         }
     }
 
+    pub fn store_options(&self) -> Options {
+        if self.tiny { Options::tiny() } else { Options::default() }
+    }
+
     pub fn draw(rng: &mut impl Rng) -> Self {
+        let mixed = Self::mixed(rng);
+        if rng.random_bool(0.3) { mixed.into_storm(rng) } else { mixed }
+    }
+
+    fn mixed(rng: &mut impl Rng) -> Self {
         // Leaving most faults out of a run lets the others meet each other often.
-        let share = pick(rng, &[0.15, 0.3, 0.6, 1.0]);
-        let mut faults = Vec::new();
-        for &kind in FaultKind::ALL {
-            if rng.random_bool(share) {
-                faults.push((kind, pick(rng, &[1, 3, 10])));
-            }
-        }
+        let (share, tiny) = (pick(rng, &[0.15, 0.3, 0.6, 1.0]), rng.random_bool(0.9));
         Self {
             logs: pick(rng, &[1, 3, 3, 3, 5, 5, 5, 5]),
-            tiny: rng.random_bool(0.9),
+            tiny,
             feed_from_leader: rng.random_bool(0.1),
             freshness: millis(rng, &[1000, 2000, 10_000]),
             rebuild_backlog: pick(rng, &[20, 100, 1_000_000]),
+            donor_bytes_per_second: pick(rng, &[100_000, 1 << 30, 1 << 30]),
             wait_limit: millis(rng, &[200, 1000, 5000]),
             weather: Weather {
-                latency: Duration::from_micros(pick(rng, &[50, 500, 2000, 10_000])),
+                latency: micros(rng, &[50, 500, 2000, 10_000]),
                 loss: pick(rng, &[0.0, 0.0, 0.001, 0.02, 0.15]),
                 duplication: pick(rng, &[0.0, 0.0, 0.01, 0.1]),
                 straggling: pick(rng, &[0.0, 0.0, 0.005, 0.05]),
+                garbling: pick(rng, &[0.0, 0.0, 0.0, 0.02]),
                 in_order: rng.random_bool(0.6),
             },
-            disk_time: Duration::from_micros(pick(rng, &[100, 1000, 5000])),
+            disk_time: micros(rng, &[100, 1000, 5000]),
+            apply_time: micros(rng, &[0, 3, 100]),
+            step_gap: micros(rng, &[0, 100, 1000]),
+            audit_every: if tiny { pick(rng, &[4, 64, 64, 64]) } else { 512 },
             keys: pick(rng, &[3, 20, 200]),
             request_gap: millis(rng, &[2, 5, 10, 50]),
             moves_horizon: rng.random_bool(0.6),
-            faults,
+            faults: some_of(rng, FaultKind::ALL, share),
             fault_gap: millis(rng, &[40, 150, 400, 1000]),
             outage: millis(rng, &[100, 800, 3000]),
             duration: millis(rng, &[3000, 6000, 12_000]),
             ..Self::calm(pick(rng, &[1, 2, 2, 3, 3, 3, 4, 12]))
         }
     }
+
+    /// Many elections, among replicas that keep forgetting.
+    fn into_storm(self, rng: &mut impl Rng) -> Self {
+        use FaultKind::*;
+        let mut faults = some_of(rng, &[Kill, PowerLoss, Pause, HandOver, SlowDisk], 0.4);
+        faults.extend(some_of(rng, &[Isolate, Split, CutAtRandom, Clog, ClogAtRandom], 0.6));
+        faults.extend(some_of(rng, &[EmptyDisk, OldDisk, OlderDisk, Doubled], 0.6));
+        faults.push((Ambush, 10));
+        Self {
+            logs: pick(rng, &[3, 5]),
+            projections: pick(rng, &[1, 2]),
+            tiny: true,
+            stormy: true,
+            weather: Weather { latency: micros(rng, &[200, 2000]), ..self.weather },
+            disk_time: micros(rng, &[100, 1000]),
+            request_gap: millis(rng, &[2, 10, 50]),
+            faults,
+            fault_gap: millis(rng, &[10, 25, 60]),
+            outage: millis(rng, &[100, 300, 800]),
+            ..self
+        }
+    }
+}
+
+/// About a `share` of the kinds, each with a weight.
+fn some_of(rng: &mut impl Rng, kinds: &[FaultKind], share: f64) -> Vec<(FaultKind, u32)> {
+    let weigh = |&kind| rng.random_bool(share).then(|| (kind, pick(rng, &[1, 3, 10])));
+    kinds.iter().filter_map(weigh).collect()
+}
+
+fn micros(rng: &mut impl Rng, choices: &[u64]) -> Duration {
+    Duration::from_micros(pick(rng, choices))
 }
 
 pub fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {

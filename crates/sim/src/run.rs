@@ -9,6 +9,9 @@ use daybook_format::probe;
 use crate::profile::Profile;
 use crate::world::World;
 
+/// Every name that the log, the store and the projection pass to [`probe::reached`].
+pub const RARE_PATHS: &[&str] = &include!(concat!(env!("OUT_DIR"), "/rare_paths.rs"));
+
 #[derive(Clone, Debug)]
 pub struct Report {
     /// The same for the same seed and source, on any machine and in any build.
@@ -22,7 +25,7 @@ pub struct Report {
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     pub simulated: Duration,
-    /// Entries, answers and outcomes of transactions.
+    /// Entries, and how requests ended.
     pub work: BTreeMap<&'static str, u64>,
     pub faults: BTreeMap<&'static str, u64>,
     pub rare_paths: BTreeMap<&'static str, u64>,
@@ -39,14 +42,21 @@ impl Tally {
             counts.iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
         }
     }
+
+    pub fn never_reached(&self) -> Vec<&'static str> {
+        RARE_PATHS.iter().copied().filter(|path| !self.rare_paths.contains_key(path)).collect()
+    }
+
+    /// Takes over the counts that this thread's probes have made.
+    pub(crate) fn collect_probes(&mut self) {
+        self.add(&Self { rare_paths: probe::take_reached(), ..Self::default() });
+    }
 }
 
 /// Runs one seed: load and faults in a mix that it draws, then healing.
 pub fn run(seed: u64, verbose: bool) -> Report {
-    let mut world = World::new(seed, Profile::draw);
-    world.verbose = verbose;
-    world.note(|| format!("{:?}", world.profile));
-    observe(world, |world| {
+    observe(World::new(seed, Profile::draw, verbose), |world| {
+        world.start_all();
         world.start_load();
         world.start_faults();
         world.run_for(world.profile.duration);
@@ -59,15 +69,10 @@ pub(crate) fn observe(mut world: World, story: impl FnOnce(&mut World)) -> Repor
         let text = panic.downcast_ref::<String>().map(String::as_str);
         text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").to_owned()
     });
-    let checker = world.checker.borrow();
-    let work = BTreeMap::from([
-        ("entries", checker.commit().get()),
-        ("answers", checker.answers),
-        ("acknowledged", checker.transactions.acknowledged),
-        ("unknown", checker.transactions.unknown),
-        ("refused", checker.transactions.refused),
-    ]);
-    let (simulated, faults) = (Duration::from_micros(world.now.0), world.injected.clone());
-    let tally = Tally { simulated, work, faults, rare_paths: probe::take_reached() };
+    let (mut tally, checker) = (world.tally.clone(), world.checker.borrow());
+    tally.collect_probes();
+    tally.simulated = Duration::from_micros(world.now.0);
+    tally.work = checker.outcomes.clone();
+    tally.work.insert("entries", checker.commit().get());
     Report { trace: world.trace(), violation, tally }
 }

@@ -37,14 +37,22 @@ impl SimDisk {
 
     /// A separate, fully synced disk with the files as they read now: a backup taken with `cp`.
     pub fn copy(&self, seed: u64) -> Self {
+        Self::copied(seed, &self.0.lock().names, |contents| &contents.cached)
+    }
+
+    /// A separate disk with only what has been synced: the least that a power cut would leave.
+    pub fn copy_synced(&self, seed: u64) -> Self {
+        Self::copied(seed, &self.0.lock().durable_names, |contents| &contents.durable)
+    }
+
+    fn copied(seed: u64, names: &Names, bytes: fn(&contents::Contents) -> &Vec<u8>) -> Self {
         let copy = |inode: &Inode| {
             let mut contents = contents::Contents::default();
-            contents.cached.clone_from(&inode.lock().cached);
+            contents.cached.clone_from(bytes(&inode.lock()));
             contents.durable.clone_from(&contents.cached);
             Arc::new(Mutex::new(contents))
         };
-        let names = self.0.lock().names.clone();
-        Self::holding(seed, names.into_iter().map(|(name, inode)| (name, copy(&inode))).collect())
+        Self::holding(seed, names.iter().map(|(name, inode)| (name.clone(), copy(inode))).collect())
     }
 
     /// How many changing operations (all but opens, reads and listings) have been made.
@@ -89,6 +97,11 @@ impl SimDisk {
     /// reach the disk, however often the sync is repeated.
     pub fn fail_next_sync(&self) {
         self.0.lock().fail_next_sync = true;
+    }
+
+    /// Whether the next read fails. The data is unharmed, and a later read gets it.
+    pub fn fail_next_read(&self, fail: bool) {
+        self.0.lock().fail_next_read = fail;
     }
 
     pub fn spoil_next_write(&self, fault: WriteFault) {
@@ -188,6 +201,9 @@ impl File for SimFile {
         let mut state = self.disk.0.lock();
         state.check_alive(self.life)?;
         state.reads += 1;
+        if std::mem::take(&mut state.fail_next_read) {
+            return Err(io::Error::other("simulated read failure"));
+        }
         let contents = self.inode.lock();
         let bytes =
             contents.cached.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));

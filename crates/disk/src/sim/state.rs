@@ -34,7 +34,7 @@ impl NameChange {
 pub(super) struct State {
     pub rng: ChaCha8Rng,
     pub names: Names,
-    durable_names: Names,
+    pub durable_names: Names,
     unsynced: Vec<NameChange>,
     /// Rises with each restart. Files opened before it are dead.
     pub life: u64,
@@ -43,6 +43,7 @@ pub(super) struct State {
     pub crash_at: Option<u64>,
     pub crashed: bool,
     pub fail_next_sync: bool,
+    pub fail_next_read: bool,
     pub next_write_fault: Option<WriteFault>,
     pub capacity_bytes: Option<u64>,
 }
@@ -60,6 +61,7 @@ impl State {
             crash_at: None,
             crashed: false,
             fail_next_sync: false,
+            fail_next_read: false,
             next_write_fault: None,
             capacity_bytes: None,
         }

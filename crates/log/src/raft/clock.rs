@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use daybook_format::probe::planted;
 use daybook_format::{LogId, Now, Time, Timestamp};
 use smallvec::SmallVec;
 
@@ -36,6 +37,10 @@ impl Clock {
         let median = readings[(readings.len() - 1) / 2].0.saturating_add(now.time.0 as i64);
         let (low, high) =
             (median.saturating_sub(TOLERANCE_MICROS), median.saturating_add(TOLERANCE_MICROS));
-        Timestamp(now.wall.0.clamp(low, high))
+        if planted("leader-trusts-its-clock") {
+            now.wall
+        } else {
+            Timestamp(now.wall.0.clamp(low, high))
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_format::probe::reached;
+use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{Answer, Query};
 use daybook_format::{LogId, Position, Timestamp};
 use daybook_store::{Snapshot, View};
@@ -27,6 +27,14 @@ impl Projection {
     /// A snapshot to answer from. It stays exact for as long as it is held.
     pub async fn read(&self, at: ReadAt, wait_limit: Duration) -> Result<Snapshot, ReadError> {
         let mut waits = Waits::new(self, wait_limit);
+        let early = planted("horizon-checked-before-pin").then(|| self.view().horizon());
+        let retained = |view: View, requested| {
+            let horizon = early.unwrap_or(view.horizon());
+            if requested < horizon {
+                return Err(ReadError::BeforeHorizon { requested, horizon });
+            }
+            Ok(view.at(requested)?)
+        };
         match at {
             ReadAt::Fresh => Ok(waits.fresh(Position::ORIGIN).await?.latest()),
             ReadAt::AtLeast(floor) => Ok(waits.at_least(floor).await?.latest()),
@@ -66,14 +74,6 @@ impl Projection {
         let mut waits = Waits::new(self, longest);
         waits.reply(longest, |desk, by| desk.roll_call().wait(position, by)).await;
     }
-}
-
-fn retained(view: View, requested: Position) -> Result<Snapshot, ReadError> {
-    let horizon = view.horizon();
-    if requested < horizon {
-        return Err(ReadError::BeforeHorizon { requested, horizon });
-    }
-    Ok(view.at(requested)?)
 }
 
 /// A view with an entry later than `time`. Until then, more entries could still fall before it.

@@ -4,6 +4,7 @@
 //! replaying the log. A damaged one with no peer empties itself and replays from position 1.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
@@ -21,6 +22,11 @@ const STANDING_LIFE: Duration = Duration::from_millis(500);
 /// What a copy and a replay are assumed to achieve, at best, over an ordinary link.
 const COPY_BYTES_PER_SECOND: f64 = 100e6;
 const REPLAY_ENTRIES_PER_SECOND: u64 = 300_000;
+/// A copy that only saves time is judged after a tenth of that time, within these limits.
+/// The longer one leaves room in the catch-up bound's first second.
+const TRIAL: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(700);
+/// After a copy has proved slower than replaying, no other is tried for this long.
+const REPLAY_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Rebuild {
@@ -31,6 +37,9 @@ pub(super) struct Rebuild {
     /// How often each donor has let a copy down. The least tried goes first.
     failures: BTreeMap<ProjectionId, u32>,
     transfer: Option<Transfer>,
+    /// How long replaying would take to get as far as the transfer will.
+    replay_time: Duration,
+    replay_until: Time,
     /// Whether the files of unfinished copies have been removed.
     swept: bool,
 }
@@ -52,6 +61,11 @@ impl Rebuild {
             shared.feed.lock().suspended = true;
             shared.desk.lock().begin_repair();
         }
+        if self.is_slower_than_replay(now) {
+            reached("rebuild-slower-than-replay");
+            self.replay_until = now + REPLAY_FOR;
+            self.end_transfer(shared, true, effects);
+        }
         if self.transfer.is_some() {
             return self.advance(shared, Ok(()), effects);
         }
@@ -64,6 +78,9 @@ impl Rebuild {
             let sweep = serving && !std::mem::replace(&mut self.swept, true);
             return if sweep { shared.store.abandon_import() } else { Ok(()) };
         }
+        if self.damaged.is_none() && now < self.replay_until {
+            return Ok(());
+        }
         self.standings.retain(|_, (heard, _)| now.since(*heard) < STANDING_LIFE);
         if now.since(self.surveyed) >= SURVEY_EVERY {
             self.surveyed = now;
@@ -71,7 +88,10 @@ impl Rebuild {
             if let Some(donor) = self.choose_donor(shared, applied) {
                 reached("rebuild-begun");
                 shared.feed.lock().suspended = true;
-                self.transfer = Some(Transfer::new(donor, shared.desk.lock().number(), now));
+                let copy = shared.desk.lock().number();
+                self.transfer = Some(Transfer::new(donor, copy, applied, now));
+                let saved = self.standings[&donor].1.durable.since(applied);
+                self.replay_time = replay_time(shared, saved);
                 self.swept = false;
                 return self.advance(shared, Ok(()), effects);
             }
@@ -87,13 +107,22 @@ impl Rebuild {
         Ok(())
     }
 
+    /// Whether a copy that was chosen for its speed has turned out to be the slower way.
+    fn is_slower_than_replay(&self, now: Time) -> bool {
+        let Some(transfer) = self.transfer.as_ref().filter(|_| self.damaged.is_none()) else {
+            return false;
+        };
+        let spent = now.since(transfer.started);
+        let left = || self.progress(now).and_then(|progress| progress.time_left);
+        spent >= (self.replay_time / 10).clamp(*TRIAL.start(), *TRIAL.end())
+            && spent.max(left().unwrap_or_default()) > self.replay_time
+    }
+
     fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {
-        let measured = Some(shared.gauges.lock().apply_rate).filter(|&rate| rate > 0);
-        let replay_rate = measured.unwrap_or(u64::MAX).min(REPLAY_ENTRIES_PER_SECOND);
         let helps = |peer: &Standing| {
             let saved = peer.durable.since(applied);
-            let quicker =
-                peer.disk_bytes as f64 / COPY_BYTES_PER_SECOND < saved as f64 / replay_rate as f64;
+            let copy_seconds = peer.disk_bytes as f64 / COPY_BYTES_PER_SECOND;
+            let quicker = copy_seconds < replay_time(shared, saved).as_secs_f64();
             let worthwhile = quicker && saved >= shared.config.rebuild_backlog / 2;
             // Even a damaged store is not replaced by an earlier one.
             peer.durable >= applied && (worthwhile || self.damaged.is_some())
@@ -165,6 +194,8 @@ impl Rebuild {
                 *self.failures.entry(donor).or_default() += 1;
             }
         }
+        // The donor was in sight until now, so the wait for another starts afresh.
+        self.damaged = self.damaged.map(|_| shared.host.now());
         shared.feed.lock().suspended = self.damaged.is_some();
     }
 
@@ -180,4 +211,10 @@ impl Rebuild {
         self.damaged = None;
         Ok(())
     }
+}
+
+fn replay_time(shared: &Shared, entries: u64) -> Duration {
+    let measured = Some(shared.gauges.lock().apply_rate).filter(|&rate| rate > 0);
+    let rate = measured.unwrap_or(u64::MAX).min(REPLAY_ENTRIES_PER_SECOND);
+    Duration::from_micros(entries.saturating_mul(1_000_000) / rate)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Answer, Query};
-use daybook_format::{LogId, ProjectionId, Time};
+use daybook_format::{LogId, Position, ProjectionId, Time};
 use daybook_store::{Chunk, Importer, Progress, StoreError};
 
 use crate::desk::Reply;
@@ -21,8 +21,11 @@ const CHECKS_A_STEP: usize = 32;
 pub(super) struct Transfer {
     pub donor: ProjectionId,
     pub copy: u64,
-    started: Time,
+    pub started: Time,
+    /// What this projection has applied. Nothing earlier may replace it.
+    applied: Position,
     heard: Time,
+    advanced: Time,
     asked: Option<Time>,
     /// `None` until the manifest arrives.
     importer: Option<Importer>,
@@ -41,17 +44,19 @@ enum Check {
 pub(super) enum Outcome {
     Going,
     Complete(Box<Importer>),
-    /// This donor is silent, or has another history.
+    /// This donor is silent, is behind, or has another history.
     Failed,
 }
 
 impl Transfer {
-    pub fn new(donor: ProjectionId, copy: u64, now: Time) -> Self {
+    pub fn new(donor: ProjectionId, copy: u64, applied: Position, now: Time) -> Self {
         Self {
             donor,
             copy,
             started: now,
+            applied,
             heard: now,
+            advanced: now,
             asked: None,
             importer: None,
             missing_at_start: 0,
@@ -81,8 +86,17 @@ impl Transfer {
         effects: &mut Vec<Effect>,
     ) -> Result<Outcome, StoreError> {
         let (now, copy) = (shared.host.now(), self.copy);
+        // Time that this process spent paused, or on its own disk, is not the donor's silence.
+        let away = now.since(std::mem::replace(&mut self.advanced, now));
+        if away >= RESEND_AFTER {
+            self.heard = now.min(self.heard + away);
+        }
         if now.since(self.heard) >= DONOR_PATIENCE {
             reached("donor-silent");
+            return Ok(Outcome::Failed);
+        }
+        // A donor's disk may have been rolled back since it was chosen.
+        if self.importer.as_ref().is_some_and(|importer| importer.tip().position < self.applied) {
             return Ok(Outcome::Failed);
         }
         let due = self.asked.is_none_or(|asked| now.since(asked) >= RESEND_AFTER);
@@ -106,8 +120,6 @@ impl Transfer {
                 break;
             }
         }
-        // Time spent on our own disk is not the donor's silence.
-        self.heard = self.heard + shared.host.now().since(now);
         let passed = matches!(self.check, Check::Passed);
         let complete = self.importer.take_if(|importer| passed && importer.is_complete());
         Ok(complete.map_or(Outcome::Going, |importer| Outcome::Complete(Box::new(importer))))

@@ -1,26 +1,35 @@
 //! Committed history never changes, and nothing commits before a majority has synced it.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use daybook_format::{Hash, LogId, Position, Tip};
-use daybook_log::Replica;
+use daybook_disk::SimDisk;
+use daybook_format::protocol::{Answer, FromLog, Stretch};
+use daybook_format::{Hash, Header, LogId, Position, Timestamp, Tip};
+use daybook_log::{LogReader, Replica};
 use sha2::{Digest, Sha256};
 
 pub struct CommittedLog {
+    logs: u8,
     /// The hash at each committed position, from the origin.
     hashes: Vec<Hash>,
-    /// Every entry that any replica has held, by its chain hash, with the hash before it.
-    /// Never iterated.
-    held: HashMap<Hash, (Hash, Vec<u8>)>,
-    /// The furthest that each replica has ever synced.
-    synced: Vec<Position>,
+    /// Every entry that any replica has held, by its chain hash. Never iterated.
+    held: HashMap<Hash, Held>,
+    /// The latest time in any of them.
+    pub latest_time: Timestamp,
+}
+
+struct Held {
+    before: Hash,
+    bytes: Vec<u8>,
+    /// One bit for each replica that has ever synced this very entry.
+    synced_by: u16,
 }
 
 impl CommittedLog {
     pub fn new(logs: u8) -> Self {
-        // Every disk is created holding the first entry.
-        let synced = vec![Position::new(1); usize::from(logs)];
-        Self { hashes: vec![Hash([0; 32])], held: HashMap::new(), synced }
+        let hashes = vec![Hash([0; 32])];
+        Self { logs, hashes, held: HashMap::new(), latest_time: Timestamp::default() }
     }
 
     pub fn commit(&self) -> Tip {
@@ -28,53 +37,101 @@ impl CommittedLog {
         Tip { position: Position::new(position as u64), hash: self.hashes[position] }
     }
 
+    /// The bytes of every committed entry, in order.
+    pub fn entries(&self) -> impl Iterator<Item = &[u8]> {
+        self.hashes[1..].iter().map(|hash| &self.held[hash].bytes[..])
+    }
+
     /// Asserts that `tip` is a point of the committed history.
     pub fn expect(&self, tip: Tip, whose: impl Fn() -> String) {
-        let Some(hash) = self.hashes.get(tip.position.get() as usize) else {
-            panic!("{} is {}, past commit point {}", whose(), tip.position, self.commit().position)
+        let Tip { position, hash } = tip;
+        let Some(committed) = self.hashes.get(position.get() as usize) else {
+            panic!("{} is {position}, past commit point {}", whose(), self.commit().position)
         };
-        assert!(
-            *hash == tip.hash,
-            "{} differs from committed history at {}",
-            whose(),
-            tip.position
-        );
+        assert!(*committed == hash, "{} differs from committed history at {position}", whose());
+    }
+
+    /// Asserts that a stretch holds exactly the committed entries between its ends.
+    pub fn expect_stretch(&self, stretch: &Stretch, whose: impl Fn() -> String) {
+        self.expect(stretch.before, &whose);
+        self.expect(stretch.after, &whose);
+        let between =
+            stretch.before.position.get() as usize + 1..=stretch.after.position.get() as usize;
+        let committed = self.hashes[between].iter().map(|hash| Ok(&self.held[hash].bytes[..]));
+        assert!(stretch.entries.entries().eq(committed), "{} has the wrong entries", whose());
+    }
+
+    /// Asserts that a replica tells a projection only about what has committed.
+    pub fn expect_message(&self, from: LogId, message: &FromLog) {
+        match message {
+            FromLog::Feed { stretch, .. }
+            | FromLog::Answer { answer: Answer::Entries(stretch), .. } => {
+                self.expect_stretch(stretch, || format!("what {from} sent a projection"));
+            }
+            FromLog::Commit { commit, .. } => self.expect(*commit, || format!("{from}'s answer")),
+            _ => {}
+        }
     }
 
     /// Returns the entries that this replica is the first to call committed.
     pub fn observe(&mut self, id: LogId, replica: &Replica) -> Vec<Vec<u8>> {
         self.learn_entries(replica);
-        self.synced[id.index()] = self.synced[id.index()].max(replica.durable().position);
-        let (known, mut tip, mut fresh) = (self.commit(), replica.commit(), Vec::new());
-        if tip.position > known.position {
-            let holders = self.synced.iter().filter(|&&synced| synced >= tip.position).count();
-            let enough = holders > self.synced.len() / 2;
-            assert!(enough, "{id} committed {} with only {holders} replicas synced", tip.position);
+        let (mut synced, bit) = (replica.durable().hash, 1 << id.0);
+        while let Some(held) = self.held.get_mut(&synced).filter(|held| held.synced_by & bit == 0) {
+            held.synced_by |= bit;
+            synced = held.before;
         }
+        let (known, mut tip, mut fresh) = (self.commit(), replica.commit(), Vec::new());
         while tip.position > known.position {
-            let (before, bytes) = self.held.get(&tip.hash).expect("a committed entry was held");
-            fresh.push((tip.hash, bytes.clone()));
-            tip = Tip { position: tip.position.previous(), hash: *before };
+            let held = self.held.get(&tip.hash).expect("a committed entry was held");
+            let (holders, position) = (held.synced_by.count_ones(), tip.position);
+            // Every disk is created holding the first entry.
+            let enough = holders > u32::from(self.logs) / 2 || position.get() == 1;
+            assert!(enough, "{id} committed {position} with only {holders} replicas synced");
+            fresh.push((tip.hash, held.bytes.clone()));
+            tip = Tip { position: position.previous(), hash: held.before };
         }
         self.expect(tip, || format!("{id}'s committed log"));
         self.hashes.extend(fresh.iter().rev().map(|(hash, _)| *hash));
         fresh.into_iter().rev().map(|(_, bytes)| bytes).collect()
     }
 
-    /// Records the entries that a leader has just made, working back to one already seen.
-    fn learn_entries(&mut self, replica: &Replica) {
-        let mut tip = replica.last();
+    /// Records the entries that a leader has just made, and recomputes their chain.
+    fn learn_entries(&mut self, replica: &Replica) -> Option<()> {
+        let (last, mut stride) = (replica.last(), 1);
+        let mut tip = last;
         while tip.position > Position::ORIGIN && !self.held.contains_key(&tip.hash) {
+            let earlier = Position::new(tip.position.get().saturating_sub(stride));
             // What a damaged replica cannot read, it did not make just now.
-            let Ok(stretch) = replica.entries(tip.position.previous(), tip.position) else {
-                return;
-            };
-            let bytes = stretch.entries.entries().next().and_then(Result::ok).expect("one entry");
-            let leaf = Sha256::digest([&[0], bytes].concat());
-            let hash = Sha256::digest([&stretch.before.hash.0[..], &leaf].concat());
-            assert!(hash[..] == tip.hash.0, "the chain is wrong at {}", tip.position);
-            self.held.insert(tip.hash, (stretch.before.hash, bytes.to_vec()));
-            tip = stretch.before;
+            tip = replica.entries(earlier, earlier).ok()?.after;
+            stride = if tip.position > self.commit().position { stride * 2 } else { 1 };
+            stride = stride.min(tip.position.since(self.commit().position)).max(1);
         }
+        while tip.position < last.position {
+            for bytes in replica.entries(tip.position, last.position).ok()?.entries.entries() {
+                let bytes = bytes.expect("a replica's own entries decode");
+                let leaf = Sha256::digest([&[0], bytes].concat());
+                let hash = Hash(Sha256::digest([&tip.hash.0[..], &leaf].concat()).into());
+                let (header, _) = Header::decode(bytes).expect("an entry has a header");
+                self.latest_time = self.latest_time.max(header.time);
+                let held = || Held { before: tip.hash, bytes: bytes.to_vec(), synced_by: 0 };
+                self.held.entry(hash).or_insert_with(held);
+                tip = Tip { position: tip.position.next(), hash };
+            }
+        }
+        assert!(tip == last, "the chain is wrong at or before {}", last.position);
+        Some(())
     }
+}
+
+/// Asserts that what a replica calls synced would survive the worst power cut, now.
+pub fn expect_on_disk(id: LogId, claimed: Tip, disk: &SimDisk) {
+    let position = claimed.position;
+    let found = LogReader::open(Arc::new(disk.copy_synced(0)))
+        .and_then(|survivor| survivor.entries(position.previous(), position))
+        .map(|stretch| stretch.after);
+    assert!(
+        found.as_ref().is_ok_and(|&found| found == claimed),
+        "{id} calls entry {position} synced, but a power cut would leave {found:?}"
+    );
 }

@@ -1,37 +1,49 @@
 //! The right answers, and the checks against them. One checker to a file.
 
+mod clocks;
+mod leaders;
 mod log;
 mod model;
 mod projections;
 mod transactions;
 
-use daybook_format::{Entry, Kind, LogId, Position};
+use std::collections::BTreeMap;
+
+use daybook_format::{Entry, Kind, LogId, Position, Time, Timestamp};
 use daybook_log::Replica;
 use daybook_projection::Status;
 
 use crate::profile::Profile;
+pub use log::expect_on_disk;
 pub use model::{Model, Row};
 
 pub struct Checker {
     pub log: log::CommittedLog,
+    leaders: leaders::Leaders,
+    clocks: clocks::Clocks,
     pub model: Model,
     pub transactions: transactions::Transactions,
     pub projections: projections::Projections,
     /// A horizon that a client has been told is in force on every projection.
     pub horizon_everywhere: Position,
-    /// How many reads were answered and checked.
-    pub answers: u64,
+    /// How many requests ended in each way.
+    pub outcomes: BTreeMap<&'static str, u64>,
+    /// When each position committed, from position 1.
+    committed_at: Vec<Time>,
 }
 
 impl Checker {
     pub fn new(profile: &Profile) -> Self {
         Self {
             log: log::CommittedLog::new(profile.logs),
+            leaders: leaders::Leaders::default(),
+            clocks: clocks::Clocks::new(profile.logs),
             model: Model::default(),
             transactions: transactions::Transactions::default(),
-            projections: projections::Projections::new(profile.projections),
+            projections: projections::Projections::default(),
             horizon_everywhere: Position::ORIGIN,
-            answers: 0,
+            outcomes: BTreeMap::new(),
+            committed_at: Vec::new(),
         }
     }
 
@@ -39,15 +51,30 @@ impl Checker {
         self.log.commit().position
     }
 
+    /// What the commit point was at an earlier time.
+    pub fn commit_at(&self, time: Time) -> Position {
+        Position::new(self.committed_at.partition_point(|&at| at <= time) as u64)
+    }
+
     /// Call after each step of a replica, before anything that it sent arrives.
-    pub fn observe_replica(&mut self, id: LogId, replica: &Replica) {
+    /// `wall` is what its clock shows.
+    pub fn observe_replica(
+        &mut self,
+        id: LogId,
+        replica: &Replica,
+        status: &daybook_log::Status,
+        (now, wall): (Time, Timestamp),
+    ) {
         for bytes in self.log.observe(id, replica) {
             let entry = Entry::decode(&bytes).expect("a committed entry decodes");
             if matches!(entry.header.kind, Kind::Transaction { .. }) {
                 self.transactions.committed(&entry, &self.model);
             }
             self.model.apply(&entry);
+            self.committed_at.push(now);
         }
+        self.leaders.observe(id, replica, status);
+        self.clocks.observe(id, now, wall, self.log.latest_time);
     }
 
     /// Call after each step of a projection.

@@ -70,6 +70,11 @@ impl Model {
         changed.collect()
     }
 
+    /// The last position whose time is not after `time`.
+    pub fn position_at(&self, time: Timestamp) -> Position {
+        Position::new(self.stamps.partition_point(|stamp| stamp.0 <= time) as u64)
+    }
+
     pub fn horizon(&self, at: Position) -> Position {
         self.get(key::HORIZON, at).and_then(|row| key::horizon_from(&row.value)).unwrap_or_default()
     }

@@ -1,6 +1,8 @@
 //! A projection's visible and durable positions are committed, have the log's hash, and never
 //! move backward.
 
+use std::collections::BTreeMap;
+
 use daybook_format::Position;
 use daybook_projection::{State, Status};
 
@@ -13,38 +15,45 @@ struct Seen {
     durable: Position,
     /// Its disk has been given wrong bytes at some time.
     damaged: bool,
+    /// Its disk holds a history that is not the log's.
+    foreign: bool,
 }
 
-pub struct Projections(Vec<Seen>);
+#[derive(Default)]
+pub struct Projections(BTreeMap<usize, Seen>);
 
 impl Projections {
-    pub fn new(projections: u16) -> Self {
-        Self(vec![Seen::default(); usize::from(projections)])
-    }
-
     pub fn disk_replaced(&mut self, index: usize) {
-        self.0[index].durable = Position::ORIGIN;
+        let seen = self.0.entry(index).or_default();
+        (seen.durable, seen.foreign) = (Position::ORIGIN, false);
     }
 
     pub fn damage(&mut self, index: usize) {
-        self.0[index].damaged = true;
+        self.0.entry(index).or_default().damaged = true;
+    }
+
+    /// From now until its disk is replaced, it must show nothing, and may stop.
+    pub fn expect_refusal(&mut self, index: usize) {
+        self.0.entry(index).or_default().foreign = true;
     }
 
     pub fn was_damaged(&self, index: usize) -> bool {
-        self.0[index].damaged
+        self.0.get(&index).is_some_and(|seen| seen.damaged)
     }
 
     pub fn observe(&mut self, index: usize, status: &Status, log: &CommittedLog) {
-        let (seen, name) = (&mut self.0[index], index + 1);
+        let (seen, name) = (self.0.entry(index).or_default(), index + 1);
+        if seen.foreign {
+            return assert!(status.applied.is_none(), "proj{name} serves another history");
+        }
         if let State::Failed(failure) = &status.state {
             panic!("proj{name} stopped: {failure}");
         }
         log.expect(status.durable, || format!("proj{name}'s durable position"));
         let (old, new) = (seen.durable, status.durable.position);
-        assert!(
-            old <= new || seen.damaged,
-            "proj{name}'s durable position fell from {old} to {new}"
-        );
+        // A damaged store with no donor starts again from nothing.
+        let emptied = seen.damaged && new == Position::ORIGIN;
+        assert!(old <= new || emptied, "proj{name}'s durable position fell from {old} to {new}");
         seen.durable = new;
         if let Some(applied) = status.applied {
             log.expect(applied, || format!("proj{name}'s applied position"));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use daybook_format::{Entry, KeyRange, Op, Position};
 use daybook_store::StoreError;
 
-use super::Model;
+use super::{Model, Row};
 use crate::workload::{Outputs, Pairs, Program, Tables};
 
 struct Record {
@@ -21,9 +21,6 @@ struct Record {
 #[derive(Default)]
 pub struct Transactions {
     records: Vec<Record>,
-    pub acknowledged: u64,
-    pub unknown: u64,
-    pub refused: u64,
 }
 
 impl Transactions {
@@ -52,8 +49,7 @@ impl Transactions {
         record.committed = Some((position, outputs));
     }
 
-    pub fn told_committed(&mut self, number: usize, position: Position, outputs: &Outputs) {
-        self.acknowledged += 1;
+    pub fn told_committed(&self, number: usize, position: Position, outputs: &Outputs) {
         let Some((truly, expected)) = &self.records[number].committed else {
             panic!("transaction {number} was acknowledged at {position}, but has not committed")
         };
@@ -61,13 +57,25 @@ impl Transactions {
         assert_eq!(expected, outputs, "transaction {number} at {position} was given wrong results");
     }
 
-    pub fn told_held(&mut self, number: usize, at: Position, outputs: &Outputs, model: &Model) {
-        self.told_not_written(number);
-        let Record { program, began, .. } = &self.records[number];
-        assert!(at >= *began, "transaction {number} began after {began}, but was answered at {at}");
-        let (expected, writes) = run_alone(program, model, at);
+    pub fn told_held(&self, number: usize, at: Position, outputs: &Outputs, model: &Model) {
+        let writes = self.shown(number, &self.records[number].program, at, outputs, model);
         assert!(writes.is_empty(), "transaction {number} should have written at {at}");
+    }
+
+    /// The client was told that `part` of its transaction gives `outputs` at position `at`.
+    pub fn shown(
+        &self,
+        number: usize,
+        part: &Program,
+        at: Position,
+        outputs: &Outputs,
+        model: &Model,
+    ) -> Writes {
+        let began = self.records[number].began;
+        assert!(at >= began, "transaction {number} began after {began}, but was answered at {at}");
+        let (expected, writes) = run_alone(part, model, at);
         assert_eq!(&expected, outputs, "transaction {number} was given wrong results at {at}");
+        writes
     }
 
     pub fn told_not_written(&mut self, number: usize) {
@@ -111,6 +119,10 @@ impl Tables for Alone<'_> {
         let mut rows: BTreeMap<_, _> = stored.map(|row| (row.key, Some(row.value))).collect();
         rows.extend(self.changed.clone().into_iter().filter(|(key, _)| range.contains(key)));
         Ok(rows.into_iter().filter_map(|(key, value)| Some((key, value?))).collect())
+    }
+
+    fn history(&mut self, range: &KeyRange) -> Result<Vec<Row>, StoreError> {
+        Ok(self.model.history(range, self.model.horizon(self.at), self.at))
     }
 
     fn write(

@@ -2,11 +2,16 @@
 
 use daybook_format::{KeyRange, Position, Space, Step, key, row};
 use daybook_store::StoreError;
-use rand::Rng;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::check::Row;
 
 pub const ROWS: Space = Space(10);
 /// Keyed by group and then by claimant, like an index.
 pub const CLAIMS: Space = Space(11);
+/// Holds values that do not compress, and may be larger than a tiny message, block or file.
+const DOCUMENTS: Space = Space(12);
 const MAX_COUNT: i64 = 40;
 
 /// What the client is shown.
@@ -18,6 +23,7 @@ pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 pub trait Tables {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
     fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError>;
+    fn history(&mut self, range: &KeyRange) -> Result<Vec<Row>, StoreError>;
     /// `old` is what was just read there.
     fn write(
         &mut self,
@@ -60,6 +66,14 @@ pub enum Statement {
         to: u32,
     },
     Delete(u32),
+    /// Shows the counts of a few neighbouring rows.
+    Scan(u32),
+    /// Shows the positions of a row's retained versions.
+    History(u32),
+    Document {
+        number: u32,
+        bytes: usize,
+    },
     /// Joins a group that has room, or else removes its first member. Phantoms would overfill it.
     Claim {
         group: u8,
@@ -74,7 +88,21 @@ pub fn row_key(row: u32) -> Vec<u8> {
     [ROWS.prefix(), row.to_be_bytes()].concat()
 }
 
+/// The note in a value of [`ROWS`].
+pub fn note_of(value: &[u8]) -> i64 {
+    Record::from(value).note
+}
+
+/// The value that [`Program::put`] writes.
+pub fn value_with(note: u32) -> Vec<u8> {
+    Record { count: 0, note: note.into(), open: true }.encode()
+}
+
 impl Program {
+    pub fn put(row: u32, note: u32) -> Self {
+        Self(vec![Statement::Put { row, note, open: true }])
+    }
+
     pub fn draw(rng: &mut impl Rng, keys: u32) -> Self {
         let length = [1, 1, 1, 2, 2, 3, 8][rng.random_range(0..7)];
         Self((0..length).map(|_| Statement::draw(rng, keys)).collect())
@@ -92,7 +120,10 @@ impl Statement {
         let (row, other, note) =
             (rng.random_range(0..keys), rng.random_range(0..keys), rng.random());
         match rng.random_range(0..200) {
-            0..25 => Self::Get(row),
+            0..14 => Self::Get(row),
+            14..19 => Self::Scan(row),
+            19..24 => Self::History(row),
+            24 => Self::Document { number: row % 2, bytes: rng.random_range(0..5000) },
             25..70 => Self::Put { row, note, open: rng.random_bool(0.8) },
             70..130 => Self::Bump { row, note },
             130..145 => Self::Add { from: row, to: other },
@@ -127,6 +158,21 @@ impl Statement {
                 let old = tables.get(&row_key(row))?;
                 outputs.push(count(&old));
                 old.map_or(Ok(()), |old| tables.write(&row_key(row), Some(&old), None))?;
+            }
+            Self::Scan(first) => {
+                let range = KeyRange { start: row_key(first), end: row_key(first + 3) };
+                outputs.extend(tables.scan(&range)?.into_iter().map(|row| count(&Some(row.1))));
+            }
+            Self::History(row) => {
+                let versions = tables.history(&KeyRange::single(&row_key(row)))?;
+                outputs.extend(versions.iter().map(|version| version.position.get() as i64));
+            }
+            Self::Document { number, bytes } => {
+                let key = [&DOCUMENTS.prefix()[..], &number.to_be_bytes()].concat();
+                let mut text = vec![0; bytes];
+                ChaCha8Rng::seed_from_u64(number.into()).fill_bytes(&mut text);
+                let old = tables.get(&key)?;
+                tables.write(&key, old.as_deref(), Some(text))?;
             }
             Self::Claim { group, claimant } => outputs.push(claim(tables, group, claimant)?),
             Self::AdvanceHorizon(to) => {

@@ -4,21 +4,48 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use daybook_format::protocol::{Answer, Query};
 use daybook_format::{KeyRange, Position, Timestamp};
 use daybook_projection::{Projection, ReadAt, ReadError};
 use daybook_store::{Cursor, Reader, Snapshot, StoreError, VersionRef};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::program::{ROWS, row_key};
+use super::program::{ROWS, note_of, row_key};
+use super::{Outcome, Receipt};
 use crate::check::{Checker, Row};
-use crate::profile::up_to;
-use crate::world::{EPOCH, Pauser, World};
+use crate::profile::{pick, up_to};
+use crate::world::{EPOCH, Surroundings, World};
+
+/// In a larger table, random reads keep to this many rows.
+const WIDEST_READ: u32 = 200;
+
+#[derive(Clone, Debug)]
+pub enum Question {
+    Row(u32),
+    Scan(KeyRange),
+    /// A scan in several parts, as a parallel query makes.
+    SplitScan(KeyRange),
+    History(KeyRange),
+    /// From a random retained position.
+    Diff(KeyRange),
+}
+
+/// When a query stands still, holding its snapshot, so that merges and cleanup pass it.
+#[derive(Clone, Copy)]
+pub enum Pace {
+    Random,
+    /// Step 0 is before its cursor opens, and step `n` is after `n` rows.
+    PauseAt {
+        step: usize,
+        pause: Duration,
+    },
+}
 
 impl World {
-    pub(super) fn random_read(&mut self, index: usize) {
+    pub(super) fn random_read(&mut self, index: usize) -> Receipt {
         let commit = self.checker.borrow().commit().get();
-        let reach = if self.rng.random() { 8 } else { commit };
+        let reach = pick(&mut self.rng, &[8, self.profile.retained, commit]);
         let position =
             Position::new(self.rng.random_range(commit.saturating_sub(reach)..commit + 3));
         let at = match self.rng.random_range(0..10) {
@@ -30,57 +57,116 @@ impl World {
                 ReadAt::AsOfTime(Timestamp(EPOCH.0 + self.now.0 as i64 - ago))
             }
         };
-        self.read(index, at);
+        let first = self.rng.random_range(0..self.profile.keys);
+        let rows = |count| KeyRange { start: row_key(first), end: row_key(first + count) };
+        let range = match self.rng.random_range(0..4) {
+            0 => KeyRange::single(&row_key(first)),
+            1 => rows(5),
+            _ if self.profile.keys > WIDEST_READ => rows(WIDEST_READ),
+            2 => ROWS.range(),
+            _ => KeyRange::all(),
+        };
+        let question = match self.rng.random_range(0..8) {
+            0 => Question::Scan(range),
+            1 => Question::SplitScan(range),
+            2 => Question::History(range),
+            3 => Question::Diff(range),
+            _ => Question::Row(first),
+        };
+        self.read(index, at, question, Pace::Random)
     }
 
-    pub fn read(&mut self, index: usize, at: ReadAt) {
-        let began = self.checker.borrow().commit();
-        let horizon_in_force = self.checker.borrow().horizon_everywhere;
-        let mut auditor = Auditor {
+    pub fn read(&mut self, index: usize, at: ReadAt, question: Question, pace: Pace) -> Receipt {
+        let auditor = Auditor {
             at,
-            began,
-            horizon_in_force,
+            question,
+            pace,
+            wait_limit: self.profile.wait_limit,
+            began: self.checker.borrow().commit(),
+            horizon_in_force: self.checker.borrow().horizon_everywhere,
             checker: self.checker.clone(),
             rng: ChaCha8Rng::seed_from_u64(self.rng.random()),
-            keys: self.profile.keys,
         };
-        let wait_limit = self.profile.wait_limit;
-        self.spawn(index, |projection, pauser| async move {
-            let answered = match projection.read(at, wait_limit).await {
-                Ok(snapshot) => auditor.examine(&snapshot, &pauser).await.map_err(ReadError::from),
-                Err(refusal) => Err(refusal),
+        let receipt = Receipt::default();
+        let own = receipt.clone();
+        self.spawn(index, |projection, around| auditor.run(projection, around, own));
+        receipt
+    }
+
+    /// Fetches raw entries through a projection, as `daybook.log` does.
+    pub(super) fn read_entries(&mut self, index: usize) {
+        let (checker, limit) = (self.checker.clone(), self.profile.wait_limit);
+        let after = Position::new(self.rng.random_range(0..=checker.borrow().commit().get()));
+        let last = after.plus(self.rng.random_range(1..40));
+        self.spawn(index, |projection, around| async move {
+            let stopwatch = around.stopwatch();
+            let answer = projection.ask_log(Query::Entries { after, last }, limit).await;
+            stopwatch.expect_at_most(limit);
+            let checker = &mut *checker.borrow_mut();
+            let outcome = match answer {
+                Ok(Answer::Entries(stretch)) => {
+                    checker.log.expect_stretch(&stretch, || "a read of the log".to_owned());
+                    let (from, to) = (stretch.before.position, stretch.after.position);
+                    let asked = from == after && after < to && to <= last;
+                    assert!(asked, "asked for entries {after}..{last}, and got {from}..{to}");
+                    Outcome::Answered(None)
+                }
+                Ok(other) => panic!("asked for entries, and got {other:?}"),
+                Err(refusal) => Outcome::refused(&projection, &refusal, checker),
             };
-            answered.unwrap_or_else(|refusal| auditor.check_refusal(&projection, &refusal));
+            Receipt::default().settle(outcome, checker);
         });
     }
 }
 
 struct Auditor {
     at: ReadAt,
+    question: Question,
+    pace: Pace,
+    wait_limit: Duration,
     /// The commit point when the read began.
     began: Position,
     horizon_in_force: Position,
     checker: Rc<RefCell<Checker>>,
     rng: ChaCha8Rng,
-    keys: u32,
 }
 
 impl Auditor {
-    fn check_refusal(&self, projection: &Projection, refusal: &ReadError) {
-        let checker = self.checker.borrow();
-        match *refusal {
-            ReadError::BeyondCommit { requested, .. } => {
-                assert!(requested > self.began, "committed position {requested} was refused");
+    async fn run(mut self, projection: Projection, around: Surroundings, receipt: Receipt) {
+        let stopwatch = around.stopwatch();
+        let snapshot = projection.read(self.at, self.wait_limit).await;
+        stopwatch.expect_at_most(self.wait_limit);
+        let answer = match snapshot {
+            Ok(snapshot) => self.examine(&snapshot, &around).await.map_err(ReadError::from),
+            Err(refusal) => Err(refusal),
+        };
+        let checker = &mut *self.checker.borrow_mut();
+        let outcome = answer.map(Outcome::Answered).unwrap_or_else(|refusal| {
+            let is_right = self.is_right_refusal(&refusal, checker);
+            assert!(is_right, "{:?}, begun at {}, was refused: {refusal}", self.at, self.began);
+            Outcome::refused(&projection, &refusal, checker)
+        });
+        if outcome == Outcome::WaitLimit {
+            stopwatch.expect_at_least(self.wait_limit, outcome.name());
+        }
+        receipt.settle(outcome, checker);
+    }
+
+    fn is_right_refusal(&self, refusal: &ReadError, checker: &Checker) -> bool {
+        let horizon = checker.model.horizon(checker.commit());
+        match (refusal, self.at) {
+            (ReadError::BeyondCommit { .. }, ReadAt::AsOf(asked) | ReadAt::AtLeast(asked)) => {
+                asked > self.began
             }
-            ReadError::BeforeHorizon { requested, .. } => {
-                let horizon = checker.model.horizon(checker.commit());
-                assert!(requested < horizon, "retained position {requested} was refused");
+            (ReadError::BeforeHorizon { .. }, ReadAt::AsOf(asked)) => asked < horizon,
+            (ReadError::BeforeHorizon { .. }, ReadAt::AsOfTime(time)) => {
+                checker.model.position_at(time) < horizon
             }
-            ReadError::FutureTime { requested, .. } => {
-                let passed = checker.model.stamps[..self.began.get() as usize].last();
-                assert!(passed.is_none_or(|last| last.0 <= requested), "a past time was refused");
+            (ReadError::FutureTime { .. }, ReadAt::AsOfTime(time)) => {
+                checker.model.position_at(time) >= self.began
             }
-            _ => excuse(projection, refusal, &checker),
+            (ReadError::WaitLimit { .. } | ReadError::Failed(_) | ReadError::Store(_), _) => true,
+            _ => false,
         }
     }
 
@@ -93,8 +179,7 @@ impl Auditor {
             ReadAt::AtLeast(token) => position >= token,
             ReadAt::AsOf(asked) => position == asked,
             ReadAt::AsOfTime(time) => {
-                let before = checker.model.stamps.partition_point(|stamp| stamp.0 <= time);
-                position.get() == before as u64 && before < checker.model.stamps.len()
+                position == checker.model.position_at(time) && position < checker.commit()
             }
         };
         assert!(right, "{at:?}, begun at {}, was answered at {position}", self.began);
@@ -103,76 +188,71 @@ impl Auditor {
         assert!(position >= horizon, "position {position} was answered below horizon {horizon}");
     }
 
-    async fn examine(&mut self, snapshot: &Snapshot, pauser: &Pauser) -> Result<(), StoreError> {
+    async fn examine(
+        &mut self,
+        snapshot: &Snapshot,
+        around: &Surroundings,
+    ) -> Result<Option<i64>, StoreError> {
         self.check_position(snapshot);
+        self.dawdle(around, 0).await;
         let (at, horizon) = (snapshot.position(), snapshot.horizon());
-        self.dawdle(pauser, 0.1).await;
-        let first = self.rng.random_range(0..self.keys);
-        let range = match self.rng.random_range(0..4) {
-            0 => KeyRange::single(&row_key(first)),
-            1 => KeyRange { start: row_key(first), end: row_key(first + 5) },
-            2 => ROWS.range(),
-            _ => KeyRange::all(),
-        };
         let from = Position::new(self.rng.random_range(horizon.get()..=at.get()));
-        let (kind, checker) = (self.rng.random_range(0..8), self.checker.clone());
-        if kind >= 4 {
-            return self.look_up(snapshot, &row_key(first));
-        }
-        let (mut cursor, expected) = {
-            let model = &checker.borrow().model;
-            match kind {
-                0..2 => (snapshot.scan(&range)?, model.scan(&range, at)),
-                2 => (snapshot.history(&range)?, model.history(&range, horizon, at)),
-                _ => (snapshot.diff(&range, from, at)?, model.diff(&range, from, at)),
+        let (cursors, expected) = {
+            let model = &self.checker.borrow().model;
+            match &self.question {
+                Question::Row(row) => return self.look_up(snapshot, &row_key(*row)),
+                Question::Scan(range) => (vec![snapshot.scan(range)], model.scan(range, at)),
+                Question::SplitScan(range) => {
+                    let parts = snapshot.split(range, 4)?;
+                    (parts.iter().map(|part| snapshot.scan(part)).collect(), model.scan(range, at))
+                }
+                Question::History(range) => {
+                    (vec![snapshot.history(range)], model.history(range, horizon, at))
+                }
+                Question::Diff(range) => {
+                    (vec![snapshot.diff(range, from, at)], model.diff(range, from, at))
+                }
             }
         };
         let mut rows = Vec::new();
-        while let Some(found) = cursor.next()?.map(row) {
-            rows.push(found);
-            self.dawdle(pauser, 0.01).await;
+        for cursor in cursors {
+            let mut cursor = cursor?;
+            while let Some(found) = cursor.next()?.map(row) {
+                rows.push(found);
+                self.dawdle(around, rows.len()).await;
+            }
         }
+        let question = &self.question;
         assert!(
             rows == expected,
-            "read {kind} of {range:?} at {at} gave {rows:?}, not {expected:?}"
+            "a wrong answer at {at}: {question:?} gave {rows:?}, not {expected:?}"
         );
-        checker.borrow_mut().answers += 1;
-        Ok(())
+        Ok(None)
     }
 
-    fn look_up(&self, snapshot: &Snapshot, key: &[u8]) -> Result<(), StoreError> {
-        let (mut checker, at) = (self.checker.borrow_mut(), snapshot.position());
+    fn look_up(&self, snapshot: &Snapshot, key: &[u8]) -> Result<Option<i64>, StoreError> {
+        let (model, at) = (&self.checker.borrow().model, snapshot.position());
         let found = snapshot.get(key)?;
         let found =
             found.map(|v| row(VersionRef { key, position: v.position, op: v.op, value: &v.value }));
-        assert_eq!(found.as_ref(), checker.model.get(key, at), "a wrong row at {at}");
-        if let Some(Row { position, .. }) = found {
-            let stamp = snapshot.stamp(position)?;
-            let expected = &checker.model.stamps[position.get() as usize - 1];
-            assert_eq!(&(stamp.time, stamp.actor, stamp.reason), expected, "a wrong stamp");
-        }
-        checker.answers += 1;
-        Ok(())
+        assert_eq!(found.as_ref(), model.get(key, at), "a wrong row at {at}");
+        let Some(Row { position, value, .. }) = found else { return Ok(None) };
+        let stamp = snapshot.stamp(position)?;
+        let expected = &model.stamps[position.get() as usize - 1];
+        assert_eq!(&(stamp.time, stamp.actor, stamp.reason), expected, "a wrong stamp");
+        Ok(Some(note_of(&value)))
     }
 
-    /// Sometimes holds the snapshot for long enough that merges and cleanup pass it.
-    async fn dawdle(&mut self, pauser: &Pauser, chance: f64) {
-        if self.rng.random_bool(chance) {
-            pauser.pause(up_to(&mut self.rng, Duration::from_millis(600))).await;
+    async fn dawdle(&mut self, around: &Surroundings, steps_done: usize) {
+        let chance = if steps_done == 0 { 0.1 } else { 0.01 };
+        match self.pace {
+            Pace::PauseAt { step, pause } if step == steps_done => around.pause(pause).await,
+            Pace::Random if self.rng.random_bool(chance) => {
+                around.pause(up_to(&mut self.rng, Duration::from_millis(600))).await;
+            }
+            _ => {}
         }
     }
-}
-
-/// Asserts that a refusal that says nothing about positions had a cause.
-pub(super) fn excuse(projection: &Projection, refusal: &ReadError, checker: &Checker) {
-    let excused = match refusal {
-        ReadError::WaitLimit { .. } | ReadError::Failed(_) => true,
-        ReadError::Store(StoreError::Damaged { .. }) => {
-            checker.projections.was_damaged(projection.config().id.index())
-        }
-        _ => false,
-    };
-    assert!(excused, "a request was refused without cause: {refusal}");
 }
 
 fn row(version: VersionRef<'_>) -> Row {
@@ -180,14 +260,16 @@ fn row(version: VersionRef<'_>) -> Row {
     Row { key: key.to_vec(), position, op, value: value.to_vec() }
 }
 
+pub(super) fn all_rows(mut cursor: Box<dyn Cursor>) -> Result<Vec<Row>, StoreError> {
+    std::iter::from_fn(|| cursor.next().map(|found| found.map(row)).transpose()).collect()
+}
+
 /// Compares everything that a snapshot retains with the model.
 pub fn check_whole_state(snapshot: &Snapshot, checker: &Checker) -> Result<(), StoreError> {
-    let all = |mut cursor: Box<dyn Cursor>| -> Result<Vec<Row>, StoreError> {
-        std::iter::from_fn(|| cursor.next().map(|found| found.map(row)).transpose()).collect()
-    };
-    let (range, at) = (KeyRange::all(), snapshot.position());
-    assert!(all(snapshot.scan(&range)?)? == checker.model.scan(&range, at), "wrong rows at {at}");
-    let expected = checker.model.history(&range, checker.model.horizon(at), at);
-    assert!(all(snapshot.history(&range)?)? == expected, "a wrong history at {at}");
+    let (range, at, model) = (KeyRange::all(), snapshot.position(), &checker.model);
+    checker.log.expect(snapshot.view().tip(), || "a store's position".to_owned());
+    assert!(all_rows(snapshot.scan(&range)?)? == model.scan(&range, at), "wrong rows at {at}");
+    let expected = model.history(&range, model.horizon(at), at);
+    assert!(all_rows(snapshot.history(&range)?)? == expected, "a wrong history at {at}");
     Ok(())
 }

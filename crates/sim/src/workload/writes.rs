@@ -1,6 +1,7 @@
 //! A client's transaction, run through a projection's production retry loop.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use daybook_format::{KeyRange, Label, Position, Step};
@@ -8,67 +9,108 @@ use daybook_projection::{CommitError, Finish, Projection, ReadError, Transaction
 use daybook_store::{Reader, StoreError};
 use rand::Rng;
 
-use super::reads::excuse;
-use super::{Outputs, Pairs, Program, Statement, Tables};
-use crate::check::Checker;
+use super::reads::all_rows;
+use super::{Outcome, Outputs, Pairs, Program, Receipt, Statement, Tables};
+use crate::check::{Checker, Row};
 use crate::profile::up_to;
-use crate::world::{Pauser, World};
+use crate::world::{Stopwatch, Surroundings, World};
+
+/// How a client behaves around its statements.
+#[derive(Clone, Copy, Default)]
+pub struct Manner {
+    /// It is shown the results of this many statements before it sends the rest, as after `BEGIN`.
+    shown_early: usize,
+    begins_fresh: bool,
+    /// A position that it has seen elsewhere.
+    token: Position,
+    /// The time between its statements and its commit.
+    thinking: Duration,
+}
 
 impl World {
-    pub fn transact(&mut self, index: usize, program: Program) {
-        let checker = self.checker.clone();
+    pub(super) fn random_transaction(&mut self, index: usize) {
+        let program = Program::draw(&mut self.rng, self.profile.keys);
+        let mut manner = Manner::default();
+        if self.rng.random_bool(0.2) {
+            manner.shown_early = self.rng.random_range(1..=program.0.len());
+            manner.begins_fresh = self.rng.random_bool(0.3);
+        }
+        if self.rng.random_bool(0.1) {
+            manner.token = self.checker.borrow().commit();
+        }
+        if self.rng.random_bool(0.05) {
+            manner.thinking = up_to(&mut self.rng, Duration::from_millis(500));
+        }
+        self.transact_as(index, program, manner);
+    }
+
+    pub fn transact(&mut self, index: usize, program: Program) -> Receipt {
+        self.transact_as(index, program, Manner::default())
+    }
+
+    fn transact_as(&mut self, index: usize, program: Program, manner: Manner) -> Receipt {
+        let (checker, receipt) = (self.checker.clone(), Receipt::default());
         let began = checker.borrow().commit();
-        let slow = !self.profile.faults.is_empty() && self.rng.random_bool(0.05);
-        let client = Client {
-            number: checker.borrow_mut().transactions.begin(program.clone(), began),
-            program,
-            wait_limit: self.profile.wait_limit,
-            thinking: slow.then(|| up_to(&mut self.rng, Duration::from_millis(500))),
-        };
-        self.spawn(index, |projection, pauser| async move {
-            client.run(&projection, &pauser, &checker).await;
-        });
+        let number = checker.borrow_mut().transactions.begin(program.clone(), began);
+        let wait_limit = self.profile.wait_limit;
+        let client = Client { number, program, manner, wait_limit, checker };
+        let own = receipt.clone();
+        self.spawn(index, |projection, around| client.run(projection, around, own));
+        receipt
     }
 }
 
 struct Client {
     number: usize,
     program: Program,
+    manner: Manner,
     wait_limit: Duration,
-    /// The time between its statements and its commit.
-    thinking: Option<Duration>,
+    checker: Rc<RefCell<Checker>>,
 }
 
 impl Client {
-    async fn run(&self, projection: &Projection, pauser: &Pauser, checker: &RefCell<Checker>) {
-        let outcome = self.commit(projection, pauser).await;
-        self.report(projection, &outcome, &mut checker.borrow_mut());
-        if let (Ok((Finish::Committed(position), _)), [Statement::AdvanceHorizon(to)]) =
+    async fn run(self, projection: Projection, around: Surroundings, receipt: Receipt) {
+        let stopwatch = around.stopwatch();
+        let result = self.commit(&projection, &around).await;
+        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking);
+        let outcome = self.check(&projection, result, &stopwatch);
+        if let (Outcome::Acknowledged(position), [Statement::AdvanceHorizon(to)]) =
             (outcome, &self.program.0[..])
         {
             projection.await_everywhere(position).await;
-            let everywhere = &mut checker.borrow_mut().horizon_everywhere;
+            let everywhere = &mut self.checker.borrow_mut().horizon_everywhere;
             *everywhere = (*to).max(*everywhere);
         }
+        receipt.settle(outcome, &mut self.checker.borrow_mut());
     }
 
     async fn commit(
         &self,
         projection: &Projection,
-        pauser: &Pauser,
+        around: &Surroundings,
     ) -> Result<(Finish, Outputs), CommitError> {
         let (request_id, reason) = (self.number.to_string(), "because".repeat(self.number % 3));
-        let label = Label {
-            actor: ["ann", "bo"][self.number % 2],
-            request_id: &request_id,
-            reason: &reason,
-        };
-        let (mut attempts, mut thinking) = (projection.attempts(self.wait_limit), self.thinking);
+        let actor = ["ann", "bo"][self.number % 2];
+        let label = Label { actor, request_id: &request_id, reason: &reason };
+        let Manner { shown_early, begins_fresh, token, mut thinking } = self.manner;
+        let (early, late) = self.program.0.split_at(shown_early);
+        let (early, late) = (Program(early.to_vec()), Program(late.to_vec()));
+        let mut attempts = projection.attempts(self.wait_limit);
         loop {
-            let mut run = attempts.begin(Position::ORIGIN).await?;
-            let outputs = self.program.run(&mut run).map_err(ReadError::from)?;
-            if let Some(thinking) = thinking.take() {
-                pauser.pause(thinking).await;
+            let mut run = match begins_fresh {
+                true => attempts.begin_fresh(token).await?,
+                false => attempts.begin(token).await?,
+            };
+            assert!(run.position() >= token, "a transaction ran before its token, {token}");
+            let mut outputs = early.run(&mut run).map_err(ReadError::from)?;
+            if shown_early > 0 {
+                let Some(at) = attempts.confirm(&run).await? else { continue };
+                let checker = self.checker.borrow();
+                checker.transactions.shown(self.number, &early, at, &outputs, &checker.model);
+            }
+            outputs.extend(late.run(&mut run).map_err(ReadError::from)?);
+            if !thinking.is_zero() {
+                around.pause(std::mem::take(&mut thinking)).await;
             }
             match attempts.finish(&run, label).await? {
                 Finish::RunAgain => {}
@@ -77,29 +119,43 @@ impl Client {
         }
     }
 
-    fn report(
+    fn check(
         &self,
         projection: &Projection,
-        outcome: &Result<(Finish, Outputs), CommitError>,
-        checker: &mut Checker,
-    ) {
-        if let Err(CommitError::NotWritten(error)) = outcome {
-            excuse(projection, error, checker);
-        }
-        let Checker { transactions, model, .. } = checker;
-        match outcome {
+        result: Result<(Finish, Outputs), CommitError>,
+        stopwatch: &Stopwatch,
+    ) -> Outcome {
+        let checker = &mut *self.checker.borrow_mut();
+        let outcome = match result {
             Ok((Finish::Committed(at), shown)) => {
-                transactions.told_committed(self.number, *at, shown)
+                checker.transactions.told_committed(self.number, at, &shown);
+                return Outcome::Acknowledged(at);
             }
-            Ok((Finish::Held(at), shown)) => transactions.told_held(self.number, *at, shown, model),
+            Ok((Finish::Held(at), shown)) => {
+                checker.transactions.told_held(self.number, at, &shown, &checker.model);
+                Outcome::Unchanged
+            }
             Ok((Finish::RunAgain, _)) => unreachable!("the loop goes on"),
-            Err(CommitError::Unknown) => transactions.unknown += 1,
-            Err(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
-            Err(_) => {
-                transactions.refused += 1;
-                transactions.told_not_written(self.number);
+            Err(CommitError::Unknown) => {
+                // A lost leader or link is only a pause. Skipping entries is the one other cause.
+                if !stopwatch.saw_rebuild() {
+                    stopwatch.expect_at_least(self.wait_limit, Outcome::Unknown.name());
+                }
+                return Outcome::Unknown;
             }
+            Err(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
+            Err(CommitError::Conflict { .. }) => Outcome::Conflict,
+            Err(CommitError::NotWritten(error)) => Outcome::refused(projection, &error, checker),
+        };
+        match outcome {
+            Outcome::Conflict | Outcome::WaitLimit => {
+                stopwatch.expect_at_least(self.wait_limit, outcome.name());
+            }
+            Outcome::Unchanged | Outcome::Unable => {}
+            _ => panic!("a transaction at the newest position was {}", outcome.name()),
         }
+        checker.transactions.told_not_written(self.number);
+        outcome
     }
 }
 
@@ -109,11 +165,12 @@ impl Tables for Transaction {
     }
 
     fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
-        let (mut cursor, mut rows) = (Reader::scan(self, range)?, Vec::new());
-        while let Some(row) = cursor.next()? {
-            rows.push((row.key.to_vec(), row.value.to_vec()));
-        }
-        Ok(rows)
+        let rows = all_rows(Reader::scan(self, range)?)?;
+        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
+    }
+
+    fn history(&mut self, range: &KeyRange) -> Result<Vec<Row>, StoreError> {
+        all_rows(Reader::history(self, range)?)
     }
 
     fn write(

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
-use daybook_format::{Body, ClusterId, LogId};
-use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Sizes, TICK};
+use daybook_format::protocol::{Answer, FromLog};
+use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
+use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Sizes, Status, TICK};
 use rand::Rng;
 
 use super::{EPOCH, Machine, Node, Work, World};
-use crate::profile::Profile;
+use crate::check::expect_on_disk;
+use crate::profile::{Profile, up_to};
 
 const CLUSTER: ClusterId = ClusterId(*b"a simulated book");
 
@@ -19,8 +21,14 @@ pub struct LogNode {
     pub marker: SimDisk,
     boot: u128,
     pub replica: Option<Replica>,
+    inbox: Vec<Input>,
+    /// The last committed entry that its disk has been known to hold.
+    pub owed: Position,
+    pub commit_when_elected: Position,
     /// Its disk was replaced by an old or empty one, and it has not been confirmed since.
     pub forgetful: bool,
+    /// Its last incarnation, and whether the process that it replaced has been named since.
+    incarnation: Option<(Incarnation, bool)>,
     /// It was told to hand over, and will not lead again until it restarts.
     pub handing_over: bool,
     /// Its replacement has started. It may still run, but not for long.
@@ -28,7 +36,12 @@ pub struct LogNode {
 }
 
 fn sizes(profile: &Profile) -> Sizes {
-    if profile.tiny { Sizes::tiny() } else { Sizes::default() }
+    match (profile.tiny, profile.stormy) {
+        // A backlog then takes several round trips, between which a leader can be lost.
+        (_, true) => Sizes { message_bytes: 512, follower_window_bytes: 512, ..Sizes::tiny() },
+        (true, _) => Sizes::tiny(),
+        _ => Sizes::default(),
+    }
 }
 
 impl LogNode {
@@ -41,7 +54,11 @@ impl LogNode {
             marker,
             boot: rng.random(),
             replica: None,
+            inbox: Vec::new(),
+            owed: Position::ORIGIN,
+            commit_when_elected: Position::ORIGIN,
             forgetful: false,
+            incarnation: None,
             handing_over: false,
             replaced: false,
         }
@@ -49,11 +66,12 @@ impl LogNode {
 
     /// A machine as `init` leaves it.
     pub fn create(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
-        let node = Self::blank(rng, profile, id);
+        let mut node = Self::blank(rng, profile, id);
         let replicas = usize::from(profile.logs);
         let genesis = Genesis { cluster: CLUSTER, replicas, time: EPOCH, body: Body::EMPTY };
         daybook_log::create(Arc::new(node.machine.disk.clone()), genesis, sizes(profile))
             .expect("a new disk takes a log");
+        node.machine.backups.push(node.machine.disk.copy(0));
         node
     }
 
@@ -84,6 +102,9 @@ impl World {
         if self.profile.tiny {
             (config.timing.scrub_pause, config.timing.scrub_rest) = (TICK * 2, TICK * 100);
         }
+        if self.profile.stormy {
+            (config.timing.heartbeat, config.timing.election) = (TICK, TICK * 6);
+        }
         let (data, marker) = (Arc::new(log.machine.disk.clone()), Arc::new(log.marker.clone()));
         let replica = Replica::open(config, data, marker, log.machine.clocks(self.now));
         log.replica = Some(replica.map_err(|error| error.to_string())?);
@@ -94,6 +115,7 @@ impl World {
         let log = &mut self.logs[index];
         let (id, was_running) = (log.id, log.replica.take().is_some());
         log.handing_over = false;
+        log.inbox.clear();
         if power_lost {
             return log.reboot();
         }
@@ -113,39 +135,52 @@ impl World {
         match work {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
-                self.step_log(index, None);
+                self.step_log(index);
             }
-            Work::Log(input) => self.step_log(index, Some(input)),
+            Work::LogStep => self.step_log(index),
+            Work::Log(input) => {
+                self.note(|| format!("{node:?} <- {:.400}", format!("{input:?}")));
+                self.logs[index].inbox.push(input);
+                if self.profile.step_gap.is_zero() {
+                    self.step_log(index);
+                } else if self.logs[index].inbox.len() == 1 {
+                    let gap = up_to(&mut self.rng, self.profile.step_gap);
+                    self.schedule_own(node, gap, Work::LogStep);
+                }
+            }
             Work::LogJob(job) => {
-                let (done, delay) = (Input::Done(job.run()), self.disk_time(node) / 8);
+                let done = Input::Done(self.in_background(node, || job.run()));
+                let delay = self.disk_time(node) / 8;
                 self.schedule_own(node, delay, Work::Log(done));
             }
             _ => unreachable!("a projection's work reached a log replica"),
         }
     }
 
-    pub fn step_log(&mut self, index: usize, input: Option<Input>) {
-        let (node, mut effects) = (Node::Log(index), Vec::new());
-        if let Some(input) = &input {
-            self.note(|| format!("{node:?} <- {:.300}", format!("{input:?}")));
-        }
-        let log = &mut self.logs[index];
+    fn step_log(&mut self, index: usize) {
+        let (node, log, mut effects) = (Node::Log(index), &mut self.logs[index], Vec::new());
         let Some(replica) = &mut log.replica else { return };
-        if let Err(error) = replica.step(log.machine.clocks(self.now), input, &mut effects) {
-            return self.died(node, &error.to_string());
+        let (from, before, clocks) = (log.id, replica.status(), log.machine.clocks(self.now));
+        if let Err(error) = replica.step(clocks, log.inbox.drain(..), &mut effects) {
+            return self.died(node, &error.to_string(), before.role == Role::Mending);
         }
         if log.machine.disk.has_crashed() {
             return;
         }
-        let from = log.id;
-        self.checker.borrow_mut().observe_replica(from, replica);
-        log.forgetful = log.forgetful && !replica.status().confirmed;
+        let after = replica.status();
+        self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
+        self.check_memory(index, &before, &after);
+        self.note_who_is_reliable(index, &after);
         for effect in effects {
             match effect {
                 Effect::SendPeer { to, message } => {
                     self.send_to_log(node, to, || Input::Peer { from, message: message.clone() });
                 }
-                Effect::SendClient { to: ClientId(to), message } => {
+                Effect::SendClient { to: ClientId(to), mut message } => {
+                    self.checker.borrow().log.expect_message(from, &message);
+                    if self.rng.random_bool(self.network.weather.garbling) {
+                        garble(&mut message);
+                    }
                     let input = || daybook_projection::Input::FromLog(from, message.clone());
                     self.send(node, Node::Projection(to as usize), || Work::Projection(input()));
                 }
@@ -153,6 +188,43 @@ impl World {
                     let delay = self.disk_time(node);
                     self.schedule_own(node, delay, Work::LogJob(job));
                 }
+            }
+        }
+        self.spring_ambush(index, &before, &after);
+    }
+
+    /// A replica counts only while it has the committed entries that it once had, and what it
+    /// calls synced is on its disk.
+    fn check_memory(&mut self, index: usize, before: &Status, after: &Status) {
+        let log = &mut self.logs[index];
+        let (id, owed) = (log.id, log.owed);
+        assert!(!after.confirmed || after.durable >= owed, "{id} counts, but has forgotten {owed}");
+        log.owed = owed.max(after.commit.min(after.durable));
+        // A restarted process is the most likely to mistake the system's cache for the disk.
+        let is_due = after.counters.syncs == 0 && after.term != before.term
+            || after.durable > before.durable && self.rng.random_ratio(1, self.profile.audit_every);
+        if let Some(replica) = log.replica.as_ref().filter(|_| is_due && !log.machine.damaged) {
+            let claimed = replica.durable();
+            self.unprobed(|world| expect_on_disk(id, claimed, &world.logs[index].machine.disk));
+        }
+    }
+
+    /// A replica is reliable again once confirmed. But if the process that it replaced is then
+    /// named in its place, it lacks what that one acknowledges, like any old disk.
+    fn note_who_is_reliable(&mut self, witness: usize, status: &Status) {
+        let log = &mut self.logs[witness];
+        if status.incarnation.is_some() && log.incarnation.map(|it| it.0) != status.incarnation {
+            log.incarnation = status.incarnation.map(|incarnation| (incarnation, false));
+        }
+        log.forgetful &= !status.confirmed || log.incarnation.is_some_and(|it| it.1);
+        for successor in usize::from(self.profile.logs)..self.logs.len() {
+            let LogNode { id, incarnation, .. } = self.logs[successor];
+            if let (Some((incarnation, false)), Some(log)) =
+                (incarnation, &self.logs[witness].replica)
+                && log.has_retired(id, incarnation)
+            {
+                let displaced = &mut self.logs[successor];
+                (displaced.incarnation, displaced.forgetful) = (Some((incarnation, true)), true);
             }
         }
     }
@@ -164,5 +236,16 @@ impl World {
                 self.send(from, Node::Log(index), || Work::Log(input()));
             }
         }
+    }
+}
+
+/// Spoils the hash that a projection must check: a feed's, or the one for a donor's manifest.
+fn garble(message: &mut FromLog) {
+    match message {
+        FromLog::Feed { stretch, .. } => stretch.after.hash.0[0] ^= 1,
+        FromLog::Answer { answer: Answer::Entries(stretch), .. } if stretch.entries.is_empty() => {
+            stretch.after.hash.0[0] ^= 1;
+        }
+        _ => {}
     }
 }

@@ -18,8 +18,11 @@ pub struct Machine {
     /// While the process is paused, the work that has piled up.
     pub held: Option<Vec<Work>>,
     pub disk_time: Duration,
-    /// A fault has been aimed at this process's disk, so it may stop with an I/O error.
-    pub may_fail: bool,
+    /// Copies of the disk, from earlier times.
+    pub backups: Vec<SimDisk>,
+    pub full: bool,
+    /// Whether reads in the background fail now and then.
+    pub flaky: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
     /// Whether the coming crash of the disk takes the power with it.
@@ -37,7 +40,9 @@ impl Machine {
             life: 0,
             held: None,
             disk_time,
-            may_fail: false,
+            backups: Vec::new(),
+            full: false,
+            flaky: false,
             damaged: false,
             crash_cuts_power: false,
             kept_down: false,

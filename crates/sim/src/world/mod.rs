@@ -13,18 +13,23 @@ use std::time::Duration;
 
 use daybook_format::{LogId, ProjectionId, Time};
 use daybook_projection as projection;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::check::Checker;
-use crate::faults::Undo;
+use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
+use crate::run::Tally;
+use crate::workload::Stream;
 pub use logs::LogNode;
 pub use machine::{EPOCH, Machine};
-pub use network::{Network, Weather};
+pub use network::{Network, Route, Weather};
 pub use projections::ProjectionNode;
-pub use tasks::Pauser;
+pub use tasks::{Stopwatch, Surroundings};
+
+/// How a simulated disk words the failures that may stop a node.
+const DISK_FAILURES: [&str; 2] = ["simulated sync failure", "simulated read failure"];
 
 /// A machine. Log machines past the cluster's size are replacements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +42,12 @@ pub enum Node {
 pub enum Work {
     Tick,
     Log(daybook_log::Input),
+    /// Takes the inputs that have gathered.
+    LogStep,
     LogJob(daybook_log::Job),
     Projection(projection::Input),
+    /// Takes the first input that waits.
+    ProjectionStep,
     Peer(projection::PeerInput),
     Flush,
     Merge,
@@ -56,7 +65,9 @@ pub enum Event {
     },
     Start(Node),
     Request,
+    Stream,
     Fault,
+    Strike(FaultKind, Node),
     Undo(Undo),
 }
 
@@ -70,10 +81,13 @@ pub struct World {
     pub checker: Rc<RefCell<Checker>>,
     /// Whether clients keep making requests.
     pub loaded: bool,
-    /// How often each fault was injected.
-    pub injected: BTreeMap<&'static str, u64>,
+    pub stream: Option<Stream>,
+    pub ambushes: Vec<Ambush>,
+    /// When the last job of a slowed disk will have ended, and the last straggler have arrived.
+    pub delays_end: Time,
+    pub tally: Tally,
     /// Whether to print each event.
-    pub verbose: bool,
+    verbose: bool,
     /// The second part of a key keeps simultaneous events in order.
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
@@ -81,22 +95,25 @@ pub struct World {
 }
 
 impl World {
-    /// A new cluster with every node started, and no load or faults yet.
-    pub fn new(seed: u64, profile: impl FnOnce(&mut ChaCha8Rng) -> Profile) -> Self {
+    /// A new cluster with no node started yet.
+    pub fn new(seed: u64, profile: impl FnOnce(&mut ChaCha8Rng) -> Profile, verbose: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let profile = profile(&mut rng);
         let logs = (0..profile.logs).map(|id| LogNode::create(&mut rng, &profile, LogId(id)));
         let logs = logs.collect();
         let projections = (0..profile.projections)
             .map(|id| ProjectionNode::new(&mut rng, &profile, ProjectionId(id)));
-        let mut world = Self {
+        let world = Self {
             projections: projections.collect(),
             network: Network::new(profile.weather),
             checker: Rc::new(RefCell::new(Checker::new(&profile))),
             now: Time::default(),
             loaded: false,
-            injected: BTreeMap::new(),
-            verbose: false,
+            stream: None,
+            ambushes: Vec::new(),
+            delays_end: Time::default(),
+            tally: Tally::default(),
+            verbose,
             events: BTreeMap::new(),
             scheduled: 0,
             trace: Xxh3Default::new(),
@@ -104,8 +121,12 @@ impl World {
             profile,
             rng,
         };
-        world.nodes().into_iter().for_each(|node| world.start(node));
+        world.note(|| format!("{:?}", world.profile));
         world
+    }
+
+    pub fn start_all(&mut self) {
+        self.nodes().into_iter().for_each(|node| self.start(node));
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -151,14 +172,54 @@ impl World {
 
     fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
         for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to)) {
-            let event = Event::Work { node: to, life: None, work: work() };
-            self.schedule(arrival.since(self.now), event);
+            if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
+                kept.push(work());
+            } else {
+                if arrival.since(self.now) > self.network.weather.latency * 2 {
+                    self.delays_end = self.delays_end.max(arrival);
+                }
+                let event = Event::Work { node: to, life: None, work: work() };
+                self.schedule(arrival.since(self.now), event);
+            }
         }
+    }
+
+    /// Opens a route again, and delivers what a clog had kept.
+    pub fn mend_route(&mut self, route: Route) {
+        self.network.cut.remove(&route);
+        for work in self.network.clogged.remove(&route).unwrap_or_default() {
+            self.schedule(Duration::ZERO, Event::Work { node: route.1, life: None, work });
+        }
+    }
+
+    pub fn mend_network(&mut self) {
+        let routes = self.network.cut.iter().chain(self.network.clogged.keys());
+        routes.copied().collect::<Vec<_>>().into_iter().for_each(|route| self.mend_route(route));
+    }
+
+    /// Runs a checker's own reading of files, which must not count as reaching rare paths.
+    fn unprobed(&mut self, check: impl FnOnce(&Self)) {
+        self.tally.collect_probes();
+        check(self);
+        daybook_format::probe::take_reached();
+    }
+
+    /// Does some background work, whose first read may fail if the disk is flaky.
+    fn in_background<T>(&mut self, node: Node, work: impl FnOnce() -> T) -> T {
+        let fail = self.machine(node).flaky && self.rng.random_bool(0.3);
+        self.machine(node).disk.fail_next_read(fail);
+        let result = work();
+        self.machine(node).disk.fail_next_read(false);
+        result
     }
 
     fn disk_time(&mut self, node: Node) -> Duration {
         let usual = self.machine(node).disk_time;
-        usual / 2 + up_to(&mut self.rng, usual)
+        let time = usual / 2 + up_to(&mut self.rng, usual);
+        if usual > self.profile.disk_time {
+            self.delays_end = self.delays_end.max(self.now + time);
+        }
+        time
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -192,7 +253,9 @@ impl World {
             }
             Event::Start(node) => self.start(node),
             Event::Request => self.next_request(),
+            Event::Stream => self.continue_stream(),
             Event::Fault => self.next_fault(),
+            Event::Strike(kind, node) => self.strike(kind, node),
             Event::Undo(undo) => self.undo(undo),
         }
     }
@@ -241,7 +304,7 @@ impl World {
         };
         match started {
             Ok(()) => self.schedule_own(node, Duration::ZERO, Work::Tick),
-            Err(error) => self.died(node, &error),
+            Err(error) => self.died(node, &error, true),
         }
     }
 
@@ -258,16 +321,21 @@ impl World {
     /// Stops the node, and starts it again within the profile's longest outage.
     pub fn crash(&mut self, node: Node, power_lost: bool) {
         self.stop(node, power_lost);
-        let down = Duration::from_millis(1) + up_to(&mut self.rng, self.profile.outage);
+        // A quick restart meets the messages that were meant for the last process.
+        let longest = self.profile.outage / if self.rng.random_bool(0.3) { 100 } else { 1 };
+        let down = Duration::from_millis(1) + up_to(&mut self.rng, longest);
         self.schedule(down, Event::Start(node));
     }
 
-    /// A process stopped itself, which is right only if its disk gave it cause.
-    fn died(&mut self, node: Node, error: &str) {
+    /// A process stopped itself. That is right only after its disk failed, or if it cannot
+    /// start on a full one.
+    fn died(&mut self, node: Node, error: &str, starting: bool) {
         self.note(|| format!("{node:?} died: {error}"));
         let machine = self.machine(node);
         let crashed = machine.disk.has_crashed();
-        assert!(crashed || machine.may_fail, "{node:?} stopped with a healthy disk: {error}");
+        let disk_failed = DISK_FAILURES.iter().any(|failure| error.contains(failure));
+        let has_cause = crashed || disk_failed || (starting && machine.full);
+        assert!(has_cause, "{node:?} stopped without cause: {error}");
         let power_lost = crashed && machine.crash_cuts_power;
         self.crash(node, power_lost);
     }

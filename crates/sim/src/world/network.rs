@@ -6,8 +6,11 @@ use std::time::Duration;
 use daybook_format::Time;
 use rand::Rng;
 
-use super::Node;
+use super::{Node, Work};
 use crate::profile::up_to;
+
+/// A sender and a receiver.
+pub type Route = (Node, Node);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
@@ -17,7 +20,9 @@ pub struct Weather {
     pub duplication: f64,
     /// The share of messages that arrive up to two seconds late.
     pub straggling: f64,
-    /// Whether the others keep their order, as over one connection.
+    /// The share of feeds and hashes that reach a projection with a wrong bit.
+    pub garbling: f64,
+    /// Whether messages that do not straggle keep their order, as over one connection.
     pub in_order: bool,
 }
 
@@ -27,24 +32,31 @@ impl Weather {
         loss: 0.0,
         duplication: 0.0,
         straggling: 0.0,
+        garbling: 0.0,
         in_order: true,
     };
 }
 
 pub struct Network {
     pub weather: Weather,
-    /// Pairs of sender and receiver.
-    pub cut: BTreeSet<(Node, Node)>,
-    last_arrival: BTreeMap<(Node, Node), Time>,
+    pub cut: BTreeSet<Route>,
+    /// Routes that keep their messages until they are mended.
+    pub clogged: BTreeMap<Route, Vec<Work>>,
+    last_arrival: BTreeMap<Route, Time>,
 }
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        Self { weather, cut: BTreeSet::new(), last_arrival: BTreeMap::new() }
+        Self {
+            weather,
+            cut: BTreeSet::new(),
+            clogged: BTreeMap::new(),
+            last_arrival: BTreeMap::new(),
+        }
     }
 
     /// The times at which a message sent now arrives: usually one.
-    pub fn arrivals(&mut self, rng: &mut impl Rng, now: Time, route: (Node, Node)) -> Vec<Time> {
+    pub fn arrivals(&mut self, rng: &mut impl Rng, now: Time, route: Route) -> Vec<Time> {
         let weather = self.weather;
         if self.cut.contains(&route) || rng.random_bool(weather.loss) {
             return Vec::new();

@@ -1,24 +1,33 @@
 //! Driving the projections, their stores' background steps, and their clients.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use daybook_format::protocol::FromLog;
 use daybook_format::{ProjectionId, Time};
 use daybook_log::ClientId;
 use daybook_projection::{
     Config, Effect, Failure, FeedFrom, Host, Input, PeerInput, Projection, State, TICK,
 };
-use daybook_store::{Options, Progress, Store, StoreError};
+use daybook_store::{Progress, Store, StoreError};
 use rand::Rng;
 
-use super::tasks::{Pauser, Tasks};
+use super::tasks::{Surroundings, Tasks};
 use super::{Machine, Node, Work, World};
-use crate::profile::Profile;
+use crate::profile::{Profile, pick};
+use crate::workload::check_whole_state;
 
 pub struct ProjectionNode {
     id: ProjectionId,
     pub machine: Machine,
+    /// It is no longer a member of the cluster.
+    pub removed: bool,
+    /// It may still have damage to find and mend.
+    pub needs_repair: bool,
+    /// The most entries that it has applied in one step.
+    pub largest_batch: u64,
     process: Option<Process>,
 }
 
@@ -26,6 +35,8 @@ struct Process {
     tasks: Tasks,
     projection: Projection,
     clock: Arc<Clock>,
+    /// Inputs wait here while entries are being applied. The first is the one in hand.
+    inbox: VecDeque<Input>,
 }
 
 #[derive(Default)]
@@ -42,7 +53,8 @@ impl Host for Clock {
 
 impl ProjectionNode {
     pub fn new(rng: &mut impl Rng, profile: &Profile, id: ProjectionId) -> Self {
-        Self { id, machine: Machine::new(rng, profile.disk_time), process: None }
+        let machine = Machine::new(rng, profile.disk_time);
+        Self { id, machine, removed: false, needs_repair: false, largest_batch: 0, process: None }
     }
 
     pub fn projection(&self) -> Option<&Projection> {
@@ -60,9 +72,27 @@ impl ProjectionNode {
 }
 
 impl World {
+    /// The projections that have not been removed.
+    pub fn members(&self) -> Vec<usize> {
+        (0..self.projections.len()).filter(|&index| !self.projections[index].removed).collect()
+    }
+
+    pub fn member_ids(&self) -> Vec<ProjectionId> {
+        self.members().into_iter().map(|index| self.projections[index].id).collect()
+    }
+
+    pub fn random_member(&mut self) -> usize {
+        let members = self.members();
+        pick(&mut self.rng, &members)
+    }
+
     pub(super) fn start_projection(&mut self, index: usize) -> Result<(), String> {
+        let peers = self.member_ids();
         let (node, profile) = (&mut self.projections[index], &self.profile);
-        let options = if profile.tiny { Options::tiny() } else { Options::default() };
+        let mut options = profile.store_options();
+        if profile.tiny && self.rng.random_bool(0.2) {
+            options.max_runs = 8;
+        }
         let open = || Store::open(Arc::new(node.machine.disk.clone()), options.clone());
         let store = match open() {
             Err(error @ StoreError::Damaged { .. }) => {
@@ -71,9 +101,9 @@ impl World {
             }
             opened => opened,
         };
-        let peers = (0..profile.projections).map(ProjectionId).collect();
         let mut config = Config::new(node.id, profile.logs, peers, self.rng.random());
         (config.freshness, config.rebuild_backlog) = (profile.freshness, profile.rebuild_backlog);
+        config.donor_bytes_per_second = profile.donor_bytes_per_second;
         if profile.feed_from_leader {
             config.feed_from = FeedFrom::Leader;
         }
@@ -82,8 +112,12 @@ impl World {
         }
         let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into()));
         let store = store.map_err(|error| error.to_string())?;
+        let (recovered, inbox) = (store.view().latest(), VecDeque::new());
         let projection = Projection::new(config, store, clock.clone());
-        node.process = Some(Process { tasks: Tasks::default(), projection, clock });
+        node.process = Some(Process { tasks: Tasks::default(), projection, clock, inbox });
+        if !node.machine.damaged {
+            check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
+        }
         for work in [Work::Flush, Work::Merge, Work::Scrub] {
             self.schedule_own(Node::Projection(index), TICK, work);
         }
@@ -91,45 +125,96 @@ impl World {
     }
 
     /// Starts a client's request in a projection's process, if it runs.
-    pub fn spawn<F>(&mut self, index: usize, request: impl FnOnce(Projection, Pauser) -> F)
+    pub fn spawn<F>(&mut self, index: usize, request: impl FnOnce(Projection, Surroundings) -> F)
     where
         F: Future<Output = ()> + 'static,
     {
-        if let Some(Process { tasks, projection, .. }) = &mut self.projections[index].process {
-            tasks.spawn(|pauser| request(projection.clone(), pauser));
-            self.work(Node::Projection(index), Work::Resume(0));
+        if let Some(Process { tasks, projection, .. }) = &mut self.projections[index].process
+            && tasks.spawn(|around| request(projection.clone(), around))
+        {
+            self.schedule_own(Node::Projection(index), Duration::ZERO, Work::Resume(0));
         }
     }
 
     pub(super) fn work_projection(&mut self, index: usize, work: Work) {
         let (node, mut effects) = (Node::Projection(index), Vec::new());
         let now = self.projections[index].machine.clocks(self.now).time;
-        let Some(process) = &self.projections[index].process else { return };
+        let Some(process) = &mut self.projections[index].process else { return };
+        if let Work::Projection(input) = work {
+            process.inbox.push_back(input);
+            if process.inbox.len() == 1 {
+                self.take_next_input(index);
+            }
+            return;
+        }
         process.clock.0.store(now.0, Relaxed);
         let projection = process.projection.clone();
         let store = projection.store();
+        let before = projection.status();
+        let is_rebuilding = before.rebuild.is_some() || store.damage().is_some();
+        process.tasks.record(|readings| {
+            readings.now = now;
+            readings.ticks += u32::from(matches!(work, Work::Tick));
+            readings.rebuilding_steps += u64::from(is_rebuilding);
+        });
         match work {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
                 projection.step(Input::Tick, &mut effects);
                 projection.step_peers(PeerInput::Tick, &mut effects);
             }
-            Work::Projection(input) => {
+            Work::ProjectionStep => {
+                let input = process.inbox.pop_front().expect("an input is in hand");
                 self.note(|| format!("{node:?} <- {:.300}", format!("{input:?}")));
                 projection.step(input, &mut effects);
+                let largest = &mut self.projections[index].largest_batch;
+                *largest = projection.view().tip().position.since(before.replayed).max(*largest);
+                self.take_next_input(index);
             }
             Work::Peer(input) => {
                 self.note(|| format!("{node:?} <- {:.300}", format!("{input:?}")));
-                projection.step_peers(input, &mut effects);
+                self.in_background(node, || projection.step_peers(input, &mut effects));
             }
             Work::Resume(task) => process.tasks.wake(task),
-            Work::Flush => self.after_store_step(node, work, store.flush_step(now)),
-            Work::Merge => self.after_store_step(node, work, store.merge_step(now)),
-            Work::Scrub => self.after_store_step(node, work, store.scrub_step()),
-            Work::Log(_) | Work::LogJob(_) => unreachable!("a log's work reached a projection"),
+            Work::Flush => self.step_store(node, work, || store.flush_step(now)),
+            Work::Merge => self.step_store(node, work, || store.merge_step(now)),
+            Work::Scrub => self.step_store(node, work, || store.scrub_step()),
+            _ => unreachable!("a log's work reached a projection"),
         }
+        self.end_projection_step(index, &projection, effects);
+    }
+
+    /// Steps with the first waiting input once the time to apply its new entries has passed.
+    fn take_next_input(&mut self, index: usize) {
+        let Some(Process { projection, inbox, .. }) = &self.projections[index].process else {
+            return;
+        };
+        let entries = match (inbox.front(), projection.status()) {
+            (None, _) => return,
+            (Some(Input::FromLog(_, FromLog::Feed { stretch, .. })), status)
+                if status.rebuild.is_none() && stretch.before.position <= status.replayed =>
+            {
+                stretch.after.position.since(status.replayed)
+            }
+            _ => 0,
+        };
+        let busy = self.profile.apply_time * entries as u32;
+        self.schedule_own(Node::Projection(index), busy, Work::ProjectionStep);
+    }
+
+    /// Lets the clients run, sends what is due, and checks the projection.
+    fn end_projection_step(
+        &mut self,
+        index: usize,
+        projection: &Projection,
+        mut effects: Vec<Effect>,
+    ) {
+        let (node, store) = (Node::Projection(index), projection.store());
         if self.machine(node).disk.has_crashed() {
             return;
+        }
+        if let State::Failed(Failure::Store(error)) = projection.status().state {
+            return self.died(node, &error, false);
         }
         if let Some(process) = &mut self.projections[index].process {
             for (task, pause) in process.tasks.poll() {
@@ -138,16 +223,18 @@ impl World {
         }
         projection.flush(&mut effects);
         effects.into_iter().for_each(|effect| self.send_from_projection(index, effect));
-        let status = projection.status();
-        if let State::Failed(Failure::Store(error)) = &status.state {
-            return self.died(node, error);
-        }
         let damaged = self.machine(node).damaged;
         assert!(damaged || store.damage().is_none(), "{node:?} found a healthy disk damaged");
-        self.checker.borrow_mut().observe_projection(index, &status);
+        self.checker.borrow_mut().observe_projection(index, &projection.status());
     }
 
-    fn after_store_step(&mut self, node: Node, work: Work, step: Result<Progress, StoreError>) {
+    fn step_store(
+        &mut self,
+        node: Node,
+        work: Work,
+        step: impl FnOnce() -> Result<Progress, StoreError>,
+    ) {
+        let step = self.in_background(node, step);
         let rest = match (&work, &step) {
             (Work::Scrub, Ok(Progress::Worked)) => TICK / 2,
             (Work::Scrub, _) => TICK * 50,

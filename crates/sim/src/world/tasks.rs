@@ -8,20 +8,67 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use daybook_format::Time;
+use daybook_projection::TICK;
+
 type Woken = Arc<Mutex<BTreeSet<u64>>>;
 
-/// Lets a request stand still for a while, as a slow query or a thinking client does.
-#[derive(Clone, Default)]
-pub struct Pauser(Rc<Cell<Option<Duration>>>);
+/// A wait ends at a tick, and a request may begin a few more before it sees that its time is up.
+const OVERRUN_TICKS: u32 = 4;
 
-impl Pauser {
+/// The process's progress, as the simulator counts it.
+#[derive(Clone, Copy, Default)]
+pub struct Readings {
+    pub now: Time,
+    /// Unlike the clock, it stands still while the process is paused.
+    pub ticks: u32,
+    /// Steps at which its store was damaged or being copied.
+    pub rebuilding_steps: u64,
+}
+
+/// What a request can see of its process.
+#[derive(Clone, Default)]
+pub struct Surroundings {
+    pause: Rc<Cell<Option<Duration>>>,
+    readings: Rc<Cell<Readings>>,
+}
+
+impl Surroundings {
+    /// Stands still for a while, as a slow query or a thinking client does.
     pub async fn pause(&self, duration: Duration) {
         let mut asked = Some(duration);
         let poll = |_: &mut Context<'_>| {
-            self.0.set(asked);
+            self.pause.set(asked);
             if asked.take().is_some() { Poll::Pending } else { Poll::Ready(()) }
         };
         std::future::poll_fn(poll).await;
+    }
+
+    pub fn stopwatch(&self) -> Stopwatch {
+        Stopwatch { start: self.readings.get(), readings: self.readings.clone() }
+    }
+}
+
+/// Checks that a request waits for as long as its limit says, and no longer.
+pub struct Stopwatch {
+    start: Readings,
+    readings: Rc<Cell<Readings>>,
+}
+
+impl Stopwatch {
+    pub fn expect_at_least(&self, limit: Duration, outcome: &str) {
+        let waited = self.readings.get().now.since(self.start.now);
+        assert!(waited >= limit, "a request ended as {outcome} after only {waited:?} of {limit:?}");
+    }
+
+    pub fn expect_at_most(&self, limit: Duration) {
+        let waited = TICK * (self.readings.get().ticks - self.start.ticks);
+        let longest = limit + limit / 100 + TICK * OVERRUN_TICKS;
+        assert!(waited <= longest, "a request waited {waited:?}, with a limit of {limit:?}");
+    }
+
+    pub fn saw_rebuild(&self) -> bool {
+        self.readings.get().rebuilding_steps > self.start.rebuilding_steps
     }
 }
 
@@ -42,7 +89,7 @@ impl Wake for Bell {
 pub struct Tasks {
     running: BTreeMap<u64, Task>,
     woken: Woken,
-    pauser: Pauser,
+    around: Surroundings,
     spawned: u64,
 }
 
@@ -51,12 +98,23 @@ impl Tasks {
         self.running.len()
     }
 
-    pub fn spawn<F: Future<Output = ()> + 'static>(&mut self, task: impl FnOnce(Pauser) -> F) {
+    pub fn record(&self, change: impl FnOnce(&mut Readings)) {
+        let mut readings = self.around.readings.get();
+        change(&mut readings);
+        self.around.readings.set(readings);
+    }
+
+    /// Returns whether it is the only task that waits to be polled.
+    pub fn spawn<F>(&mut self, task: impl FnOnce(Surroundings) -> F) -> bool
+    where
+        F: Future<Output = ()> + 'static,
+    {
         self.spawned += 1;
         let waker = Waker::from(Arc::new(Bell(self.spawned, self.woken.clone())));
-        self.running
-            .insert(self.spawned, Task { future: Box::pin(task(self.pauser.clone())), waker });
+        let future = Box::pin(task(self.around.clone()));
+        self.running.insert(self.spawned, Task { future, waker });
         self.wake(self.spawned);
+        self.woken.lock().expect("one thread").len() == 1
     }
 
     pub fn wake(&self, task: u64) {
@@ -72,7 +130,7 @@ impl Tasks {
             if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready() {
                 self.running.remove(&number);
             }
-            paused.extend(self.pauser.0.take().map(|duration| (number, duration)));
+            paused.extend(self.around.pause.take().map(|duration| (number, duration)));
         }
         paused
     }

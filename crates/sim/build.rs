@@ -1,0 +1,50 @@
+//! Lists the scenarios, and the probes in the code under test, so that no list can fall behind.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+const UNDER_TEST: [&str; 3] = ["../log/src", "../store/src", "../projection/src"];
+
+fn main() -> io::Result<()> {
+    let mut source = String::new();
+    for folder in UNDER_TEST {
+        for file in files(Path::new(folder))? {
+            source += &fs::read_to_string(file)?;
+        }
+    }
+    let mut scenarios = Vec::new();
+    for file in files(Path::new("scenarios"))? {
+        let name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        scenarios.push((name, fs::read_to_string(file)?));
+    }
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
+    fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;
+    fs::write(out.join("planted_bugs.rs"), format!("{:?}", arguments(&source, "planted(")))?;
+    fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
+}
+
+/// Every file under a folder, sorted.
+fn files(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    println!("cargo::rerun-if-changed={}", folder.display());
+    let mut found = BTreeSet::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        found.extend(if path.is_dir() { files(&path)? } else { BTreeSet::from([path]) });
+    }
+    Ok(found)
+}
+
+/// The string literals between the brackets of each `call`, sorted.
+fn arguments<'a>(source: &'a str, call: &str) -> Vec<&'a str> {
+    let inside = source.split(call).skip(1).filter_map(|rest| {
+        let mut depth = 1;
+        let end = rest.find(|letter| {
+            depth += i32::from(letter == '(') - i32::from(letter == ')');
+            depth == 0
+        });
+        Some(&rest[..end?])
+    });
+    let literals = inside.flat_map(|inside| inside.split('"').skip(1).step_by(2));
+    literals.collect::<BTreeSet<_>>().into_iter().collect()
+}

@@ -1,0 +1,77 @@
+//! Faults that wait for the worst moment: just after a replica votes, wins, syncs or commits.
+//!
+//! Those moments last a millisecond, so faults at random times almost never meet them.
+
+use std::time::Duration;
+
+use daybook_format::Position;
+use daybook_log::{Role, Status};
+use rand::Rng;
+
+use super::FaultKind;
+use crate::profile::{pick, up_to};
+use crate::world::{Event, Node, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Cue {
+    EntersTerm,
+    Stands,
+    Wins,
+    IsConfirmed,
+    Syncs,
+    Commits,
+    CommitsFirstInTerm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Ambush {
+    cue: Cue,
+    /// They strike the same replica, one soon after another.
+    faults: Vec<FaultKind>,
+}
+
+impl Cue {
+    fn is_given(self, before: &Status, after: &Status, commit_when_elected: Position) -> bool {
+        let (leads, new_term) = (after.role == Role::Leader, after.term > before.term);
+        match self {
+            Self::EntersTerm => new_term && after.role == Role::Follower,
+            Self::Stands => new_term && after.role == Role::Candidate,
+            Self::Wins => leads && before.role != Role::Leader,
+            Self::IsConfirmed => after.confirmed && !before.confirmed,
+            Self::Syncs => !leads && after.durable > before.durable,
+            Self::Commits => leads && after.commit > before.commit,
+            Self::CommitsFirstInTerm => {
+                leads && after.commit > before.commit && before.commit == commit_when_elected
+            }
+        }
+    }
+}
+
+impl World {
+    pub(super) fn lay_ambush(&mut self) {
+        use Cue::*;
+        let cues =
+            [EntersTerm, Stands, Wins, Wins, IsConfirmed, Syncs, Commits, CommitsFirstInTerm];
+        let cue = pick(&mut self.rng, &cues);
+        let faults = (0..self.rng.random_range(1..=3)).filter_map(|_| self.draw_fault()).collect();
+        self.ambushes.push(Ambush { cue, faults });
+    }
+
+    /// Call after each step of a replica, with its status on both sides of the step.
+    pub(crate) fn spring_ambush(&mut self, index: usize, before: &Status, after: &Status) {
+        let (node, elected_at) = (Node::Log(index), &mut self.logs[index].commit_when_elected);
+        if before.role != Role::Leader {
+            *elected_at = after.commit;
+        }
+        let is_sprung = |ambush: &Ambush| ambush.cue.is_given(before, after, *elected_at);
+        let Some(sprung) = self.ambushes.iter().position(is_sprung) else { return };
+        let reach = self.profile.disk_time + self.profile.weather.latency;
+        let mut delay = Duration::ZERO;
+        for kind in self.ambushes.remove(sprung).faults {
+            if self.rng.random() {
+                delay += up_to(&mut self.rng, reach * 2);
+            }
+            self.schedule(delay, Event::Strike(kind, node));
+        }
+    }
+}

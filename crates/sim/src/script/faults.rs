@@ -1,0 +1,116 @@
+//! Commands that start, break and mend things.
+
+use std::time::Duration;
+
+use daybook_disk::{Disk, SimDisk};
+use daybook_format::Position;
+
+use super::{Command, Story};
+use crate::world::{Node, Route, World};
+
+impl Story<'_> {
+    /// Returns whether the command is one of these.
+    pub(super) fn run_fault(&mut self, command: &Command<'_>) -> bool {
+        match command.name {
+            "cluster" => self.start_cluster(),
+            "wait" => self.world.run_for(command.duration("").expect("wait takes a time")),
+            "partition" => {
+                let routes = self.routes(command);
+                self.world.network.cut.extend(routes.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
+            }
+            "clog" => {
+                for route in self.routes(command) {
+                    self.world.network.clogged.entry(route).or_default();
+                }
+            }
+            "weather" => {
+                let weather = &mut self.world.network.weather;
+                weather.duplication = command.number("duplicate").unwrap_or(0.0);
+                weather.straggling = command.number("delay").unwrap_or(0.0);
+            }
+            "heal" => self.world.mend_network(),
+            "add-projection" => {
+                let index = self.world.add_projection();
+                self.print(format!("proj{} added", index + 1));
+            }
+            "remove-projection" => self.world.remove_projection(self.projection(command.target())),
+            "crash-at-every-io" => self.crash_at_every_io(command),
+            "forge" => self.forge(command),
+            _ => {
+                let nodes = command.text("").filter(|_| NODE_FAULTS.contains(&command.name));
+                let Some(nodes) = nodes.map(|names| self.nodes(names)) else { return false };
+                nodes.into_iter().for_each(|node| self.act_on(command, node));
+            }
+        }
+        true
+    }
+
+    /// Waits until log1 leads, every replica is confirmed and every projection can write.
+    fn start_cluster(&mut self) {
+        self.world.start_all();
+        self.wait_for("the cluster to start", |world| {
+            (0..world.logs.len()).all(|index| world.is_sound(index))
+                && world.members().iter().all(|&index| world.has_applied(index, Position::ORIGIN))
+        });
+        self.world.run_for(Duration::from_millis(200));
+        assert_eq!(self.world.leader(), Some(0), "the first replica leads first");
+    }
+
+    /// From the targets to the nodes in `to`, or to all others.
+    fn routes(&self, command: &Command<'_>) -> Vec<Route> {
+        let side = self.nodes(command.target());
+        let mut others = command.text("to").map_or_else(|| self.world.nodes(), |to| self.nodes(to));
+        others.retain(|other| !side.contains(other));
+        side.iter().flat_map(|&from| others.iter().map(move |&to| (from, to))).collect()
+    }
+
+    fn act_on(&mut self, command: &Command<'_>, node: Node) {
+        let world = &mut *self.world;
+        match command.name {
+            "start" => world.start(node),
+            "kill" => world.stop(node, false),
+            "power-off" => world.stop(node, true),
+            "pause" => world.pause(node),
+            "resume" => world.resume(node),
+            "fail-sync" => world.machine(node).disk.fail_next_sync(),
+            "fill-disk" => world.fill_disk(node, 0),
+            "slow-disk" => world.machine(node).disk_time = Duration::from_millis(300),
+            "mend-disk" => world.mend_disk(node),
+            "flip-bits" => flip_bits(world, node, command.text("files").unwrap_or_default()),
+            "copy-disk" => {
+                self.disks.insert(command.required("as").to_owned(), world.back_up(node));
+            }
+            "swap-disk" => {
+                let disk = command
+                    .text("for")
+                    .map_or_else(|| SimDisk::new(0), |name| self.disks[name].clone());
+                world.swap_disk(node, &disk, command.text("marker") != Some("kept"));
+                world.start(node);
+            }
+            _ => assert!(world.replace_replica(node), "only a log replica can be replaced"),
+        }
+    }
+}
+
+const NODE_FAULTS: [&str; 13] = [
+    "start",
+    "kill",
+    "power-off",
+    "pause",
+    "resume",
+    "fail-sync",
+    "fill-disk",
+    "slow-disk",
+    "mend-disk",
+    "flip-bits",
+    "copy-disk",
+    "swap-disk",
+    "replace",
+];
+
+/// Flips one bit in each file whose name has `part` in it.
+fn flip_bits(world: &mut World, node: Node, part: &str) {
+    let mut names = world.machine(node).disk.list().expect("the disk works");
+    names.retain(|name| name.contains(part) && world.flip_a_bit_in(node, name));
+    assert!(!names.is_empty(), "{node:?} has no such file to damage");
+}

@@ -1,0 +1,162 @@
+//! Commands that wait for the cluster, and say what state it is in.
+
+use std::time::Duration;
+
+use daybook_format::{Hash, Position};
+use daybook_projection::{Failure, State, Status};
+use daybook_store::{Store, StoreError};
+
+use super::{Command, Story};
+use crate::world::{Node, World};
+
+/// Longer than any election, with its longest back-off.
+const ELECTION: Duration = Duration::from_secs(10);
+
+impl Story<'_> {
+    /// Returns whether the command is one of these.
+    pub(super) fn inspect(&mut self, command: &Command<'_>) -> bool {
+        match command.name {
+            "elect" => self.elect(command.target()),
+            "await" => self.await_state(command),
+            "status" => command.target().split(',').for_each(|name| self.print_status(name)),
+            "uncommitted" => {
+                let Node::Log(index) = self.node(command.target()) else { return false };
+                let last = self.world.logs[index].replica.as_ref().expect("it runs").last();
+                let count = last.position.since(self.position("commit"));
+                self.print(format!("{count} uncommitted"));
+            }
+            "behind" => {
+                let backlog = self.world.backlog(self.projection(command.target()));
+                let least: u64 = command.required_number("at_least");
+                self.print(format!("{} entries behind, or more", least.min(backlog)));
+            }
+            "catch-up" => self.catch_up(command),
+            "compare" => self.compare(command.target()),
+            "reached" => {
+                self.world.tally.collect_probes();
+                for path in command.target().split(',') {
+                    let count = self.world.tally.rare_paths.get(path).copied().unwrap_or(0);
+                    let exactly = command.text("count") == Some("exactly");
+                    self.print(match (exactly, count) {
+                        (true, _) | (_, 0) => format!("{path}: {count}"),
+                        _ => format!("{path}: reached"),
+                    });
+                }
+            }
+            "verify" => {
+                self.world.check_whole();
+                self.print("every projection commits, and equals the model");
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Whether one of these replicas comes to lead, and to commit in its term.
+    fn elect(&mut self, names: &str) {
+        let nodes = self.nodes(names);
+        let leads = |world: &World| {
+            let leader = world.leader().filter(|&index| nodes.contains(&Node::Log(index)));
+            let replica = leader.and_then(|index| world.logs[index].replica.as_ref());
+            replica.is_some_and(|replica| replica.commit() == replica.last())
+        };
+        let elected = self.world.run_until(ELECTION, leads);
+        self.print(if elected { "elected" } else { "no leader" });
+    }
+
+    fn await_state(&mut self, command: &Command<'_>) {
+        let state = command.required("until");
+        for node in self.nodes(command.target()) {
+            let commit = self.position("commit");
+            self.wait_for(command.line, |world| match (node, state) {
+                (Node::Log(index), "confirmed") => {
+                    let replica = world.logs[index].replica.as_ref();
+                    replica
+                        .is_some_and(|it| it.status().confirmed && it.durable().position >= commit)
+                }
+                (Node::Projection(index), _) => world.is_in_state(index, state, commit),
+                _ => panic!("a log replica is never {state}"),
+            });
+        }
+    }
+
+    fn print_status(&mut self, name: &str) {
+        let state = match self.node(name) {
+            Node::Log(index) => self.world.logs[index].replica.as_ref().map(|replica| {
+                if replica.status().confirmed { "confirmed" } else { "unconfirmed" }.to_owned()
+            }),
+            Node::Projection(index) => {
+                self.world.projections[index].projection().map(|it| describe(&it.status()))
+            }
+        };
+        self.print(format!("{name} is {}", state.as_deref().unwrap_or("down")));
+    }
+
+    /// Checks the bound with the simulated apply rate, less the stream's, and a stated limit too.
+    fn catch_up(&mut self, command: &Command<'_>) {
+        let arriving = self.world.stream.map_or(0, |stream| stream.per_second);
+        let rate = self.world.profile.apply_time.as_secs_f64().recip() - f64::from(arriving);
+        let rate = command.number("rate").unwrap_or(rate);
+        self.world.projections.iter_mut().for_each(|node| node.needs_repair = false);
+        let started = self.world.now;
+        self.world.meet(self.world.catch_up_deadlines(started, rate));
+        let (took, limit) = (self.world.now.since(started), command.duration("within"));
+        self.world.note(|| format!("catching up took {took:?}"));
+        assert!(limit.is_none_or(|limit| took <= limit), "catching up took {took:?}");
+        self.print("current within the bound");
+    }
+
+    /// Compares digests of what the projections retain, as of the one that is furthest behind.
+    fn compare(&mut self, names: &str) {
+        let stores: Option<Vec<&Store>> = (names.split(','))
+            .map(|name| Some(self.world.projections[self.projection(name)].projection()?.store()))
+            .collect();
+        let digests: Option<Vec<Hash>> = stores.and_then(|stores| {
+            let position = stores.iter().map(|store| store.view().tip().position).min()?;
+            let horizon = stores.iter().map(|store| store.view().horizon()).max()?;
+            stores.iter().map(|store| digest(store, position, horizon).ok()).collect()
+        });
+        self.print(match digests.as_deref() {
+            Some([first, rest @ ..]) if rest.iter().all(|other| other == first) => "the same",
+            Some(_) => "different",
+            None => "could not compare",
+        });
+    }
+}
+
+impl World {
+    /// Whether a projection is in the state that a script's word names.
+    pub(super) fn is_in_state(&self, index: usize, state: &str, commit: Position) -> bool {
+        let Some(projection) = self.projections[index].projection() else { return false };
+        let (status, stats) = (projection.status(), || projection.store().stats());
+        match state {
+            "serving" => self.has_applied(index, commit),
+            "durable" => status.durable.position >= commit,
+            "cleaned" => status.durable.position >= commit && stats().cleaned >= status.horizon,
+            "copying" => status.rebuild.is_some(),
+            "half-copied" => status.rebuild.is_some_and(|it| it.copied_bytes > it.total_bytes / 2),
+            "not-copying" => status.rebuild.is_none(),
+            _ => panic!("a projection is never {state}"),
+        }
+    }
+}
+
+fn describe(status: &Status) -> String {
+    match (&status.state, status.rebuild) {
+        (State::Failed(Failure::Diverged { .. }), _) => "stopped: its hash is not the log's".into(),
+        (State::Failed(Failure::LogRolledBack { .. }), _) => "stopped: the log is behind it".into(),
+        (State::Failed(failure), _) => format!("stopped: {failure}"),
+        (_, Some(rebuild)) => format!("copying {}", rebuild.donor),
+        (State::Recovering, None) => "recovering".into(),
+        (State::Serving, None) => "serving".into(),
+    }
+}
+
+fn digest(store: &Store, position: Position, horizon: Position) -> Result<Hash, StoreError> {
+    let mut digest = store.view().digest(position, horizon)?;
+    loop {
+        if let Some(hash) = digest.step()? {
+            return Ok(hash);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The named scenarios, and some hundreds of fixed seeds.
+
+use daybook_sim::{SCENARIOS, Tally, campaign, run, run_script};
+
+const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
+
+/// Paths that those seeds are too few to reach. Larger campaigns do.
+const MOST_UNREACHED: usize = 8;
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    let mut tally = Tally::default();
+    campaign(
+        FIXED_SEEDS,
+        |seed| run(seed, false),
+        |seed, report| {
+            assert_eq!(report.violation, None, "replay: daybook sim --seed {seed} --verbose");
+            tally.add(&report.tally);
+            true
+        },
+    );
+    let never = tally.never_reached();
+    assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
+}
+
+#[test]
+fn every_scenario_prints_what_its_script_says() {
+    let scenario = |number: u64| SCENARIOS[number as usize];
+    campaign(
+        0..SCENARIOS.len() as u64,
+        |number| run_script(scenario(number).1, 1, false),
+        |number, report| {
+            let name = scenario(number).0;
+            assert_eq!(report.violation, None, "replay: daybook sim --scenario {name} --seed 1");
+            true
+        },
+    );
+}
+
+#[test]
+fn a_script_fails_on_other_output_and_on_unknown_words() {
+    let violation = |rest| run_script(&format!("cluster\n{rest}"), 1, false).violation.unwrap();
+    assert!(violation("read proj1\n---\ndose=1").contains(r#"printed ["no row"]"#));
+    assert!(violation("dance proj1").contains("is not a command"));
+    assert!(violation("kill log1 gently=yes").contains("does not take"));
+}
