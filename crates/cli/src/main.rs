@@ -11,12 +11,14 @@ mod init;
 mod local;
 mod member;
 mod node;
+mod receipt;
 mod renew;
 mod sim;
 mod sql;
 mod status;
 mod table;
 mod up;
+mod verify;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +41,8 @@ enum Command {
     Status(status::Args),
     Sql(sql::Args),
     Bench(Box<daybook_bench::Args>),
+    Receipt(receipt::Args),
+    Verify(verify::Args),
     Member(member::Args),
     Sim(sim::Args),
     Renew(renew::Args),
@@ -54,6 +58,8 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Sql(args) => sql::run(args),
         Command::Bench(args) => daybook_bench::run(*args).map_err(Into::into),
+        Command::Receipt(args) => receipt::run(args),
+        Command::Verify(args) => verify::run(args),
         Command::Member(args) => member::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),

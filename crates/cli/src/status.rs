@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use daybook_cluster::Config;
+use daybook_evidence::compare::Standing;
 use daybook_node::Survey;
 use daybook_node::advice::{Advice, advise};
 use daybook_node::report::{Report, RoleReport};
@@ -90,7 +91,13 @@ fn progress(node: &Report) -> (Option<u64>, String) {
         }
         RoleReport::Projection(projection) => {
             let hash = projection.applied_hash.as_ref();
-            let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}"));
+            let rows = match &projection.comparison {
+                Some(Standing::Agreed { position }) => format!("rows agree up to {position}"),
+                Some(Standing::Unable { .. }) => "could not compare rows".into(),
+                Some(Standing::Disputed { .. } | Standing::Wrong { .. }) => "rows differ".into(),
+                Some(Standing::Comparing) | None => "rows not yet compared".into(),
+            };
+            let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}, {rows}"));
             (projection.replayed_position, note)
         }
     }

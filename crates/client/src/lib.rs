@@ -60,6 +60,7 @@ fn describe(error: &tokio_postgres::Error) -> String {
 /// A parsed URL.
 #[derive(Clone)]
 pub struct Target {
+    url: String,
     config: Config,
     tls: MakeRustlsConnect,
 }
@@ -104,11 +105,19 @@ impl FromStr for Target {
             config.connect_timeout(CONNECT_LIMIT);
         }
         let tls = tls::config(roots.as_deref(), mode == "verify-full")?;
-        Ok(Self { config, tls: MakeRustlsConnect::new(tls) })
+        Ok(Self { url: url.into(), config, tls: MakeRustlsConnect::new(tls) })
     }
 }
 
 impl Target {
+    /// One target for each host in the URL's list, in order.
+    pub fn each_host(&self) -> Result<Vec<Self>, ClientError> {
+        let start = self.url.find('@').or_else(|| Some(self.url.find("://")? + 2));
+        let (login, rest) = self.url.split_at(start.map_or(0, |at| at + 1));
+        let (hosts, rest) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+        hosts.split(',').map(|host| format!("{login}{host}{rest}").parse()).collect()
+    }
+
     /// Connects to the first of its hosts that is serving.
     pub async fn connect(&self) -> Result<Client, ClientError> {
         let (client, connection) = self.config.connect(self.tls.clone()).await?;

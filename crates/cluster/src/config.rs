@@ -41,6 +41,8 @@ pub struct Settings {
     pub stale_after_ms: u64,
     /// What a projection's store may keep in memory: recent versions, filters and indexes.
     pub store_memory_mib: usize,
+    /// The share of one core that a projection spends comparing its rows with its peers'.
+    pub compare_percent: u8,
     /// What a projection's sorts, joins and groups may use together. One statement gets half.
     pub query_memory_mib: usize,
     /// The longest that a statement may run.
@@ -54,6 +56,7 @@ impl Default for Settings {
         Self {
             stale_after_ms: 10_000,
             store_memory_mib: 1216,
+            compare_percent: 3,
             query_memory_mib: 2048,
             query_limit_seconds: 900,
             max_connections: 10_000,
@@ -107,6 +110,10 @@ impl Config {
             "nodes must be listed once each and in order: log1, log2... and then projections",
         )?;
         self.settings.check()?;
+        require(
+            (1..=100).contains(&self.settings.compare_percent),
+            "compare_percent must be between 1 and 100",
+        )?;
         self.layout().check()
     }
 

@@ -11,6 +11,7 @@ use crate::{Disk, File};
 pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
+    is_writable: bool,
 }
 
 impl RealDisk {
@@ -21,7 +22,13 @@ impl RealDisk {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             path.parent().map_or(Ok(()), |parent| fs::File::open(parent)?.sync_all())?;
         }
-        Ok(Self { folder: fs::File::open(&path)?, path })
+        Ok(Self { is_writable: true, ..Self::read_only(path)? })
+    }
+
+    /// Opens an existing folder, which nothing done through this value can then change.
+    pub fn read_only(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        Ok(Self { folder: fs::File::open(&path)?, path, is_writable: false })
     }
 
     /// Excludes other processes that ask for the same lock, until this value is dropped.
@@ -30,9 +37,15 @@ impl RealDisk {
         Ok(self.folder.try_lock()?)
     }
 
+    fn to_change(&self, name: &str) -> io::Result<PathBuf> {
+        self.is_writable
+            .then(|| self.path.join(name))
+            .ok_or(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
     fn open_with(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
-        options.read(true).write(true).create_new(create).mode(0o600);
+        options.read(true).write(self.is_writable).create_new(create).mode(0o600);
         Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
     }
 }
@@ -50,11 +63,11 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.to_change(name)?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.to_change(from)?, self.path.join(to))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -70,7 +83,7 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder.sync_all()
+        if self.is_writable { self.folder.sync_all() } else { Ok(()) }
     }
 }
 

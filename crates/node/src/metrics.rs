@@ -3,6 +3,7 @@
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
+use daybook_evidence::compare::Standing;
 use daybook_log::{Role as LogRole, Status, Trouble};
 
 use crate::Node;
@@ -38,6 +39,7 @@ pub(crate) fn render(node: &Node) -> String {
         Role::Projection(handle) => {
             projection(&mut page, handle);
             store(&mut page, handle);
+            comparison(&mut page, handle);
             clients(&mut page, handle.engine.stats());
         }
     }
@@ -107,6 +109,15 @@ fn projection(page: &mut Page, handle: &ProjectionHandle) {
     page.add("projection_conflicts_total", status.conflicts, "Proposals that the leader refused for a conflict.");
     let left = status.rebuild.map_or(0, |copy| copy.total_bytes.saturating_sub(copy.copied_bytes));
     page.add("projection_rebuild_left_bytes", left, "What is still to be copied from a peer.");
+}
+
+#[rustfmt::skip]
+fn comparison(page: &mut Page, handle: &ProjectionHandle) {
+    let progress = handle.comparison.progress();
+    page.add("comparison_items_total", progress.items, "Versions and stamps found to be the same on a peer.");
+    page.add("comparison_passes_total", progress.passes, "Complete comparisons of its rows.");
+    page.flag("comparison_unable", matches!(progress.standing, Standing::Unable { .. }), "Whether it cannot compare its rows.");
+    page.flag("comparison_disputed", matches!(progress.standing, Standing::Disputed { .. }), "Whether its rows and a peer's differ.");
 }
 
 #[rustfmt::skip]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_cluster::{Member, Peer};
+use daybook_evidence::compare::Standing;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +93,8 @@ pub struct ProjectionReport {
     pub apply_rate: Option<u64>,
     pub source: Option<Peer>,
     pub rebuild: Option<Rebuild>,
+    /// Of its rows with its peers'.
+    pub comparison: Option<Standing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

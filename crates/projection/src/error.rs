@@ -88,7 +88,10 @@ pub enum Failure {
     #[error("it had applied position {applied}, but the log's commit point is {commit}")]
     LogRolledBack { applied: Position, commit: Position },
 
-    #[error("its rows at position {position} differ from the log's")]
+    #[error(
+        "its rows at position {position} differ from the log's; keep its data folder as \
+         evidence, and start it with an empty one"
+    )]
     WrongRows { position: Position },
 
     #[error("its store failed: {0}")]

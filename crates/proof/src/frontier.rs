@@ -44,15 +44,14 @@ impl Frontier {
         self.levels.push(vec![carried]);
     }
 
-    /// The unfinished tiles, from the highest level down: so in the order of their positions.
-    pub fn tiles(&self) -> impl Iterator<Item = (TileId, &[Hash])> {
+    fn tiles(&self) -> impl Iterator<Item = (TileId, &[Hash])> {
         let size = self.size();
-        let levels = self.levels.iter().enumerate().rev();
+        let levels = self.levels.iter().enumerate();
         levels.map(move |(level, hashes)| (TileId::open_at(level as u8, size), &hashes[..]))
     }
 
     /// The tile, if it is one of the unfinished.
-    pub(crate) fn tile(&self, id: TileId) -> Option<Tile> {
+    pub fn tile(&self, id: TileId) -> Option<Tile> {
         self.tiles().find(|(open, _)| *open == id).map(|(_, hashes)| hashes.into())
     }
 

@@ -17,5 +17,5 @@ pub use entries::{Entries, EntriesError, Walk};
 pub use files::{TreeFileError, TreeFiles};
 pub use frontier::Frontier;
 pub use note::{Name, NoteError, NoteKey, PublicKeys, Signed};
-pub use tile::{Tile, TileId};
+pub use tile::{Tile, TileId, root_of};
 pub use tree::{Tree, TreeError};

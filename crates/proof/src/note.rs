@@ -72,6 +72,12 @@ pub struct NoteKey {
     key: SigningKey,
 }
 
+impl fmt::Debug for NoteKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "NoteKey({})", self.name)
+    }
+}
+
 impl NoteKey {
     /// `seed` is an RFC 8032 private key.
     pub fn new(name: Name, seed: [u8; 32]) -> Self {

@@ -46,6 +46,7 @@ pub struct Tree {
     is_joined: bool,
     /// The size of the entries under the unfinished tile of leaves.
     leaf_bytes: usize,
+    heavy_bytes: usize,
     /// Tiles that are new or mended since the last save.
     unsaved: BTreeMap<TileId, Tile>,
     saved: Position,
@@ -62,10 +63,26 @@ impl Tree {
         Self::at(files, tip, edge)
     }
 
+    /// Keeps every leaf from now on, to measure what that would cost and save.
+    pub fn keeping_leaves(self) -> Self {
+        Self { heavy_bytes: 0, ..self }
+    }
+
     fn at(files: TreeFiles, tip: Tip, edge: Frontier) -> Self {
         let (unsaved, saved) = (BTreeMap::new(), tip.position);
         let is_joined = tip == Tip::ORIGIN;
-        Self { files, tip, edge, is_joined, leaf_bytes: 0, unsaved, saved, scrubbed: 0, mended: 0 }
+        Self {
+            files,
+            tip,
+            edge,
+            is_joined,
+            leaf_bytes: 0,
+            heavy_bytes: HEAVY_BYTES,
+            unsaved,
+            saved,
+            scrubbed: 0,
+            mended: 0,
+        }
     }
 
     fn start_again(&mut self, why: TreeError) -> TreeError {
@@ -101,7 +118,7 @@ impl Tree {
         for (&leaf, entry) in walk.leaves().iter().zip(stretch.entries.entries().flatten()) {
             self.leaf_bytes += entry.len();
             self.edge.push(leaf, |id, hashes| {
-                if id.level > 0 || std::mem::take(&mut self.leaf_bytes) > HEAVY_BYTES {
+                if id.level > 0 || std::mem::take(&mut self.leaf_bytes) > self.heavy_bytes {
                     self.unsaved.insert(id, hashes.into());
                 }
             });

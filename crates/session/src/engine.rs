@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_format::Timestamp;
 use daybook_projection::Projection;
+use daybook_proof::NoteKey;
 use daybook_query::Limits;
 use daybook_value::Result;
 use daybook_write::Writer;
@@ -30,6 +31,8 @@ pub struct Options {
     pub max_idle_in_transaction: Duration,
     /// How long a request id is remembered, by the log's clock.
     pub request_id_lifetime: Duration,
+    /// Signs receipts. Without it they are refused.
+    pub receipt_key: Option<NoteKey>,
 }
 
 impl Default for Options {
@@ -40,6 +43,7 @@ impl Default for Options {
             limits: Limits::default(),
             max_idle_in_transaction: Duration::from_secs(3600),
             request_id_lifetime: Duration::from_secs(30 * 86_400),
+            receipt_key: None,
         }
     }
 }

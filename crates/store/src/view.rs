@@ -14,7 +14,7 @@ use crate::source::{Keyed, Source, Window};
 use crate::stamps::{self, StampRef};
 use crate::table::Table;
 use crate::tail::Segment;
-use crate::{Result, Snapshot, StateDigest, StoreError, Version, keys};
+use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
 /// Where the versions are. Invariant: the first segment starts just after the layout's head.
 pub struct Parts {
@@ -67,6 +67,33 @@ impl View {
     /// The state at the tip.
     pub fn latest(&self) -> Snapshot {
         Snapshot::new(self.clone(), self.head.tip.position)
+    }
+
+    /// The same view, as if the horizon had been raised. Refused outside `horizon..=tip`.
+    pub fn with_horizon(&self, horizon: Position) -> Result<Self> {
+        self.check(horizon, self.head.tip.position)?;
+        Ok(Self { parts: self.parts.clone(), head: Head { horizon, ..self.head } })
+    }
+
+    /// The stamps of the entries after `after`, in order. It ends after an error.
+    pub fn stamps(&self, after: Position) -> impl Iterator<Item = Result<(Position, Stamp)>> {
+        let mut pack = Vec::new().into_iter();
+        let positions =
+            (after.get()..self.head.tip.position.get()).map(|it| Position::new(it).next());
+        positions.scan(false, move |has_failed, position| {
+            if pack.len() == 0 && !*has_failed {
+                let copy =
+                    |stamps: &[StampRef<'_>]| stamps.iter().map(|it| it.to_stamp()).collect();
+                match self.with_stamps::<Vec<_>>(position, copy) {
+                    Ok(stamps) => pack = stamps.into_iter(),
+                    Err(error) => {
+                        *has_failed = true;
+                        return Some(Err(error));
+                    }
+                }
+            }
+            pack.next().map(|stamp| Ok((position, stamp)))
+        })
     }
 
     /// The last position whose time is at most `time`, or the origin. It may be below the horizon.

@@ -2,6 +2,7 @@
 
 mod commands;
 mod crashes;
+mod evidence;
 mod harness;
 mod members;
 mod monitoring;

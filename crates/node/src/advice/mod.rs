@@ -1,6 +1,7 @@
 //! What is wrong with a cluster and what to do about it, in plain words.
 
 use daybook_cluster::Peer;
+use daybook_evidence::compare::Standing;
 use serde::Serialize;
 
 use crate::Survey;
@@ -34,6 +35,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     let mut found = Vec::from_iter(quorum(survey));
     found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
     found.extend(down(survey));
+    found.extend(survey.nodes.iter().filter_map(|node| comparison(node, survey)));
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
@@ -96,6 +98,23 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             "Writes are waiting: the log replicas have no leader.",
             "An election takes a second or two. If this lasts, check the network between them.",
         ))
+    }
+}
+
+/// With no other projection serving, "could not compare" is shown but adds nothing to do.
+fn comparison(node: &Report, survey: &Survey) -> Option<Advice> {
+    let name = node.name;
+    let serving = names(survey, |node| node.is_serving() && !node.name.is_log()).len();
+    match node.projection().filter(|_| node.is_serving())?.comparison.as_ref()? {
+        Standing::Disputed { position } => Some(advice(
+            format!("{name}'s rows and a peer's differ at position {position}."),
+            "Both are checking theirs against the log, and the one that is wrong will stop.",
+        )),
+        Standing::Unable { reason } if serving > 1 => Some(advice(
+            format!("{name} could not compare its rows with a peer's: {reason}."),
+            "Until it can, they are unchecked. Check the network between the projections.",
+        )),
+        _ => None,
     }
 }
 

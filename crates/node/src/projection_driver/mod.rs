@@ -17,6 +17,7 @@ use daybook_format::{ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
 };
+use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
 use daybook_store::{Options, Store, StoreError};
 use daybook_wire::{Server, Tls};
@@ -27,8 +28,10 @@ use crate::node::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
+mod comparison;
 mod workers;
 
+use comparison::Comparison;
 pub(crate) use workers::StoreHealth;
 
 /// How long a stopping projection waits for its clients' transactions.
@@ -39,6 +42,7 @@ pub(crate) struct ProjectionHandle {
     pub engine: Engine,
     pub server: Server,
     pub health: Arc<StoreHealth>,
+    pub comparison: Comparison,
 }
 
 #[derive(Default)]
@@ -65,7 +69,7 @@ impl ProjectionHandle {
         let (settings, roster) = (&membership.first_config().settings, membership.roster());
         let cluster_key = membership.home().secret(membership.me(), KeyFile::Cluster)?;
         let health = Arc::new(StoreHealth::default());
-        let store = open_store(disk, settings, &health).map_err(NodeError::Store)?;
+        let store = open_store(disk.clone(), settings, &health).map_err(NodeError::Store)?;
         let logs = roster.logs().count() as u8;
         let config = Config {
             freshness: Duration::from_millis(settings.stale_after_ms),
@@ -74,16 +78,28 @@ impl ProjectionHandle {
         let waker = Arc::new(Waker::default());
         let projection = Projection::new(config, store, waker.clone());
 
-        let engine =
-            Engine::new(projection.clone(), cluster_key.expose(), session_options(settings));
+        let comparison = Comparison::start(&projection, disk, network, settings.compare_percent);
+
+        let signing = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
+        let receipt_key =
+            Some(NoteKey::new(Name::of_projection(membership.cluster(), id), signing));
+        let options = daybook_session::Options { receipt_key, ..session_options(settings) };
+        let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
         let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
         tokio::spawn(engine.clone().housekeep());
         tokio::spawn(follow_certificate(membership.clone(), server.clone()));
 
         let peers = workers::start(&projection, network, membership, &health);
-        let driver =
-            ProjectionDriver { projection: projection.clone(), network: network.clone(), peers };
-        Ok((Self { projection, engine, server, health }, tokio::spawn(driver.run(events, waker))))
+        let driver = ProjectionDriver {
+            projection: projection.clone(),
+            network: network.clone(),
+            peers,
+            comparison: comparison.clone(),
+        };
+        Ok((
+            Self { projection, engine, server, health, comparison },
+            tokio::spawn(driver.run(events, waker)),
+        ))
     }
 
     pub fn condition(&self, address: &Address) -> Condition {
@@ -104,6 +120,7 @@ impl ProjectionHandle {
             staleness_ms: status.staleness.map(|age| age.as_millis() as u64),
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
+            comparison: Some(self.comparison.progress().standing),
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),
                 copied_bytes: copy.copied_bytes,
@@ -179,6 +196,7 @@ struct ProjectionDriver {
     projection: Projection,
     network: Network,
     peers: SyncSender<PeerInput>,
+    comparison: Comparison,
 }
 
 impl ProjectionDriver {
@@ -215,7 +233,10 @@ impl ProjectionDriver {
                 (sender, frame::decode(&message).map(step))
             }
             Event::Message { from: sender @ Peer::Projection(from), message } => {
-                let pass = |message| _ = self.peers.try_send(PeerInput::FromPeer(from, message));
+                let pass = |message| match message {
+                    PeerMessage::Compare(message) => self.comparison.hear(from, &message),
+                    message => _ = self.peers.try_send(PeerInput::FromPeer(from, message)),
+                };
                 (sender, frame::decode(&message).map(pass))
             }
             Event::Disconnected(Peer::Log(log)) => {

@@ -57,6 +57,8 @@ pub enum PeerMessage {
     Release {
         copy: u64,
     },
+    /// Belongs to the standing comparison, which runs beside the projection.
+    Compare(Bytes),
 }
 
 impl PeerMessage {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{System, SystemFunction};
+use super::{System, SystemFunction, evidence};
 use crate::settings::{POSITION, SERVER_VERSION};
 
 /// How often a sleeping statement looks for a cancel request.
@@ -36,6 +36,9 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
     }),
     function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
     SystemFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
+    evidence::CHECKPOINT,
+    evidence::CHECKPOINT_OF_SIZE,
+    evidence::RECEIPT,
 ];
 
 fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {

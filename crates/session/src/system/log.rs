@@ -104,7 +104,7 @@ impl System<'_> {
         Ok(())
     }
 
-    fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
+    pub(super) fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
         let projection = &self.job.shared().projection;
         let answer =
             projection.ask_log(Query::Entries { after, last }, self.job.settings.wait_limit);

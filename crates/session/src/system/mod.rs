@@ -2,6 +2,7 @@
 //! ask about their session. To add one, give it a row in `TABLES` or `FUNCTIONS`.
 
 mod changes;
+mod evidence;
 mod functions;
 mod log;
 
@@ -26,13 +27,22 @@ struct SystemTable {
     name: &'static str,
     /// `None` for a table, which is named without brackets.
     parameters: Option<&'static [Type]>,
-    /// The first is a position, which never falls from row to row.
+    /// If the first is named `position`, it never falls from row to row.
     columns: &'static [(&'static str, Type)],
     /// Runs on a thread that may block. It checks privileges itself.
     rows: fn(&System<'_>, &[Value], RangeInclusive<i64>, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SystemTable] = &[log::LOG, log::APPLIED, changes::OF_ALL, changes::OF_ONE];
+static TABLES: &[SystemTable] = &[
+    log::LOG,
+    log::APPLIED,
+    changes::OF_ALL,
+    changes::OF_ONE,
+    evidence::CHECKPOINT_ROW,
+    evidence::CHECKPOINT_ROW_OF_SIZE,
+    evidence::INCLUSION_PROOF,
+    evidence::CONSISTENCY_PROOF,
+];
 
 struct SystemFunction {
     schema: &'static str,
@@ -61,7 +71,7 @@ impl Extensions for SystemNames {
             id: id as u32,
             parameters: table.parameters.unwrap_or_default().to_vec(),
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
-            ordered_by: Some(0),
+            ordered_by: (table.columns[0].0 == "position").then_some(0),
         })
     }
 

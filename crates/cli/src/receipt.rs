@@ -1,0 +1,247 @@
+//! `daybook receipt`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use daybook_client::{Client, ClientError, Rows, Target};
+use daybook_cluster::{Home, Peer};
+use daybook_evidence::receipt::{Question, Receipt, ReceiptError};
+use daybook_proof::{Name, PublicKeys};
+use futures_util::future::try_join_all;
+
+use crate::common::{ConfigArg, UrlArg, block_on, say};
+use crate::verify::{Scratch, open_log};
+
+const DEFAULT_SIGNERS: usize = 3;
+/// Projections answer with the horizon that each has then, and it may move between them.
+const TRIES: usize = 5;
+
+/// Get a query's answer signed by several projections, or check such a receipt
+///
+/// Each projection runs the query itself, under your role. If any two disagree, nothing is written
+/// and the command fails.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(after_help = "Examples:\n  daybook receipt --position 17 --out rx.json 'SELECT * FROM \
+                        prescriptions WHERE rx_id = $1' 88-4410\n  daybook receipt keys > \
+                        keys.txt\n  daybook receipt verify rx.json --keys keys.txt --log D/log1")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    make: Make,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print the cluster's public keys, as C2SP verifier keys
+    Keys(ConfigArg),
+    /// Check a receipt offline
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+struct Make {
+    #[command(flatten)]
+    target: UrlArg,
+    /// The position to answer at [default: the statement's AS OF, or else the commit point]
+    #[arg(long, value_parser = clap::value_parser!(i64).range(0..))]
+    position: Option<i64>,
+    /// How many of the URL's hosts must sign [default: 3, or all of them if there are fewer]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    signers: Option<u16>,
+    /// The file to write [default: standard output]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// The text that stands for NULL among the parameters
+    #[arg(long, value_name = "TEXT")]
+    null: Option<String>,
+    /// One query
+    #[arg(required = true)]
+    sql: Option<String>,
+    /// The values of $1, $2...
+    #[arg(allow_negative_numbers = true)]
+    parameters: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct Verify {
+    receipt: PathBuf,
+    /// What `daybook receipt keys` printed, or a cluster.toml
+    #[arg(long, value_name = "FILE")]
+    keys: PathBuf,
+    /// How many projections must have signed
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    signers: usize,
+    /// Also replay this copy of the log, and compute the answer again
+    #[arg(long, value_name = "DIR")]
+    log: Option<PathBuf>,
+    #[command(flatten)]
+    scratch: Scratch,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.command {
+        None => make(args.make),
+        Some(Command::Verify(args)) => verify(&args),
+        Some(Command::Keys(config)) => {
+            say!("{}", keys_of(&config.home()?)?.to_string().trim_end());
+            Ok(())
+        }
+    }
+}
+
+/// Retired projections are listed too, since what they signed still stands.
+fn keys_of(home: &Home) -> anyhow::Result<PublicKeys> {
+    let (config, mut keys) = (home.config()?, PublicKeys::default());
+    let mut are_keys = keys.add(Name::of_log(config.cluster), config.checkpoint_key.0);
+    for member in config.roster.node.iter().chain(&config.roster.retired) {
+        if let Peer::Projection(id) = member.name {
+            are_keys &= keys.add(Name::of_projection(config.cluster, id), member.signing_key.0);
+        }
+    }
+    ensure!(are_keys, "it lists a key that is not an Ed25519 public key");
+    Ok(keys)
+}
+
+pub fn read_keys(path: &Path) -> anyhow::Result<PublicKeys> {
+    let read = || match path.extension().is_some_and(|extension| extension == "toml") {
+        true => keys_of(&Home::of_config(path)?),
+        false => Ok(std::fs::read_to_string(path)?.parse()?),
+    };
+    read().with_context(|| format!("cannot read the public keys in {}", path.display()))
+}
+
+fn make(args: Make) -> anyhow::Result<()> {
+    let hosts = args.target.target()?.each_host()?;
+    let wanted = args.signers.map_or(DEFAULT_SIGNERS.min(hosts.len()), usize::from);
+    ensure!(
+        wanted <= hosts.len(),
+        "{wanted} signers need as many hosts, and the URL has {}",
+        hosts.len()
+    );
+    let parameters = args
+        .parameters
+        .into_iter()
+        .map(|given| Some(given).filter(|it| Some(it) != args.null.as_ref()));
+    let question =
+        Question { statement: args.sql.unwrap_or_default(), parameters: parameters.collect() };
+    let receipt =
+        block_on(async { gather(&connect(hosts, wanted).await?, &question, args.position).await })?;
+
+    let json = serde_json::to_string_pretty(&receipt)? + "\n";
+    match &args.out {
+        Some(path) => Home::write(&std::path::absolute(path)?, json.as_bytes())?,
+        None => std::io::Write::write_all(&mut std::io::stdout(), json.as_bytes())?,
+    }
+    let (rows, position) = (receipt.answer.rows.len(), receipt.position);
+    eprintln!(
+        "({rows} row{}, position {position}, signed by {wanted})",
+        if rows == 1 { "" } else { "s" }
+    );
+    Ok(())
+}
+
+/// Connects to the first `wanted` hosts that are serving.
+async fn connect(hosts: Vec<Target>, wanted: usize) -> anyhow::Result<Vec<Client>> {
+    let (mut clients, mut refusal) = (Vec::new(), None);
+    for host in hosts {
+        match host.connect().await {
+            Ok(client) => clients.push(client),
+            // Trying the password on every host would only count as more failed logins.
+            Err(error) if error.code().is_some_and(|code| code.starts_with("28")) => bail!(error),
+            Err(error) => refusal = Some(error),
+        }
+        if clients.len() == wanted {
+            return Ok(clients);
+        }
+    }
+    let refusal = refusal.map(|error| error.to_string()).unwrap_or_default();
+    bail!(
+        "only {} of the {wanted} projections needed can be reached ({refusal}); see --signers",
+        clients.len()
+    )
+}
+
+async fn gather(
+    clients: &[Client],
+    question: &Question,
+    position: Option<i64>,
+) -> anyhow::Result<Receipt> {
+    let position = match position {
+        Some(position) => position,
+        None => testify(&clients[0], question, None).await?.position.get() as i64,
+    };
+    for _ in 0..TRIES {
+        let asked = clients.iter().map(|client| testify(client, question, Some(position)));
+        let mut receipts = try_join_all(asked).await?.into_iter();
+        let mut receipt = receipts.next().expect("there is at least one signer");
+        match receipts.try_for_each(|other| receipt.join(&other)) {
+            Err(ReceiptError::Disagree { field: "horizon", .. }) => {}
+            joined => {
+                joined.context(
+                    "no receipt was written; check those projections with `daybook verify`",
+                )?;
+                ensure!(
+                    receipt.signatures() == clients.len(),
+                    "two of the URL's hosts are the same projection"
+                );
+                return Ok(receipt);
+            }
+        }
+    }
+    bail!("the projections had different retention horizons {TRIES} times; try again")
+}
+
+async fn testify(
+    client: &Client,
+    question: &Question,
+    position: Option<i64>,
+) -> anyhow::Result<Receipt> {
+    let Question { statement, parameters } = question;
+    let row = client
+        .query_one("SELECT daybook.receipt($1, $2, $3)", &[statement, parameters, &position])
+        .await;
+    let receipt = Receipt::from_json(row.map_err(ClientError::from)?.try_get(0)?)?;
+    ensure!(
+        receipt.question() == *question
+            && position.is_none_or(|it| it as u64 == receipt.position.get()),
+        "a projection answered another question"
+    );
+    Ok(receipt)
+}
+
+fn verify(args: &Verify) -> anyhow::Result<()> {
+    let (keys, shown) = (read_keys(&args.keys)?, args.receipt.display());
+    let json =
+        std::fs::read_to_string(&args.receipt).with_context(|| format!("cannot read {shown}"))?;
+    let failed = || format!("{shown} FAILED");
+    let receipt = Receipt::from_json(&json).with_context(failed)?;
+    let verified = receipt.verify(&keys, args.signers).with_context(failed)?;
+    if let Some(log) = args.log.as_deref().map(open_log).transpose()? {
+        args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?.with_context(failed)?;
+    }
+
+    let Receipt { role, statement, parameters, position, time, answer, .. } = receipt;
+    let columns = answer.columns.into_iter().map(|column| column.name).collect();
+    say!("statement   {statement:?}");
+    for (number, parameter) in (1..).zip(parameters) {
+        say!("  ${number:<8} {}", parameter.map_or("NULL".into(), |text| format!("{text:?}")));
+    }
+    say!(
+        "asked by    {role:?}\nposition    {position} of {}, at {time}",
+        verified.checkpoint.origin
+    );
+    let signers: Vec<_> = verified.signers.into_iter().filter_map(|name| name.projection).collect();
+    say!("signed by   {}\n", signers.join(", "));
+    say!("{}", crate::sql::to_columns(&Rows { columns, rows: answer.rows, count: 0 }));
+    for stranger in verified.strangers {
+        say!("not checked: a signature named {stranger:?}, whose key was not given");
+    }
+    match args.log {
+        Some(_) => say!("a replay of the log gives the same answer"),
+        None => say!("not checked: the answer against a replay of the log; give --log"),
+    }
+    say!("ok");
+    Ok(())
+}

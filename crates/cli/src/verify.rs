@@ -1,0 +1,176 @@
+//! `daybook verify`.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use daybook_disk::{Disk, RealDisk};
+use daybook_evidence::verify::{Against, StoredRows, check_log};
+use daybook_evidence::{LogCopy, LogFolder};
+use daybook_format::Position;
+use daybook_proof::{Checkpoint, PublicKeys};
+
+use crate::common::say;
+use crate::receipt::read_keys;
+
+/// Check a stopped node's folder or a backup, offline
+///
+/// It changes nothing, says what it could and could not check, and on finding a fault names the
+/// first position or file and exits non-zero. By itself a folder can only show that it is
+/// consistent. To catch a forger, give a checkpoint or a copy of the log that was kept elsewhere.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  daybook verify --data D/log1 --checkpoint march.txt --keys \
+                        keys.txt\n  daybook verify --data D/proj1 --log D/log1")]
+pub struct Args {
+    /// The folder to check
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// A copy of the log: to replay against a projection's rows, or to compare with another log
+    #[arg(long, value_name = "DIR")]
+    log: Option<PathBuf>,
+    /// A checkpoint that was kept earlier. May be repeated
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Vec<PathBuf>,
+    /// The cluster's public keys, to check the checkpoints' signatures
+    #[arg(long, value_name = "FILE", requires = "checkpoint")]
+    keys: Option<PathBuf>,
+    #[command(flatten)]
+    scratch: Scratch,
+}
+
+#[derive(clap::Args)]
+pub struct Scratch {
+    /// Where a replay keeps its rows, which take as much room as a projection [default: $TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+}
+
+impl Scratch {
+    /// Lends an empty folder, and removes it afterwards.
+    pub fn with<T>(&self, work: impl FnOnce(Arc<dyn Disk>) -> T) -> anyhow::Result<T> {
+        let parent = self.scratch.clone().unwrap_or_else(std::env::temp_dir);
+        let folder = tempfile::tempdir_in(&parent).context("cannot make a scratch folder")?;
+        Ok(work(Arc::new(RealDisk::new(folder.path().join("replay"))?)))
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let keys = args.keys.as_deref().map(read_keys).transpose()?;
+    let checkpoints = args.checkpoint.iter().map(|path| read_checkpoint(path, keys.as_ref()));
+    let checkpoints = &checkpoints.collect::<anyhow::Result<Vec<_>>>()?;
+    if keys.is_none() && !checkpoints.is_empty() {
+        say!("not checked: the checkpoints' signatures; give --keys");
+    }
+    let given = args.log.as_deref().map(open_log).transpose()?;
+    let (given, failed) = (given.as_deref(), || format!("{} FAILED", args.data.display()));
+    match open(&args.data)? {
+        Folder::Log(log) => {
+            report_log(&*log, Against { checkpoints, other: given }).with_context(failed)?;
+        }
+        Folder::Projection(disk) => {
+            ensure!(
+                given.is_some() || checkpoints.is_empty(),
+                "a projection keeps no entries to check a checkpoint by; give --log too"
+            );
+            if let Some(log) = given {
+                report_log(log, Against { checkpoints, other: None })
+                    .context("the --log FAILED")?;
+            }
+            report_rows(disk, given, &args.scratch).with_context(failed)?;
+        }
+    }
+    say!("ok");
+    Ok(())
+}
+
+enum Folder {
+    Log(Box<dyn LogCopy>),
+    Projection(Arc<dyn Disk>),
+}
+
+/// Tells what a path holds. It stays locked against a node for as long as it is open.
+fn open(path: &Path) -> anyhow::Result<Folder> {
+    let shown = path.display();
+    let disk = RealDisk::read_only(path).with_context(|| format!("cannot read {shown}"))?;
+    match disk.lock() {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            bail!("a node is running in {shown}; stop it first")
+        }
+        locked => locked?,
+    }
+    let disk: Arc<dyn Disk> = Arc::new(disk);
+    if let Some(log) = LogFolder::open(disk.clone()).with_context(|| format!("{shown} FAILED"))? {
+        return Ok(Folder::Log(Box::new(log)));
+    }
+    let label = disk.read("label")?.unwrap_or_default();
+    ensure!(
+        label.starts_with(b"a projection") || disk.read("manifest")?.is_some(),
+        "{shown} holds neither a log nor a projection's rows"
+    );
+    Ok(Folder::Projection(disk))
+}
+
+pub fn open_log(path: &Path) -> anyhow::Result<Box<dyn LogCopy>> {
+    match open(path)? {
+        Folder::Log(log) => Ok(log),
+        Folder::Projection(_) => bail!("{} is a projection's folder, not a log", path.display()),
+    }
+}
+
+fn read_checkpoint(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Checkpoint> {
+    let read =
+        || {
+            // Programs that print a value add a line's end of their own.
+            let note = format!("{}\n", std::fs::read_to_string(path)?.trim_end_matches('\n'));
+            anyhow::Ok(keys.map_or_else(
+                || Checkpoint::unchecked(&note),
+                |keys| Checkpoint::open(&note, keys),
+            )?)
+        };
+    read().with_context(|| format!("the checkpoint in {} cannot be used", path.display()))
+}
+
+fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {
+    let found = check_log(log, against)?;
+    let last = found.tip.position;
+    say!("log: {last} entries, {} known to be committed", found.committed);
+    say!("  chain hash  {}\n  tree root   {}", found.tip.hash, found.root);
+    let witnesses = [
+        ("its stored tree", found.stored_tree),
+        ("the checkpoints", found.checkpointed),
+        ("the other copy", found.compared),
+    ];
+    for (witness, upto) in witnesses.into_iter().filter(|(_, upto)| *upto != Position::ORIGIN) {
+        say!("  matches {witness} up to position {upto}");
+    }
+    let vouched = found.checkpointed.max(found.compared);
+    if vouched < last {
+        say!("not checked: positions {} to {last} against anything kept elsewhere", vouched.next());
+    }
+    Ok(())
+}
+
+fn report_rows(
+    disk: Arc<dyn Disk>,
+    log: Option<&dyn LogCopy>,
+    scratch: &Scratch,
+) -> anyhow::Result<()> {
+    let rows = StoredRows::open(disk)?;
+    let found = rows.findings;
+    say!(
+        "projection: position {}, horizon {}, {} sound files",
+        found.tip.position,
+        found.horizon,
+        found.files
+    );
+    say!("  chain hash  {}", found.tip.hash);
+    match log {
+        Some(log) => {
+            let versions = scratch.with(|scratch| rows.compare(log, scratch))??;
+            say!("  its {versions} versions match a replay of the log");
+        }
+        None => say!("not checked: the rows against a replay of the log; give --log"),
+    }
+    Ok(())
+}

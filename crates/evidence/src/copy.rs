@@ -1,0 +1,72 @@
+//! Copies of the log that can be read offline.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::Position;
+use daybook_format::protocol::Stretch;
+use daybook_log::{LogError, LogReader};
+use daybook_proof::{Entries, EntriesError, TreeFiles};
+
+/// A log from position 1 that nothing is writing: a stopped replica's folder, or a backup.
+pub trait LogCopy: Entries {
+    /// The last entry that it holds.
+    fn last(&self) -> Position;
+
+    /// How far its entries are known to be committed. Later ones may have been replaced.
+    fn committed(&self) -> Position {
+        self.last()
+    }
+
+    /// The tree that is stored with it, if one is.
+    fn tree(&self) -> Option<TreeFiles> {
+        None
+    }
+
+    /// Checks whatever it stores that reading every entry does not.
+    fn check_files(&self) -> Result<(), EntriesError>;
+}
+
+/// A stopped log replica's folder.
+pub struct LogFolder {
+    reader: LogReader,
+    disk: Arc<dyn Disk>,
+}
+
+fn unreadable(error: LogError) -> EntriesError {
+    EntriesError::Unreadable(error.to_string())
+}
+
+impl LogFolder {
+    /// `None` if the folder has none of a log replica's files.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Option<Self>, EntriesError> {
+        if !LogReader::recognises(&*disk).map_err(unreadable)? {
+            return Ok(None);
+        }
+        Ok(Some(Self { reader: LogReader::open(disk.clone()).map_err(unreadable)?, disk }))
+    }
+}
+
+impl Entries for LogFolder {
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        self.reader.entries(after, last).map_err(unreadable)
+    }
+}
+
+impl LogCopy for LogFolder {
+    fn last(&self) -> Position {
+        self.reader.last().position
+    }
+
+    fn committed(&self) -> Position {
+        self.reader.committed()
+    }
+
+    fn tree(&self) -> Option<TreeFiles> {
+        Some(TreeFiles(self.disk.clone()))
+    }
+
+    fn check_files(&self) -> Result<(), EntriesError> {
+        self.reader.verify().map(drop).map_err(unreadable)
+    }
+}

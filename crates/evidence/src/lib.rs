@@ -1,0 +1,14 @@
+//! Evidence that needs no trust in the operator. `docs/evidence.md` says what each kind shows.
+//!
+//! - [`receipt`] makes and checks signed answers.
+//! - [`verify`] checks a stopped node's folder, or any other [`LogCopy`].
+//! - [`compare`] keeps comparing a running projection's rows with its peers'.
+
+pub mod compare;
+mod copy;
+pub mod receipt;
+mod replay;
+pub mod verify;
+
+pub use copy::{LogCopy, LogFolder};
+pub use replay::{Replay, ReplayError};

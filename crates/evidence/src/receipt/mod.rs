@@ -1,0 +1,234 @@
+//! Receipts: an answer, with the signed word of the projections that each computed it.
+//!
+//! What they sign is a C2SP note with one line for each field, so a verifier can say which field
+//! was changed. `docs/evidence.md` gives the format.
+
+mod question;
+mod reproduce;
+
+use std::collections::BTreeSet;
+
+use daybook_format::{Hash, Position, Tip};
+use daybook_proof::{Checkpoint, Name, NoteError, NoteKey, PublicKeys};
+use daybook_store::Reader;
+use daybook_value::SqlError;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::ReplayError;
+pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
+
+const VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiptError {
+    #[error("it is not a receipt: {0}")]
+    Malformed(#[from] serde_json::Error),
+
+    #[error("its `version` is {0}, and this build reads version {VERSION}")]
+    Version(u32),
+
+    #[error("its `{field}` cannot be trusted: {cause}")]
+    Note { field: &'static str, cause: NoteError },
+
+    #[error("its `{0}` is not what the projections signed")]
+    Edited(&'static str),
+
+    #[error(
+        "its `signed` has the signatures of {found} known projections, and {needed} are needed"
+    )]
+    TooFewSigners { found: usize, needed: usize },
+
+    #[error("the projections DISAGREE about `{field}`: {first} against {other}")]
+    Disagree { field: &'static str, first: String, other: String },
+
+    #[error("the log does not bear out its `{0}`")]
+    Refuted(&'static str),
+
+    #[error("its statement fails on the replayed log: {0}")]
+    Statement(#[from] SqlError),
+
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+}
+
+/// The file, in JSON. Nothing in it means anything until [`Receipt::verify`] has passed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    pub version: u32,
+    /// Who asked. It is the same answer for anyone who may ask.
+    pub role: String,
+    pub statement: String,
+    pub parameters: Vec<Option<String>>,
+    pub position: Position,
+    /// Of the entry at `position`.
+    pub time: String,
+    /// The retention horizon when it was answered, which bounds what `history()` shows.
+    pub horizon: Position,
+    pub chain_hash: String,
+    /// Covers exactly entries `1..=position`.
+    pub checkpoint: String,
+    pub answer: Answer,
+    pub answer_digest: String,
+    /// The note that the projections signed, with their signatures.
+    pub signed: String,
+}
+
+/// What one projection has worked out, or had from the log, for one question.
+pub struct Testimony<'a> {
+    pub role: &'a str,
+    pub question: &'a Question,
+    pub prepared: &'a Prepared<'a>,
+    pub answer: Answer,
+    pub tip: Tip,
+    pub checkpoint: String,
+}
+
+/// What verifying a receipt found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified {
+    pub checkpoint: Checkpoint,
+    pub signers: Vec<Name>,
+    /// Names on signatures whose keys were not given.
+    pub strangers: Vec<String>,
+}
+
+/// SHA-256 over lists of texts. Each list comes after its length, and so does each text, in eight
+/// big-endian bytes. NULL is a length of all ones.
+fn digest<'a, L>(lists: impl IntoIterator<Item = L>) -> Hash
+where
+    L: IntoIterator<Item = Option<&'a str>, IntoIter: ExactSizeIterator>,
+{
+    let mut hasher = Sha256::new();
+    for list in lists.into_iter().map(L::into_iter) {
+        hasher.update((list.len() as u64).to_be_bytes());
+        for text in list {
+            hasher.update(text.map_or(u64::MAX, |text| text.len() as u64).to_be_bytes());
+            hasher.update(text.unwrap_or_default());
+        }
+    }
+    Hash(hasher.finalize().into())
+}
+
+impl Answer {
+    /// Over the columns' names, their types, and then each row.
+    pub fn digest(&self) -> Hash {
+        let heading =
+            |part: fn(&Column) -> &str| self.columns.iter().map(|it| Some(part(it))).collect();
+        let rows = self.rows.iter().map(|row| row.iter().map(Option::as_deref).collect::<Vec<_>>());
+        digest([heading(|it| &it.name), heading(|it| &it.ty)].into_iter().chain(rows))
+    }
+}
+
+impl Receipt {
+    pub fn sign(testimony: Testimony<'_>, key: &NoteKey) -> Self {
+        let Testimony { role, question, prepared, answer, tip, checkpoint } = testimony;
+        assert_eq!(tip.position, prepared.snapshot.position(), "the hash is of another position");
+        let mut receipt = Self {
+            version: VERSION,
+            role: role.into(),
+            statement: question.statement.clone(),
+            parameters: question.parameters.clone(),
+            position: tip.position,
+            time: prepared.time(),
+            horizon: prepared.snapshot.horizon(),
+            chain_hash: tip.hash.to_string(),
+            checkpoint,
+            answer_digest: answer.digest().to_string(),
+            answer,
+            signed: String::new(),
+        };
+        receipt.signed = key.sign(&receipt.text());
+        receipt
+    }
+
+    pub fn from_json(json: &str) -> Result<Self, ReceiptError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        match serde_json::from_str(json)? {
+            Versioned { version: VERSION } => Ok(serde_json::from_str(json)?),
+            Versioned { version } => Err(ReceiptError::Version(version)),
+        }
+    }
+
+    pub fn question(&self) -> Question {
+        Question { statement: self.statement.clone(), parameters: self.parameters.clone() }
+    }
+
+    /// Each field that is signed, with its value in the note.
+    fn lines(&self) -> [(&'static str, String); 9] {
+        let of_text = |text: &str| digest([[Some(text)]]).to_string();
+        [
+            ("role", of_text(&self.role)),
+            ("statement", of_text(&self.statement)),
+            ("parameters", digest([self.parameters.iter().map(Option::as_deref)]).to_string()),
+            ("position", self.position.to_string()),
+            ("time", self.time.clone()),
+            ("horizon", self.horizon.to_string()),
+            ("chain_hash", self.chain_hash.clone()),
+            ("checkpoint", of_text(&self.checkpoint)),
+            ("answer", self.answer.digest().to_string()),
+        ]
+    }
+
+    fn text(&self) -> String {
+        let lines = self.lines().map(|(field, value)| format!("{field} {value}\n"));
+        format!("daybook receipt {}\n{}", self.version, lines.concat())
+    }
+
+    fn signature_lines(&self) -> &str {
+        self.signed.rsplit_once("\n\n").map_or("", |(_, signatures)| signatures)
+    }
+
+    /// How many different signatures it carries, valid or not.
+    pub fn signatures(&self) -> usize {
+        self.signature_lines().lines().collect::<BTreeSet<_>>().len()
+    }
+
+    /// Adds another projection's signature, if it signed the very same.
+    pub fn join(&mut self, other: &Self) -> Result<(), ReceiptError> {
+        let mut pairs = self.lines().into_iter().zip(other.lines());
+        if let Some(((field, _), _)) = pairs.find(|(ours, theirs)| ours != theirs) {
+            let [first, other] = [self, other].map(|receipt| {
+                let names =
+                    receipt.signature_lines().lines().filter_map(|line| line.split(' ').nth(1));
+                names.filter_map(|name| name.rsplit('/').next()).collect::<Vec<_>>().join(", ")
+            });
+            return Err(ReceiptError::Disagree { field, first, other });
+        }
+        self.signed += other.signature_lines();
+        Ok(())
+    }
+
+    /// Checks that the log signed the checkpoint, and that `needed` projections signed every field.
+    pub fn verify(&self, keys: &PublicKeys, needed: usize) -> Result<Verified, ReceiptError> {
+        let note = |field| move |cause| ReceiptError::Note { field, cause };
+        let checkpoint = Checkpoint::open(&self.checkpoint, keys).map_err(note("checkpoint"))?;
+        let signed =
+            keys.open_from_projections(&self.signed, &checkpoint.origin).map_err(note("signed"))?;
+
+        let lines = self.lines();
+        let mut pairs = lines.iter().zip(signed.text.lines().skip(1));
+        if let Some(((field, _), _)) =
+            pairs.find(|((field, value), line)| *line != format!("{field} {value}"))
+        {
+            return Err(ReceiptError::Edited(field));
+        }
+        require(signed.text == self.text(), ReceiptError::Edited("version"))?;
+        require(
+            self.answer_digest == self.answer.digest().to_string(),
+            ReceiptError::Edited("answer_digest"),
+        )?;
+        require(checkpoint.size == self.position, ReceiptError::Refuted("position"))?;
+        let found = signed.signers.len();
+        require(found >= needed, ReceiptError::TooFewSigners { found, needed })?;
+        Ok(Verified { checkpoint, signers: signed.signers, strangers: signed.strangers })
+    }
+}
+
+fn require(holds: bool, otherwise: ReceiptError) -> Result<(), ReceiptError> {
+    holds.then_some(()).ok_or(otherwise)
+}

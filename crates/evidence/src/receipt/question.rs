@@ -1,0 +1,126 @@
+//! A receipt's question, and the one way in which it is answered.
+//!
+//! A projection and the offline replay both come through here. An answer depends on the entries,
+//! the position and the horizon, and on nothing about a session: the time zone is UTC, `now()` is
+//! the time of the position, and there are no system tables and no `current_user`.
+
+use daybook_catalog::Catalog;
+use daybook_query::{
+    Binder, Bound, Context, Env, NoExtensions, Parsed, Plan, ReadPoint, ast, parse,
+};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{self as value, Result, SqlError, Type, Value, text};
+use serde::{Deserialize, Serialize};
+
+/// The most text in an answer.
+pub const MAX_ANSWER_BYTES: usize = 16 << 20;
+/// What a cell counts for besides its text, so that empty ones are bounded too.
+const CELL_BYTES: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    pub statement: String,
+    /// `$1`, `$2`... as text. `None` is NULL.
+    pub parameters: Vec<Option<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Column {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub ty: String,
+}
+
+/// Rows in PostgreSQL's text format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Answer {
+    pub columns: Vec<Column>,
+    pub rows: Vec<Vec<Option<String>>>,
+}
+
+/// A question bound to one position's catalog.
+pub struct Prepared<'a> {
+    pub(super) snapshot: &'a Snapshot,
+    plan: Plan,
+    /// What it reads, for the caller to check privileges against.
+    pub bound: Bound,
+    pub arguments: Vec<Value>,
+    pub settings: value::Context,
+}
+
+impl Question {
+    fn parsed(&self) -> Result<Parsed> {
+        let one = <[Parsed; 1]>::try_from(parse(&self.statement)?);
+        one.map(|[parsed]| parsed)
+            .map_err(|_| SqlError::unsupported("a receipt for other than one statement"))
+    }
+
+    fn arguments(&self, types: &[Type], settings: &value::Context) -> Result<Vec<Value>> {
+        if self.parameters.len() != types.len() {
+            let (wanted, given) = (types.len(), self.parameters.len());
+            let message =
+                format!("the statement takes {wanted} parameters, and {given} were given");
+            return Err(SqlError::invalid_parameter(message));
+        }
+        let argument = |(given, &ty): (&Option<String>, _)| {
+            given.as_ref().map_or(Ok(Value::Null), |given| text::parse(ty, given, settings))
+        };
+        self.parameters.iter().zip(types).map(argument).collect()
+    }
+
+    /// What the statement's own `AS OF` or `AT LEAST` asks for.
+    pub fn read_point(&self) -> Result<Option<ReadPoint>> {
+        let Some(clause) = self.parsed()?.at else { return Ok(None) };
+        let (mut declared, settings) = (vec![None; self.parameters.len()], Default::default());
+        clause.declare(&mut declared);
+        let types: Vec<_> = declared.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+        clause.resolve(&self.arguments(&types, &settings)?, &settings).map(Some)
+    }
+
+    /// `catalog` is the snapshot's.
+    pub fn prepare<'a>(&self, snapshot: &'a Snapshot, catalog: &Catalog) -> Result<Prepared<'a>> {
+        let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {
+            return Err(SqlError::unsupported("a receipt for a statement that is not a query"));
+        };
+        let mut declared = Vec::new();
+        at.inspect(|clause| clause.declare(&mut declared));
+        let mut binder = Binder::new(catalog, &NoExtensions, declared);
+        let (plan, bound) = (binder.query(&query)?, binder.finish()?);
+        let now = snapshot.stamp(snapshot.position())?.time.into();
+        let settings = value::Context { now, ..Default::default() };
+        let arguments = self.arguments(&bound.parameters, &settings)?;
+        Ok(Prepared { snapshot, plan, bound, arguments, settings })
+    }
+}
+
+impl Prepared<'_> {
+    /// Only the limits, the deadline and the way to cancel are taken from `within`.
+    pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
+        let context = Context { settings: &self.settings, host: &NoExtensions, ..*within };
+        let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
+        self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {
+            let cells = row.iter().zip(columns).map(|(cell, column)| {
+                (!cell.is_null()).then(|| text::to_string(column.ty, cell, &self.settings))
+            });
+            let cells: Vec<_> = cells.collect();
+            bytes += CELL_BYTES * cells.len().max(1);
+            bytes += cells.iter().flatten().map(String::len).sum::<usize>();
+            if bytes > MAX_ANSWER_BYTES {
+                let message = format!("a receipt holds at most {} MiB", MAX_ANSWER_BYTES >> 20);
+                return Err(SqlError::limit(message).with_hint("Ask for the rows in parts."));
+            }
+            rows.push(cells);
+            Ok(())
+        })?;
+        let columns =
+            columns.iter().map(|it| Column { name: it.name.clone(), ty: it.ty.to_string() });
+        Ok(Answer { columns: columns.collect(), rows })
+    }
+
+    /// The time of the position, as a receipt writes it.
+    pub fn time(&self) -> String {
+        text::to_string(Type::TIMESTAMPTZ, &Value::TimestampTz(self.settings.now), &self.settings)
+    }
+}

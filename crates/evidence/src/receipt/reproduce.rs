@@ -1,0 +1,53 @@
+//! Computing a receipt's answer again from the log, trusting no projection.
+
+use std::sync::Arc;
+
+use daybook_catalog::CatalogCache;
+use daybook_disk::Disk;
+use daybook_format::{Header, Timestamp};
+use daybook_proof::{Checkpoint, Walk};
+use daybook_query::{Context, ReadPoint};
+use daybook_store::View;
+
+use super::ReceiptError::Refuted;
+use super::{Receipt, ReceiptError, require};
+use crate::{LogCopy, Replay, ReplayError};
+
+impl Receipt {
+    /// Replays `log` up to the receipt's position, and runs the statement there. The log is never
+    /// trimmed, so this works however far the horizon has moved since.
+    pub fn reproduce(&self, log: &dyn LogCopy, scratch: Arc<dyn Disk>) -> Result<(), ReceiptError> {
+        let Replay { view, root } = Replay::run(log, self.position, scratch)?;
+        require(view.tip().hash.to_string() == self.chain_hash, Refuted("chain_hash"))?;
+        let checkpoint = Checkpoint::unchecked(&self.checkpoint);
+        require(checkpoint.is_ok_and(|it| it.root == root), Refuted("checkpoint"))?;
+        require(self.is_position_asked(log, &view)?, Refuted("position"))?;
+
+        let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
+        let prepared =
+            self.question().prepare(&snapshot, &*CatalogCache::default().of(&snapshot)?)?;
+        require(prepared.time() == self.time, Refuted("time"))?;
+        require(
+            prepared.answer(&Context::new(&prepared.settings))? == self.answer,
+            Refuted("answer"),
+        )
+    }
+
+    /// Whether the statement's own `AS OF` or `AT LEAST` means the receipt's position.
+    fn is_position_asked(&self, log: &dyn LogCopy, view: &View) -> Result<bool, ReceiptError> {
+        Ok(match self.question().read_point()? {
+            None => true,
+            Some(ReadPoint::AsOf(position)) => position == self.position,
+            Some(ReadPoint::AtLeast(floor)) => floor <= self.position,
+            Some(ReadPoint::AsOfTime(time)) => (view.time()..next_time(log, view)?).contains(&time),
+        })
+    }
+}
+
+fn next_time(log: &dyn LogCopy, view: &View) -> Result<Timestamp, ReplayError> {
+    let (last, wanted) = (log.last(), view.tip().position.next());
+    let stretch = Walk::new(log, view.tip()).next(wanted.min(last))?.unwrap_or_default();
+    let header =
+        stretch.entries.entries().next().and_then(|entry| Header::decode(entry.ok()?).ok());
+    header.map(|(header, _)| header.time).ok_or(ReplayError::Short { last, wanted })
+}

@@ -1,0 +1,135 @@
+use std::time::Duration;
+
+use daybook_evidence::LogFolder;
+use daybook_evidence::compare::{Comparer, Message, Place, Standing, Surroundings};
+use daybook_format::{ProjectionId, Time};
+use daybook_store::{Options, Store};
+
+use crate::forge::{History, at, row_forgeries, row_key, settle};
+
+/// Projections on one virtual clock. One that is found wrong stops serving.
+struct Peers {
+    now: Time,
+    log: LogFolder,
+    stores: Vec<Store>,
+    comparers: Vec<Comparer>,
+    is_connected: bool,
+}
+
+impl Peers {
+    /// Each is flushed and merged differently.
+    fn new(truth: &History, held: &[&History]) -> Self {
+        let store = |(index, history): (usize, &&History)| {
+            let (store, _) = history.store(truth, 97 + 211 * index, Options::default());
+            if index % 2 == 0 {
+                settle(&store);
+            }
+            store
+        };
+        let stores: Vec<_> = held.iter().enumerate().map(store).collect();
+        let comparers = (0..stores.len() as u64).map(Comparer::new).collect();
+        Self { now: Time::default(), log: truth.log(), stores, comparers, is_connected: true }
+    }
+
+    fn standings(&self) -> Vec<Standing> {
+        self.comparers.iter().map(|comparer| comparer.standing(self.now)).collect()
+    }
+
+    fn act(&mut self, me: usize, heard: Option<(usize, Message)>) {
+        let (view, id) = (self.stores[me].view(), |index| ProjectionId(index as u16));
+        let peers: Vec<_> = (0..self.stores.len()).filter(|&other| other != me).map(id).collect();
+        let is_serving = !matches!(self.standings()[me], Standing::Wrong { .. });
+        let (now, durable) = (self.now, self.stores[me].durable().position);
+        let around = Surroundings {
+            now,
+            view: is_serving.then_some(&view),
+            durable,
+            peers: &peers,
+            log: &self.log,
+        };
+        match heard {
+            Some((from, message)) => self.comparers[me].hear(&around, id(from), message),
+            None => self.comparers[me].step(&around),
+        }
+        for (to, message) in std::mem::take(&mut self.comparers[me].outbox) {
+            if self.is_connected {
+                self.act(to.index(), Some((me, message)));
+            }
+        }
+    }
+
+    fn run(&mut self, seconds: u64) -> Vec<Standing> {
+        for _ in 0..seconds * 4 {
+            self.now = self.now + Duration::from_millis(250);
+            (0..self.stores.len()).for_each(|me| self.act(me, None));
+        }
+        self.standings()
+    }
+}
+
+#[test]
+fn stores_at_different_stages_of_cleanup_agree_on_every_item_once_a_pass() {
+    // Slices end in the middle of a key's versions, and among the stamps.
+    let truth = History::new(30_000, 3, 100).with_horizon(9000);
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    assert_eq!(peers.standings(), [Standing::Comparing, Standing::Comparing]);
+    let mut items_at_pass = Vec::new();
+    while items_at_pass.len() < 2 {
+        peers.run(1);
+        if peers.comparers[0].passes > items_at_pass.len() as u64 {
+            items_at_pass.push(peers.comparers[0].items);
+        }
+    }
+    assert_eq!(items_at_pass[1] - items_at_pass[0], 3 + 21_001 + 30_001);
+    assert_eq!(peers.standings(), vec![Standing::Agreed { position: at(30_001) }; 2]);
+}
+
+#[test]
+fn the_log_puts_the_wrong_one_out_of_service_even_if_it_is_the_majority() {
+    let truth = History::new(600, 100, 10).with_horizon(250);
+    for (forged, position) in row_forgeries(&truth) {
+        let (agreed, wrong) =
+            (Standing::Agreed { position: at(601) }, Standing::Wrong { position: at(position) });
+        let standings = Peers::new(&truth, &[&truth, &forged, &truth]).run(30);
+        assert_eq!(standings, [agreed.clone(), wrong.clone(), agreed]);
+
+        let standings = Peers::new(&truth, &[&forged, &forged, &truth]).run(60);
+        assert_eq!(standings[..2], [wrong.clone(), wrong]);
+        assert!(matches!(standings[2], Standing::Unable { .. }), "{standings:?}");
+    }
+}
+
+#[test]
+fn a_false_accusation_changes_nothing() {
+    let truth = History::new(600, 100, 10).with_horizon(250);
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    for position in [0, 7, 33, 233, 250, 333, 334, 590, 601, 9999] {
+        let places =
+            [33, 90, 777].map(|row| Place::Version { key: row_key(row), position: at(position) });
+        for place in places.into_iter().chain([Place::Stamp(at(position))]) {
+            peers.act(0, Some((1, Message::Dispute { place, horizon: at(250) })));
+            peers.run(3);
+        }
+    }
+    assert_eq!(peers.run(20), vec![Standing::Agreed { position: at(601) }; 2]);
+}
+
+#[test]
+fn could_not_compare_is_never_a_pass() {
+    let truth = History::new(600, 100, 10);
+    let unable = |reason: &str| Standing::Unable { reason: reason.into() };
+    assert_eq!(Peers::new(&truth, &[&truth]).run(10), [unable("no other projection is in reach")]);
+
+    let behind = truth.edited(|deeds| deeds.truncate(300));
+    let standings = Peers::new(&truth, &[&truth, &behind]).run(10);
+    assert!(
+        matches!(&standings[0], Standing::Unable { reason } if reason.starts_with("proj2 cannot"))
+    );
+
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    assert_eq!(peers.run(5)[0], Standing::Agreed { position: at(600) });
+    peers.is_connected = false;
+    assert_eq!(peers.run(30)[0], unable("proj2 did not answer"));
+    peers.is_connected = true;
+    assert_eq!(peers.run(60)[0], Standing::Agreed { position: at(600) });
+}

@@ -1,0 +1,7 @@
+//! Tampering of every kind, by a forger who computes all checksums again.
+
+mod comparison;
+mod forge;
+mod logs;
+mod receipts;
+mod rows;

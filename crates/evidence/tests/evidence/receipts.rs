@@ -1,0 +1,163 @@
+//! `tests/examples` holds a real cluster's log, keys and receipts. They pin what a receipt means:
+//! if one no longer reproduces, the change has broken every such receipt ever issued.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use daybook_catalog::CatalogCache;
+use daybook_disk::{RealDisk, SimDisk};
+use daybook_evidence::receipt::{Receipt, ReceiptError, Testimony};
+use daybook_evidence::verify::{Against, check_log};
+use daybook_evidence::{LogFolder, Replay};
+use daybook_format::{ClusterId, ProjectionId};
+use daybook_proof::{Checkpoint, Name, NoteKey, PublicKeys};
+use daybook_query::Context;
+use serde_json::{Value, json};
+
+use crate::forge::History;
+
+fn example(name: &str) -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/examples").join(name)
+}
+
+fn keys() -> PublicKeys {
+    fs::read_to_string(example("keys.txt")).unwrap().parse().unwrap()
+}
+
+fn log() -> LogFolder {
+    LogFolder::open(Arc::new(RealDisk::read_only(example("log")).unwrap())).unwrap().unwrap()
+}
+
+fn receipt(name: &str) -> Receipt {
+    Receipt::from_json(&fs::read_to_string(example("receipts").join(name)).unwrap()).unwrap()
+}
+
+fn reproduce(receipt: &Receipt) -> Result<(), ReceiptError> {
+    receipt.reproduce(&log(), Arc::new(SimDisk::new(1)))
+}
+
+#[test]
+fn every_stored_receipt_verifies_and_is_reproduced_byte_for_byte() {
+    let mut checkpoints = Vec::new();
+    for file in fs::read_dir(example("receipts")).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        let receipt = receipt(&name);
+        checkpoints.push(receipt.verify(&keys(), 3).expect(&name).checkpoint);
+        reproduce(&receipt).unwrap_or_else(|error| panic!("{name}: {error}"));
+    }
+    assert!(checkpoints.len() >= 10);
+    check_log(&log(), Against { checkpoints: &checkpoints, other: None }).unwrap();
+}
+
+#[test]
+fn an_edit_to_any_field_is_caught_and_named() {
+    let (sound, other) = (json!(receipt("lookup.json")), json!(receipt("join.json")));
+    let replaced = |field: &str, old: &str, new: &str| {
+        json!(sound[field].as_str().unwrap().replacen(old, new, 1))
+    };
+    let edits = [
+        ("/version", json!(2)),
+        ("/role", json!("someone")),
+        ("/statement", replaced("statement", "=", "<>")),
+        ("/parameters/0", json!("88-4411")),
+        ("/parameters/0", Value::Null),
+        ("/parameters", json!([])),
+        ("/position", other["position"].clone()),
+        ("/time", other["time"].clone()),
+        ("/horizon", json!(1)),
+        ("/chain_hash", other["chain_hash"].clone()),
+        ("/checkpoint", other["checkpoint"].clone()),
+        ("/checkpoint", replaced("checkpoint", "\n", "\n1")),
+        ("/answer/rows/0/1", json!("aspirin")),
+        ("/answer/rows/0/1", Value::Null),
+        ("/answer/rows", json!([])),
+        ("/answer/columns/0/name", json!("other")),
+        ("/answer/columns/0/type", json!("uuid")),
+        ("/answer_digest", other["answer_digest"].clone()),
+        ("/signed", replaced("signed", "position ", "position 1")),
+        ("/signed", replaced("signed", "\n\n", "\n")),
+        ("/signed", json!(sound["signed"].as_str().unwrap().replace("proj2", "proj1"))),
+    ];
+    let field_of = |pointer: &str| pointer.split('/').nth(1).unwrap().to_owned();
+    for field in sound.as_object().unwrap().keys() {
+        assert!(edits.iter().any(|(pointer, _)| field_of(pointer) == *field), "{field} is untried");
+    }
+    for (pointer, value) in edits {
+        let mut edited = sound.clone();
+        assert_ne!(std::mem::replace(edited.pointer_mut(pointer).unwrap(), value.clone()), value);
+        let outcome = Receipt::from_json(&edited.to_string()).and_then(|it| it.verify(&keys(), 3));
+        let error = outcome.expect_err(pointer).to_string();
+        assert!(error.contains(&format!("`{}`", field_of(pointer))), "{pointer}: {error}");
+    }
+    let mut added = sound;
+    added["remark"] = json!("approved");
+    assert!(Receipt::from_json(&added.to_string()).unwrap_err().to_string().contains("`remark`"));
+}
+
+#[test]
+fn one_signature_repeated_counts_once() {
+    let mut receipt = receipt("lookup.json");
+    let (text, signatures) = receipt.signed.rsplit_once("\n\n").unwrap();
+    receipt.signed =
+        format!("{text}\n\n{}", format!("{}\n", signatures.lines().next().unwrap()).repeat(3));
+    let outcome = receipt.verify(&keys(), 2);
+    assert!(matches!(outcome, Err(ReceiptError::TooFewSigners { found: 1, needed: 2 })));
+}
+
+/// As a projection with its own key would sign, after `lie` has been at its testimony.
+fn testimony(true_one: &Receipt, signer: u16, lie: fn(&mut Testimony<'_>)) -> Receipt {
+    let Replay { view, .. } =
+        Replay::run(&log(), true_one.position, Arc::new(SimDisk::new(1))).unwrap();
+    let (snapshot, question) = (view.latest(), &true_one.question());
+    let catalog = CatalogCache::default().of(&snapshot).unwrap();
+    let prepared = &question.prepare(&snapshot, &catalog).unwrap();
+    let answer = prepared.answer(&Context::new(&prepared.settings)).unwrap();
+    let (tip, checkpoint) = (view.tip(), true_one.checkpoint.clone());
+    let mut testimony =
+        Testimony { role: &true_one.role, question, prepared, answer, tip, checkpoint };
+    lie(&mut testimony);
+    Receipt::sign(
+        testimony,
+        &NoteKey::new(Name::of_projection(ClusterId([1; 16]), ProjectionId(signer)), [1; 32]),
+    )
+}
+
+#[test]
+fn a_projection_that_lies_is_contradicted_by_its_peers_and_by_the_log() {
+    let true_one = receipt("lookup.json");
+    let lies: [(_, fn(&mut Testimony<'_>)); 3] = [
+        ("answer", |testimony| testimony.answer.rows.clear()),
+        ("chain_hash", |testimony| testimony.tip.hash.0[0] ^= 1),
+        ("checkpoint", |testimony| {
+            let key = NoteKey::new(Name::of_log(ClusterId([1; 16])), [2; 32]);
+            testimony.checkpoint =
+                Checkpoint::sign(&key, testimony.tip.position, testimony.tip.hash);
+        }),
+    ];
+    for (field, lie) in lies {
+        let (mut honest, liar) = (testimony(&true_one, 0, |_| {}), testimony(&true_one, 2, lie));
+        honest.join(&testimony(&true_one, 1, |_| {})).unwrap();
+        let error = honest.join(&liar).unwrap_err().to_string();
+        assert_eq!(
+            error,
+            format!("the projections DISAGREE about `{field}`: proj1, proj2 against proj3")
+        );
+        assert!(matches!(reproduce(&liar), Err(ReceiptError::Refuted(named)) if named == field));
+    }
+}
+
+#[test]
+fn a_replay_refutes_another_log_and_a_position_that_the_statement_did_not_ask_for() {
+    let other_log = History::new(600, 100, 10).log();
+    let outcome = receipt("lookup.json").reproduce(&other_log, Arc::new(SimDisk::new(1)));
+    assert!(matches!(outcome, Err(ReceiptError::Refuted("chain_hash"))));
+
+    let by_time = receipt("as-of-time.json");
+    let moved = Receipt {
+        statement: by_time.statement,
+        parameters: by_time.parameters,
+        ..receipt("join.json")
+    };
+    assert!(matches!(reproduce(&moved), Err(ReceiptError::Refuted("position"))));
+}

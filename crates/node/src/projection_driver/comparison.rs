@@ -1,0 +1,151 @@
+//! The thread that runs the standing comparison, within its share of one core.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use daybook_cluster::{Lane, Network, Peer};
+use daybook_disk::Disk;
+use daybook_evidence::compare::{Comparer, Message, Standing, Surroundings};
+use daybook_format::{Position, ProjectionId};
+use daybook_projection::{Failure, PeerMessage, Projection, State};
+use parking_lot::Mutex;
+
+use crate::clock;
+use crate::process::{Priority, spawn_worker};
+use crate::remote_log::RemoteLog;
+
+/// Holds the position at which the log contradicted this folder's rows. It outlives a restart.
+const CONDEMNED: &str = "wrong-rows";
+/// Each peer has one question out, so this is ample.
+const QUEUE: usize = 256;
+const LOG_LIMIT: Duration = Duration::from_secs(5);
+const MIN_GAP: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Default)]
+pub(crate) struct Progress {
+    pub standing: Standing,
+    pub items: u64,
+    pub passes: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Comparison {
+    messages: SyncSender<(ProjectionId, Message)>,
+    progress: Arc<Mutex<Progress>>,
+}
+
+impl Comparison {
+    /// Stops the projection at once if an earlier process found its rows wrong.
+    pub fn start(
+        projection: &Projection,
+        disk: Arc<dyn Disk>,
+        network: &Network,
+        percent: u8,
+    ) -> Self {
+        let ((messages, queue), progress) =
+            (sync_channel(QUEUE), Arc::<Mutex<Progress>>::default());
+        let comparison = Self { messages, progress: progress.clone() };
+        if let Ok(Some(note)) = disk.read(CONDEMNED) {
+            let position =
+                Position::new(String::from_utf8_lossy(&note).trim().parse().unwrap_or(0));
+            progress.lock().standing = Standing::Wrong { position };
+            projection.fail(Failure::WrongRows { position });
+        }
+        let asker = projection.clone();
+        let log = RemoteLog::new(move |query| {
+            let asker = asker.clone();
+            async move { asker.ask_log(query, LOG_LIMIT).await.ok() }
+        });
+        let (projection, network) = (projection.clone(), network.clone());
+        let worker = Worker { projection, disk, network, log, percent, progress };
+        spawn_worker("compare", Priority::Background, move || worker.run(&queue));
+        comparison
+    }
+
+    pub fn hear(&self, from: ProjectionId, message: &[u8]) {
+        if let Ok(message) = postcard::from_bytes(message) {
+            _ = self.messages.try_send((from, message));
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.lock().clone()
+    }
+}
+
+struct Worker {
+    projection: Projection,
+    disk: Arc<dyn Disk>,
+    network: Network,
+    log: RemoteLog,
+    percent: u8,
+    progress: Arc<Mutex<Progress>>,
+}
+
+impl Worker {
+    fn run(&self, queue: &Receiver<(ProjectionId, Message)>) {
+        let (mut comparer, mut step_at) = (Comparer::new(rand::random()), Instant::now());
+        loop {
+            let wait = step_at.checked_duration_since(Instant::now());
+            match wait.map_or(Err(RecvTimeoutError::Timeout), |wait| queue.recv_timeout(wait)) {
+                Ok((from, message)) => self.around(|around| comparer.hear(around, from, message)),
+                Err(RecvTimeoutError::Timeout) => {
+                    let started = Instant::now();
+                    self.around(|around| comparer.step(around));
+                    // A peer does as much work again, and asks as much of this one.
+                    let pause = started.elapsed() * (200 / u32::from(self.percent) - 1);
+                    let pause = if comparer.is_on_trial() { Duration::ZERO } else { pause };
+                    step_at = Instant::now() + pause.max(MIN_GAP);
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            for (to, message) in comparer.outbox.drain(..) {
+                let bytes = postcard::to_stdvec(&message).expect("a message encodes");
+                self.network.send(
+                    Peer::Projection(to),
+                    Lane::Bulk,
+                    &PeerMessage::Compare(bytes.into()),
+                );
+            }
+            self.publish(&comparer);
+        }
+    }
+
+    fn around(&self, work: impl FnOnce(&Surroundings<'_>)) {
+        let status = self.projection.status();
+        let view = (status.state == State::Serving).then(|| self.projection.view());
+        let peers = self.network.connected().into_iter().filter_map(|peer| match peer {
+            Peer::Projection(id) => Some(id),
+            _ => None,
+        });
+        work(&Surroundings {
+            now: clock::time(),
+            view: view.as_ref(),
+            durable: status.durable.position,
+            peers: &peers.collect::<Vec<_>>(),
+            log: &self.log,
+        });
+    }
+
+    fn publish(&self, comparer: &Comparer) {
+        let (standing, before) =
+            (comparer.standing(clock::time()), self.progress.lock().standing.clone());
+        match (&before, &standing) {
+            (Standing::Wrong { .. }, _) => return,
+            (_, &Standing::Wrong { position }) => {
+                self.projection.fail(Failure::WrongRows { position });
+                if let Err(error) = self.disk.replace(CONDEMNED, format!("{position}\n").as_bytes())
+                {
+                    tracing::error!(%error, "cannot note in the data folder that its rows are wrong");
+                }
+            }
+            (_, Standing::Disputed { position }) if before != standing => {
+                tracing::error!(%position, "this projection's rows and a peer's differ");
+            }
+            _ => {}
+        }
+        *self.progress.lock() =
+            Progress { standing, items: comparer.items, passes: comparer.passes };
+    }
+}
