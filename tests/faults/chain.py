@@ -1,0 +1,97 @@
+"""Decodes the log as docs/formats.md specifies it, and recomputes its chain."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from findings import Findings, Rule
+from record import LogRow
+
+GENESIS, ROSTER, LINK, TRANSACTION = range(4)
+
+
+@dataclass(slots=True)
+class Entry:
+    position: int
+    time: int
+    kind: int
+    actor: str
+    request_id: str
+    reason: str
+
+
+class _Reader:
+    def __init__(self, data: bytes) -> None:
+        self._data, self._at = data, 0
+
+    def take(self, count: int) -> bytes:
+        self._at += count
+        if self._at > len(self._data):
+            raise ValueError("the entry ends early")
+        return self._data[self._at - count : self._at]
+
+    def varint(self) -> int:
+        value = shift = 0
+        while (byte := self.take(1)[0]) & 0x80:
+            value, shift = value | (byte & 0x7F) << shift, shift + 7
+        return value | byte << shift
+
+    def text(self) -> str:
+        return self.take(self.varint()).decode()
+
+
+def decode(data: bytes) -> Entry:
+    reader = _Reader(data)
+    if reader.take(1) != b"\x01":
+        raise ValueError("the entry's version is not 1")
+    position, _term = reader.varint(), reader.varint()
+    time, kind = int.from_bytes(reader.take(8), "little", signed=True), reader.take(1)[0]
+    if kind == GENESIS:
+        reader.take(16)
+        reader.take(8 * reader.varint())
+    elif kind == ROSTER:
+        for _ in range(reader.varint()):
+            reader.take(8 * reader.take(1)[0])
+    elif kind == LINK:
+        reader.take(8)
+        reader.varint()
+    elif kind == TRANSACTION:
+        reader.varint()
+        reader.varint()
+    return Entry(position, time, kind, reader.text(), reader.text(), reader.text())
+
+
+def extend(previous: bytes, data: bytes) -> bytes:
+    return hashlib.sha256(previous + hashlib.sha256(b"\0" + data).digest()).digest()
+
+
+class Chain:
+    """The log at the end of the run. Lists are indexed by position."""
+
+    def __init__(self, rows: Iterable[LogRow], findings: Findings) -> None:
+        digest = bytes(32)
+        self.hashes, self.times = [digest.hex()], [0]
+        #: Clients' entries, by the name that the client gave its write.
+        self.tagged: dict[str, list[Entry]] = defaultdict(list)
+        for row in rows:
+            data = bytes.fromhex(row.bytes)
+            digest, entry = extend(digest, data), decode(data)
+            findings.expect(
+                Rule.CHAIN,
+                digest.hex() == row.hash
+                and row.position == entry.position == len(self.hashes)
+                and row.time == entry.time >= self.times[-1]
+                and (row.actor, row.request_id) == (entry.actor, entry.request_id),
+                "an entry does not follow from the one before:",
+                entry,
+            )
+            digest = bytes.fromhex(row.hash)
+            self.hashes.append(row.hash)
+            self.times.append(entry.time)
+            if entry.kind == TRANSACTION and entry.actor:
+                self.tagged[entry.request_id or entry.reason].append(entry)
+        self.end = len(self.hashes) - 1
+
+    def hash(self, position: int) -> str | None:
+        return self.hashes[position] if position <= self.end else None

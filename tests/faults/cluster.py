@@ -1,0 +1,115 @@
+"""A cluster of real processes on this machine, and the ways to break one node."""
+
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from network import Network
+from recorder import health
+
+PORT = 7400
+
+
+class Cluster:
+    def __init__(self, binary: Path, folder: Path, logs: int, projections: int) -> None:
+        self.binary, self.folder = binary, folder
+        self.logs = [f"log{number + 1}" for number in range(logs)]
+        self.projections = [f"proj{number + 1}" for number in range(projections)]
+        self.names = self.logs + self.projections
+        self.network = Network(self.names)
+        #: Nodes that ended without being told to.
+        self.deaths: list[str] = []
+        self._running: dict[str, subprocess.Popen[bytes]] = {}
+        self._markers = tempfile.TemporaryDirectory(dir="/dev/shm")
+        subprocess.check_output([binary, "init", "--dir", folder, *self.layout()])
+        (folder / "output").mkdir(exist_ok=True)
+        for name in self.names:
+            if not (folder / name).exists():
+                shutil.unpack_archive(folder / "bundles" / f"{name}.tar.gz", folder)
+
+    def address(self, name: str) -> str:
+        return f"{self.network.hosts[name]}:{PORT}"
+
+    def layout(self) -> list[str]:
+        logs, projections = map(self.address, self.logs), map(self.address, self.projections)
+        return ["--log", *logs, "--projection", *projections]
+
+    def leader(self) -> str:
+        """The replica that leads in the latest term, or the first if none does."""
+        pages = {name: health(self.address(name)) for name in self.logs}
+        return max(pages, key=lambda name: pages[name]["term"] if pages[name].get("leader") else 0)
+
+    def wait_until_serving(self, seconds: int) -> bool:
+        command = [str(self.binary), "status", "--config", str(self.folder), "--wait", str(seconds)]
+        status = subprocess.run(command, capture_output=True, text=True, check=False)
+        if status.returncode:
+            print(status.stdout, status.stderr)
+        return status.returncode == 0
+
+    def start(self, name: str) -> None:
+        command = [str(self.binary), "node", "--config", str(self.folder), "--name", name]
+        command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
+        with (self.folder / "output" / f"{name}.log").open("ab") as output:
+            self._running[name] = subprocess.Popen(
+                self.network.prefix(name) + command, stdout=output, stderr=output
+            )
+
+    def send(self, name: str, number: signal.Signals) -> None:
+        if name in self._running:
+            self._running[name].send_signal(number)
+
+    def stop(self, names: list[str], number: signal.Signals = signal.SIGKILL) -> None:
+        """Signals them all at once, and waits for them to end."""
+        self._note_deaths()
+        processes = [self._running.pop(name) for name in names if name in self._running]
+        for process in processes:
+            process.send_signal(number)
+        for process in processes:
+            process.wait(timeout=60)
+
+    def _note_deaths(self) -> None:
+        for name, process in list(self._running.items()):
+            if process.poll() is not None:
+                self.deaths.append(f"{name} ended by itself, with status {process.returncode}")
+                del self._running[name]
+
+    def heal(self) -> None:
+        self._note_deaths()
+        self.network.heal()
+        for name in self.names:
+            self.send(name, signal.SIGCONT)
+            if name not in self._running:
+                self.start(name)
+
+    def forget_marker(self, name: str) -> None:
+        """What a reboot does to a stopped log replica."""
+        shutil.rmtree(f"{self._markers.name}/{name}", ignore_errors=True)
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def save(self, name: str) -> None:
+        """Copies a stopped node's data folder, for `roll_back`."""
+        shutil.copytree(self.folder / name, self.folder / f"{name}.old")
+
+    def roll_back(self, name: str) -> None:
+        self.wipe(name)
+        (self.folder / f"{name}.old").rename(self.folder / name)
+
+    def damage(self, name: str, chance: random.Random) -> None:
+        """Cuts short one of a stopped projection's files, or overwrites some of it."""
+        path = max((self.folder / name).iterdir(), key=lambda path: path.stat().st_size)
+        size = path.stat().st_size
+        with path.open("r+b") as file:
+            if chance.random() < 0.5:
+                file.truncate(size // 2)
+            else:
+                file.seek(chance.randrange(size))
+                file.write(chance.randbytes(64))
+
+    def close(self) -> None:
+        self.stop(self.names)
+        self._markers.cleanup()

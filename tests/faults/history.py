@@ -1,0 +1,103 @@
+"""A record, indexed for the questions that the rules ask of it."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import accumulate
+
+from chain import Chain
+from findings import Findings
+from record import GAVE_UP, HEALED, LOST, OK, Operation, Record, Sample
+
+#: After these a write may or may not have committed.
+UNKNOWN = {LOST, GAVE_UP, "40003", "57P01"}
+#: These depend on the rows, so the model must give them too.
+DATA_ERRORS = {"23503", "23505", "23514", "42704", "42710", "55000"}
+
+
+class Peak:
+    """The greatest value that was reported before a given moment."""
+
+    def __init__(self, reports: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(reports)
+        self._moments = [moment for moment, _ in ordered]
+        self._peaks = [0, *accumulate((value for _, value in ordered), max)]
+
+    def before(self, moment: float) -> int:
+        return self._peaks[bisect_left(self._moments, moment)]
+
+
+class History:
+    def __init__(self, record: Record, findings: Findings) -> None:
+        self.chain = Chain(record.log, findings)
+        self.operations = sorted(record.operations, key=lambda operation: operation.began)
+        self.marks = sorted(record.marks, key=lambda mark: mark.time)
+        #: Each write's attempts, earliest first.
+        self.attempts: dict[str, list[Operation]] = defaultdict(list)
+        for operation in self.operations:
+            if operation.tag:
+                self.attempts[operation.tag].append(operation)
+        #: Each address's samples, earliest first.
+        self.samples: dict[str, list[Sample]] = defaultdict(list)
+        for sample in sorted(record.samples, key=lambda sample: sample.began):
+            self.samples[sample.address].append(sample)
+        #: The first attempt at the write that the log has at each position, in log order.
+        self.writes = {
+            entries[0].position: self.attempts[tag][0]
+            for tag, entries in self.chain.tagged.items()
+            if tag in self.attempts
+        }
+        #: Positions that some node had shown to be committed.
+        self.known = Peak(
+            [(o.ended, o.position) for o in self.operations if o.outcome == OK]
+            + [(s.ended, s.position) for s in record.samples if s.position]
+        )
+        self._unsent = Peak((-o.began, self.chain.end + 1 - p) for p, o in self.writes.items())
+        moves = [(p, int(o.steps[0].params[0])) for p, o in self.logged("advance_horizon")]
+        self._horizons = Peak(moves)
+        self._horizon_values = sorted({0, *(horizon for _, horizon in moves)})
+        #: Horizons that `advance_horizon` had reported to be in force everywhere.
+        self.promised_horizon = Peak(
+            (o.ended, int(o.steps[0].params[0])) for o in self.acknowledged("advance_horizon")
+        )
+
+    def logged(self, *names: str) -> list[tuple[int, Operation]]:
+        return [(p, o) for p, o in self.writes.items() if o.steps[0].name in names]
+
+    def acknowledged(self, name: str) -> list[Operation]:
+        return [o for o in self.operations if o.steps[0].name == name and o.outcome == OK]
+
+    def ceiling(self, moment: float) -> int:
+        """The most that can have committed by then: all before the first write not yet sent."""
+        return self.chain.end - self._unsent.before(-moment)
+
+    def horizons(self, operation: Operation) -> list[int]:
+        """The horizons that may have governed it, lowest first."""
+        low = self.promised_horizon.before(operation.began)
+        high = max(low, self._horizons.before(self.ceiling(operation.ended) + 1))
+        values = self._horizon_values
+        return values[bisect_left(values, low) : bisect_right(values, high)] or [low]
+
+    def oldest_needed(self, operation: Operation) -> int | None:
+        """The past position that it names, if any."""
+        name, params = operation.steps[0]
+        if operation.mode == "time":
+            return bisect_right(self.chain.times, operation.at) - 1
+        if operation.mode == "position":
+            return operation.at
+        if name in ("diff", "place_hold"):
+            return int(params[0 if name == "diff" else 1])
+        return None
+
+    def samples_around(self, operation: Operation) -> list[Sample]:
+        """Its projection's samples, from the last that ended before it to the first after it."""
+        samples = self.samples[operation.address]
+        first = bisect_left(samples, operation.began, key=lambda sample: sample.ended)
+        last = bisect_right(samples, operation.ended, key=lambda sample: sample.began)
+        return samples[max(0, first - 1) : last + 1]
+
+    def disk_was_hurt(self, name: str, start: float, end: float) -> bool:
+        """Whether a fault on that node's disk was under way at some moment in between."""
+        ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
+        since = ends[-1] if ends else 0
+        return any(name in mark.nodes and since < mark.time < end for mark in self.marks)

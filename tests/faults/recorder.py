@@ -1,0 +1,188 @@
+"""Puts a load on a new cluster and records it, until SIGTERM or SIGINT.
+
+It causes no fault. Whoever does tells the record with mark.py, on this machine.
+"""
+
+import argparse
+import http.client
+import json
+import multiprocessing
+import os
+import signal
+import threading
+import time
+import traceback
+from pathlib import Path
+from typing import Any
+
+import workload
+from client import Connection, Failure, cells
+from psycopg.conninfo import conninfo_to_dict
+from record import OK, LogRow, Operation, Sample, Step, Writer
+from statements import AUDITOR, SCHEMA, SETUP, TABLES
+
+SAMPLE_SECONDS = 0.2
+LOG_PAGE = 5_000
+
+
+def health(address: str) -> dict[str, Any]:
+    """A node's /health, or nothing if it gives no answer in a second."""
+    connection = http.client.HTTPConnection(address, timeout=1)
+    try:
+        connection.request("GET", "/health")
+        return dict(json.loads(connection.getresponse().read()))
+    except (OSError, http.client.HTTPException, ValueError):
+        return {}
+    finally:
+        connection.close()
+
+
+def watch(address: str, out: Writer, stop: threading.Event) -> None:
+    while not stop.wait(SAMPLE_SECONDS):
+        began = time.monotonic()
+        page = health(address)
+        out.write(
+            Sample(
+                address,
+                began,
+                ended=time.monotonic(),
+                state=page.get("state", "down"),
+                name=page.get("name", ""),
+                position=page.get("applied_position", page.get("commit_position")),
+                hash=page.get("applied_hash"),
+                durable=page.get("durable_position"),
+                durable_hash=page.get("durable_hash"),
+                staleness_ms=page.get("staleness_ms"),
+                apply_rate=page.get("apply_rate"),
+                problem=page.get("problem"),
+                copying=page.get("rebuild") is not None,
+            )
+        )
+
+
+def set_up(connection: Connection, url: str, out: Writer) -> int:
+    """Makes the tables and their first rows, and returns the position of those."""
+    password = conninfo_to_dict(url)["password"]
+    for sql in [*SCHEMA, f"CREATE ROLE {AUDITOR} LOGIN PASSWORD '{password}'"]:
+        connection.ask(f"SET daybook.reason = '{SETUP}'")
+        connection.ask(sql)
+    seed = Operation([Step(f"seed_{name}") for name in ("accounts", "counters", "staff")], tag="0")
+    connection.perform(seed)
+    if seed.outcome != OK:
+        raise Failure(seed.outcome, seed.message)
+    out.write(seed)
+    return seed.position
+
+
+def read_every_table(connection: Connection, out: Writer) -> None:
+    for table in TABLES:
+        operation = Operation([Step(f"all_{table}")])
+        connection.perform(operation)
+        out.write(operation)
+
+
+def copy_log(connections: list[Connection], out: Writer) -> None:
+    """Copies daybook.log, taking pages from each projection in turn."""
+    sql = (
+        "SELECT position, (extract(epoch FROM time) * 1000000)::bigint, actor, request_id, bytes,"
+        " hash FROM daybook.log WHERE position > $1 AND position <= $2"
+    )
+    page = 0
+    while rows := cells(
+        connections[page % len(connections)].ask(sql, page * LOG_PAGE, (page + 1) * LOG_PAGE)
+    ):
+        for row in rows:
+            position, micros, actor, request, data, digest = (cell or "" for cell in row)
+            out.write(LogRow(int(position), int(micros), actor, request, data[2:], digest[2:]))
+        if len(rows) < LOG_PAGE:
+            return
+        page += 1
+
+
+def stop_on_signal() -> threading.Event:
+    stop = threading.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: stop.set())
+    return stop
+
+
+def die_with_thread(failure: threading.ExceptHookArgs) -> None:
+    """A client that has crashed must fail the run, or the load would quietly shrink."""
+    traceback.print_exception(failure.exc_value)
+    os._exit(1)
+
+
+def work(options: argparse.Namespace, url: str, number: int, origin: int) -> None:
+    threading.excepthook = die_with_thread
+    out = Writer(options.out, f"operations-{number}")
+    shared = workload.Shared(url, options.projection, out, stop_on_signal(), origin, origin)
+    pause = options.processes * options.clients / options.rate
+    workload.clients(shared, f"w{number}", options.clients, pause, options.seed)
+    out.close()
+
+
+def load_cluster(options: argparse.Namespace, url: str, origin: int) -> None:
+    stop, out = stop_on_signal(), Writer(options.out, "samples")
+    context = multiprocessing.get_context("spawn")
+    workers = [
+        context.Process(target=work, args=(options, url, number, origin), daemon=True)
+        for number in range(options.processes)
+    ]
+    watchers = [
+        threading.Thread(target=watch, args=(address, out, stop))
+        for address in options.log + options.projection
+    ]
+    for worker in workers:
+        worker.start()
+    for watcher in watchers:
+        watcher.start()
+    print("recording", flush=True)
+    while not stop.wait(0.2) and all(worker.is_alive() for worker in workers):
+        pass
+    for worker in workers:
+        worker.terminate()
+    for worker in workers:
+        worker.join()
+    stop.set()
+    for watcher in watchers:
+        watcher.join()
+    out.close()
+    if any(worker.exitcode for worker in workers):
+        raise SystemExit("a client process failed")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--url-file", type=Path, required=True, help="the cluster's admin.url")
+    parser.add_argument("--log", nargs="+", required=True, metavar="HOST:PORT")
+    parser.add_argument("--projection", nargs="+", required=True, metavar="HOST:PORT")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
+    parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--clients", type=int, default=16, help="in each process")
+    parser.add_argument("--rate", type=float, default=1500, help="most operations a second")
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    url = options.url_file.read_text().strip()
+    options.out.mkdir(parents=True)
+
+    out = Writer(options.out, "operations-main")
+    first = Connection(url, options.projection[0], "admin", 30)
+    origin = set_up(first, url, out)
+    first.close()
+    load_cluster(options, url, origin)
+
+    connections = []
+    for address in options.projection:
+        try:
+            connections.append(Connection(url, address, "admin", 30))
+            read_every_table(connections[-1], out)
+        except Failure as failure:
+            out.write(Operation([Step("all_accounts")], address=address, outcome=failure.outcome))
+    out.close()
+    log = Writer(options.out, "log")
+    copy_log([connection for connection in connections if not connection.broken], log)
+    log.close()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,114 @@
+"""Runs the log's transactions on the model, in order, and compares every answer on the way.
+
+An answer that came with a position must be the model's at that position. One that did not, such as
+an error, must be the model's at some position that was current while the client waited.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from findings import Findings, Rule
+from history import DATA_ERRORS, History
+from model import Answer, Model
+from record import OK, Operation
+from statements import STATEMENTS
+
+
+@dataclass
+class Claim:
+    """Something that must be true at one position, at least, up to `last`."""
+
+    operation: Operation
+    last: int
+    holds: Callable[[Operation, Model], bool]
+    rule: Rule
+    problem: str
+
+
+def _fails_alike(operation: Operation, model: Model) -> bool:
+    answer = model.imagine(operation.steps)
+    seen = operation.style == "batch" or answer.results == operation.results
+    return seen and answer.outcome == operation.outcome
+
+
+def _starts_alike(operation: Operation, model: Model) -> bool:
+    return model.imagine(operation.steps[: len(operation.results)]).results == operation.results
+
+
+def _starts_differently(operation: Operation, model: Model) -> bool:
+    return not _starts_alike(operation, model)
+
+
+def _claims(history: History, operation: Operation) -> list[Claim]:
+    last, claims = history.ceiling(operation.ended), []
+    if operation.outcome in DATA_ERRORS:
+        claims.append(
+            Claim(operation, last, _fails_alike, Rule.REFUSAL, "no state gives this error")
+        )
+    elif operation.results:
+        claims.append(
+            Claim(operation, last, _starts_alike, Rule.ANSWER, "no state gives these rows")
+        )
+    if operation.outcome == "40001":
+        problem = "no result that the client had seen changed"
+        claims.append(Claim(operation, last, _starts_differently, Rule.REFUSAL, problem))
+    return claims
+
+
+def _compare_write(attempts: list[Operation], answer: Answer, findings: Findings) -> None:
+    first = attempts[0]
+    if not first.named:
+        findings.expect(Rule.ANSWER, answer.outcome == OK, "committed, but", answer, first)
+    for attempt in attempts:
+        if attempt.steps != first.steps:
+            continue
+        if attempt.outcome == OK or attempt.outcome in DATA_ERRORS:
+            same = attempt.outcome == answer.outcome
+            same = same and (attempt.outcome != OK or attempt.results == answer.results)
+            findings.expect(Rule.ANSWER, same, "the model gives", answer, "for", attempt)
+
+
+def _compare_read(history: History, operation: Operation, model: Model, findings: Findings) -> None:
+    reads_history = operation.steps[0].name.endswith("_history")
+    horizons = history.horizons(operation) if reads_history else [0]
+    answers = [model.imagine(operation.steps, horizon) for horizon in horizons]
+    if operation.tag:
+        problem = "acknowledged, but not in the log:"
+        findings.expect(Rule.SAVED, not answers[0].wrote, problem, operation)
+    same = any(answer.outcome == OK and answer.results == operation.results for answer in answers)
+    findings.expect(Rule.ANSWER, same, "the model gives", answers, "for", operation)
+
+
+def replay(history: History, findings: Findings) -> None:
+    reads: dict[int, list[Operation]] = defaultdict(list)
+    opening: dict[int, list[Claim]] = defaultdict(list)
+    for operation in history.operations:
+        if (
+            operation.tag in history.chain.tagged
+            or not STATEMENTS[operation.steps[0].name].modelled
+        ):
+            continue
+        if operation.outcome == OK:
+            reads[operation.position].append(operation)
+        else:
+            opening[history.known.before(operation.began)] += _claims(history, operation)
+
+    model = Model()
+    claims: list[Claim] = []
+    for position in range(1, history.chain.end + 1):
+        if write := history.writes.get(position):
+            answer = model.apply(write.steps, write.tag)
+            _compare_write(history.attempts[write.tag], answer, findings)
+        model.position = position
+        for operation in reads.pop(position, []):
+            _compare_read(history, operation, model, findings)
+        claims, unsettled = [], claims + opening.pop(position, [])
+        for claim in unsettled:
+            holds = claim.holds(claim.operation, model)
+            if holds or position >= claim.last:
+                findings.expect(claim.rule, holds, f"{claim.problem}:", claim.operation)
+            else:
+                claims.append(claim)
+    for operations in reads.values():
+        findings.expect(Rule.SAVED, False, "the log has no such position:", operations[0])

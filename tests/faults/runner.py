@@ -1,0 +1,90 @@
+"""Starts a cluster of real processes, breaks it under load, and checks the record."""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import network
+from cluster import Cluster
+from nemesis import Nemesis
+from record import HEALED, Mark, add_mark
+
+HERE = Path(__file__).parent
+RECOVERY_SECONDS = 120
+
+
+def torment(cluster: Cluster, record: Path, options: argparse.Namespace) -> list[str]:
+    """Causes every fault once, then more in shuffled rounds until the time is up."""
+    nemesis = Nemesis(cluster, record, options.seed, options.durations)
+    end, faults = time.monotonic() + options.seconds, list(nemesis.faults)
+    time.sleep(2)
+    while faults:
+        fault = faults.pop(0)
+        print(time.strftime("%T"), fault.__name__, flush=True)
+        fault()
+        cluster.heal()
+        add_mark(record, Mark(time.monotonic(), HEALED, []))
+        if not cluster.wait_until_serving(RECOVERY_SECONDS):
+            return [f"not every node served {RECOVERY_SECONDS} s after {fault.__name__} healed"]
+        time.sleep(options.calm)
+        if not faults and time.monotonic() < end:
+            faults = nemesis.random.sample(nemesis.faults, len(nemesis.faults))
+    return []
+
+
+def run(options: argparse.Namespace) -> list[str]:
+    """Makes the record, and returns what went wrong outside it."""
+    record = options.dir / "record"
+    cluster = Cluster(options.binary, options.dir / "cluster", options.logs, options.projections)
+    try:
+        cluster.heal()
+        if not cluster.wait_until_serving(RECOVERY_SECONDS):
+            return ["the cluster did not start"]
+        command = [sys.executable, str(HERE / "recorder.py"), *cluster.layout()]
+        command += ["--url-file", str(cluster.folder / "admin.url"), "--out", str(record)]
+        for name in ("processes", "rate", "seed"):
+            command += [f"--{name}", str(getattr(options, name))]
+        recorder = subprocess.Popen(command, stdout=subprocess.PIPE)
+        assert recorder.stdout
+        problems = torment(cluster, record, options) if recorder.stdout.readline() else []
+        recorder.terminate()
+        if recorder.wait():
+            problems.append("the recorder failed")
+    finally:
+        cluster.close()
+    return problems + cluster.deaths
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=os.environ.get("DAYBOOK", "daybook"))
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder")
+    parser.add_argument("--logs", type=int, choices=(3, 5, 7), default=5)
+    parser.add_argument("--projections", type=int, default=12)
+    parser.add_argument("--seconds", type=float, default=1800, help="start no round after this")
+    parser.add_argument(
+        "--durations", type=float, nargs="+", default=[0.3, 1, 3, 7, 14], help="of a fault"
+    )
+    parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
+    parser.add_argument("--slack", default="1", help="see checker.py")
+    parser.add_argument("--processes", type=int, default=3, help="of clients")
+    parser.add_argument("--rate", type=float, default=1500, help="most operations a second")
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    if not network.available():
+        raise SystemExit("this needs Linux user and network namespaces, `unshare` and `ip`")
+    network.enter()
+    options.dir.mkdir(parents=True)
+    problems = run(options)
+    for problem in problems:
+        print("VIOLATION", problem, flush=True)
+    command = [sys.executable, str(HERE / "checker.py"), str(options.dir / "record")]
+    checked = subprocess.run([*command, "--slack", options.slack], check=False)
+    sys.exit(1 if problems else checked.returncode)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,164 @@
+"""The rules that need no model: what the log must hold, and which positions may be shown when."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import pairwise
+
+from findings import Findings, Rule
+from history import DATA_ERRORS, UNKNOWN, History, Peak
+from record import OK, ROLLED_BACK, Operation, summarize
+from statements import AUDITOR, SETUP
+
+
+def writes(history: History, findings: Findings) -> None:
+    """Each entry is one client's write, sent before it committed, and in the log once."""
+    for tag, entries in history.chain.tagged.items():
+        entry, attempts = entries[0], history.attempts.get(tag, [])
+        if tag == SETUP:
+            continue
+        sent = bool(attempts) and entry.actor == attempts[0].role
+        if not findings.expect(Rule.ACCOUNTED, sent, "nobody sent", entry):
+            continue
+        first = attempts[0]
+        findings.expect(Rule.ONCE, len(entries) == 1, "written twice:", entries)
+        findings.expect(
+            Rule.UNWRITTEN,
+            any(_may_have_written(attempt) for attempt in attempts),
+            f"reported as not written, but at {entry.position}:",
+            attempts,
+        )
+        shown = history.known.before(first.began)
+        problem = f"landed at {entry.position}, but {shown} was shown before it was sent:"
+        findings.expect(Rule.ORDER, entry.position > shown, problem, first)
+        for attempt in attempts:
+            if attempt.outcome == OK:
+                problem = f"the log has it at {entry.position}:"
+                findings.expect(Rule.SAVED, attempt.position == entry.position, problem, attempt)
+
+
+def _may_have_written(attempt: Operation) -> bool:
+    remembered = attempt.named and attempt.outcome in DATA_ERRORS
+    return attempt.committing and (attempt.outcome in {OK, *UNKNOWN} or remembered)
+
+
+def retries(history: History, findings: Findings) -> None:
+    for first, *later in history.attempts.values():
+        if not later:
+            continue
+        answers = {
+            (attempt.outcome, attempt.position, *attempt.results)
+            for attempt in (first, *later)
+            if attempt.steps == first.steps and attempt.outcome in {OK, *DATA_ERRORS}
+        }
+        findings.expect(Rule.ONCE, len(answers) <= 1, "a retry's answer differs:", first, later)
+        for attempt in later:
+            if attempt.steps != first.steps:
+                refused = attempt.outcome in {"22023", "YD003", *UNKNOWN}
+                findings.expect(Rule.ONCE, refused, "one id served two transactions:", attempt)
+
+
+def positions(history: History, findings: Findings) -> None:
+    """Each answer is at a position that its kind of read allows."""
+    answers: dict[tuple[object, ...], Operation] = {}
+    for operation in history.operations:
+        if operation.outcome != OK:
+            continue
+        position, (name, params) = operation.position, operation.steps[0]
+        needed = history.oldest_needed(operation)
+        if operation.mode == "token":
+            findings.expect(Rule.TOKEN, position >= operation.at, "stale:", operation)
+        elif operation.mode != "fresh":
+            findings.expect(Rule.AS_OF, position == needed, f"not at {needed}:", operation)
+        elif not operation.named and name != "diff":
+            shown = history.known.before(operation.began)
+            findings.expect(Rule.FRESH, position >= shown, f"{shown} was shown before", operation)
+        if needed is not None:
+            horizon = history.promised_horizon.before(operation.began)
+            findings.expect(Rule.HORIZON, needed >= horizon, f"below {horizon}:", operation)
+        if operation.mode == "position" and not name.endswith("_history"):
+            other = answers.setdefault((name, position, *params), operation)
+            if other is not operation:
+                same = other.results == operation.results
+                findings.expect(Rule.SAME_BYTES, same, "answers differ:", other, operation)
+
+
+def _refusal_is_justified(history: History, operation: Operation) -> bool:
+    outcome, shown = operation.outcome, history.known.before(operation.began)
+    if outcome == "YD001" and operation.mode == "time":
+        return operation.at >= history.chain.times[min(shown, history.chain.end)]
+    if outcome == "YD001":
+        return operation.at > shown
+    if outcome == "YD002":
+        needed = history.oldest_needed(operation)
+        return needed is not None and needed < history.horizons(operation)[-1]
+    if outcome == "22023":
+        return operation.named and operation.steps != history.attempts[operation.tag][0].steps
+    if outcome == "40003":
+        return bool(operation.tag) and operation.committing
+    if outcome == "42501":
+        return operation.role == AUDITOR
+    # The replay judges those that depend on rows, and `timing` those that depend on faults.
+    return outcome in {*DATA_ERRORS, *UNKNOWN, "40001", "YD003", ROLLED_BACK}
+
+
+def refusals(history: History, findings: Findings) -> None:
+    for operation in history.operations:
+        if operation.outcome != OK:
+            justified = _refusal_is_justified(history, operation)
+            findings.expect(Rule.REFUSAL, justified, "no reason for", operation)
+
+
+def access(history: History, findings: Findings) -> None:
+    """The auditor reads nothing once a REVOKE has returned, and is not refused while granted."""
+    changes = history.logged("grant", "revoke")
+    at = [0, *(position for position, _ in changes)]
+    granted = [False, *(operation.steps[0].name == "grant" for _, operation in changes)]
+    revoked = Peak((o.ended, o.position) for o in history.acknowledged("revoke"))
+    for operation in history.operations:
+        if operation.role != AUDITOR or operation.outcome not in (OK, "42501"):
+            continue
+        floor = history.known if operation.mode == "fresh" else revoked
+        low, high = floor.before(operation.began), history.ceiling(operation.ended)
+        states = granted[bisect_right(at, low) - 1 : bisect_right(at, high)]
+        if operation.outcome == OK:
+            findings.expect(Rule.REVOKED, True in states, "answered while revoked:", operation)
+        else:
+            findings.expect(Rule.REFUSAL, False in states, "refused while granted:", operation)
+
+
+def hashes(history: History, findings: Findings) -> None:
+    """Whatever a projection showed of the log is what the log holds at the end."""
+    chain = history.chain
+    for samples in history.samples.values():
+        for sample in samples:
+            findings.expect(Rule.HASH, sample.state != "failed", "a node failed:", sample)
+            shown = (sample.position, sample.hash), (sample.durable, sample.durable_hash)
+            for position, digest in shown:
+                if position is not None and digest is not None:
+                    findings.expect(Rule.HASH, chain.hash(position) == digest, "differs:", sample)
+    for operation in history.acknowledged("applied") + history.acknowledged("log"):
+        end = operation.position
+        after, until = map(int, operation.steps[0].params or (end - 1, end))
+        rows = [(str(p), f"\\x{chain.hash(p)}") for p in range(after + 1, min(until, end) + 1)]
+        same = operation.results == [summarize(len(rows), rows)]
+        findings.expect(Rule.HASH, same, "differs:", operation)
+
+
+def monotonic(history: History, findings: Findings) -> None:
+    """The applied position never falls, even across restarts. Nor does a sound disk's."""
+    reports: dict[str, list[tuple[float, float, int]]] = defaultdict(list)
+    for operation in history.acknowledged("applied"):
+        reports[operation.address].append((operation.began, operation.ended, operation.position))
+    for address, samples in history.samples.items():
+        reports[address] += [(s.began, s.ended, s.position or 0) for s in samples if s.hash]
+        durable = [sample for sample in samples if sample.durable is not None]
+        for before, after in pairwise(durable):
+            if not history.disk_was_hurt(after.name, before.began, after.ended):
+                rose = (after.durable or 0) >= (before.durable or 0)
+                findings.expect(Rule.MONOTONIC, rose, "durable fell:", before, after)
+    for address, seen in reports.items():
+        peak = Peak((ended, position) for _, ended, position in seen)
+        for began, _, position in seen:
+            highest = peak.before(began)
+            problem = f"{address} went from {highest} to {position} at {began}"
+            findings.expect(Rule.MONOTONIC, position >= highest, problem)

@@ -1,0 +1,160 @@
+"""The tables and statements of the load. Daybook and the model, SQLite, run the same text."""
+
+from dataclasses import dataclass
+
+ACCOUNTS, COUNTERS, STAFF, NOTES, NOTES_AT_ONCE = 300, 4, 12, 40_000, 20
+AUDITOR = "auditor"
+#: The reason on the entries that make the schema.
+SETUP = "setup"
+
+SCHEMA = [
+    "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL CHECK (balance >= 0))",
+    "CREATE TABLE counters (id BIGINT PRIMARY KEY, n BIGINT NOT NULL, status TEXT NOT NULL)",
+    "CREATE TABLE lists (id BIGINT PRIMARY KEY, items TEXT NOT NULL)",
+    "CREATE TABLE patients (id BIGINT PRIMARY KEY, code TEXT NOT NULL UNIQUE)",
+    "CREATE TABLE scripts (id BIGINT PRIMARY KEY, patient BIGINT NOT NULL REFERENCES patients)",
+    "CREATE INDEX scripts_by_patient ON scripts (patient)",
+    "CREATE TABLE staff (id BIGINT PRIMARY KEY, team BIGINT NOT NULL, active BIGINT NOT NULL)",
+    "CREATE TABLE slots (id BIGINT PRIMARY KEY, shift BIGINT NOT NULL)",
+    "CREATE INDEX slots_by_shift ON slots (shift)",
+    "CREATE TABLE notes (id BIGINT PRIMARY KEY, body TEXT NOT NULL)",
+]
+TABLES = {
+    "accounts": "id, balance",
+    "counters": "id, n, status",
+    "lists": "id, items",
+    "patients": "id, code",
+    "scripts": "id, patient",
+    "staff": "id, team, active",
+    "slots": "id, shift",
+    "notes": "id, body",
+}
+
+
+@dataclass(frozen=True)
+class Statement:
+    #: `{at}` stands for an AS OF or AT LEAST clause.
+    sql: str
+    #: SQLite's text, where it has to differ. `horizon()` and `position()` are the model's.
+    model: str | None = None
+    #: If not, the answer is compared with the log or with other projections' answers.
+    modelled: bool = True
+    #: Whether the command tag has a row count.
+    counts: bool = True
+
+
+def _seed(table: str, rows: list[str]) -> Statement:
+    return Statement(f"INSERT INTO {table} ({TABLES[table]}) VALUES ({'), ('.join(rows)})")
+
+
+def _call(sql: str, model: str) -> Statement:
+    return Statement(sql, model, counts=False)
+
+
+def _history(table: str, column: str) -> Statement:
+    columns = f"id, {column}, _position, _until, _op, _reason"
+    return Statement(
+        f"SELECT {columns} FROM history('{table}') {{at}} WHERE id = $1",
+        f"SELECT {columns} FROM {table}_history WHERE id = $1"
+        " AND _position >= coalesce((SELECT max(_position) FROM"
+        f" {table}_history WHERE id = $1 AND _position <= horizon()), 0)"
+        " AND (_position > horizon() OR _op <> 'delete') ORDER BY _position",
+    )
+
+
+def _in_key_order(sql: str) -> Statement:
+    return Statement(sql, f"{sql} ORDER BY id")
+
+
+def _balance_at(position: str) -> str:
+    return (
+        "(SELECT balance FROM accounts_history h WHERE h.id = a.id"
+        f" AND h._position <= {position} ORDER BY h._position DESC LIMIT 1)"
+    )
+
+
+_NOTE_ROWS = ", ".join(f"(CAST($1 AS BIGINT) + {i}, $2)" for i in range(NOTES_AT_ONCE))
+_INCREMENT = "UPDATE counters SET n = n + $2 WHERE id = $1"
+
+STATEMENTS = {
+    "seed_accounts": _seed("accounts", [f"{i}, 100" for i in range(ACCOUNTS)]),
+    "seed_counters": _seed("counters", [f"{i}, 0, 'open'" for i in range(COUNTERS)]),
+    "seed_staff": _seed("staff", [f"{i}, {i // 3}, 1" for i in range(STAFF)]),
+    "increment": Statement(_INCREMENT),
+    "increment_if_open": Statement(f"{_INCREMENT} AND status = 'open'"),
+    "increment_and_see": Statement(f"{_INCREMENT} RETURNING n"),
+    "increment_where": Statement(
+        f"{_INCREMENT} RETURNING _position", f"{_INCREMENT} RETURNING position()"
+    ),
+    "take_stock": Statement("UPDATE counters SET n = n - $2 WHERE id = $1 AND n >= $2"),
+    "set_status": Statement("UPDATE counters SET status = $2 WHERE id = $1"),
+    "add": Statement("UPDATE accounts SET balance = balance + $2 WHERE id = $1"),
+    "append": Statement(
+        "INSERT INTO lists (id, items) VALUES ($1, $2)"
+        " ON CONFLICT (id) DO UPDATE SET items = lists.items || excluded.items"
+    ),
+    "admit": Statement("INSERT INTO patients (id, code) VALUES ($1, $2)"),
+    "recode": Statement("UPDATE patients SET code = $2 WHERE id = $1 AND code <> $2"),
+    "discharge": Statement("DELETE FROM patients WHERE id = $1"),
+    "prescribe": Statement("INSERT INTO scripts (id, patient) VALUES ($1, $2)"),
+    "cancel": Statement("DELETE FROM scripts WHERE patient = $1"),
+    "leave": Statement(
+        "UPDATE staff SET active = 0 WHERE id = $1"
+        " AND (SELECT count(*) FROM staff WHERE team = $2 AND active = 1) > 1"
+    ),
+    "return": Statement("UPDATE staff SET active = 1 WHERE id = $1"),
+    "book": Statement(
+        "INSERT INTO slots (id, shift) SELECT CAST($1 AS BIGINT), CAST($2 AS BIGINT)"
+        " WHERE (SELECT count(*) FROM slots WHERE shift = $2) < 3"
+    ),
+    "clear": Statement("DELETE FROM slots WHERE shift = $1"),
+    "write_notes": Statement(
+        f"INSERT INTO notes (id, body) VALUES {_NOTE_ROWS}"
+        " ON CONFLICT (id) DO UPDATE SET body = excluded.body"
+    ),
+    "delete_notes": Statement("DELETE FROM notes WHERE id >= $1 AND id < $2"),
+    "balance": Statement("SELECT balance, _position FROM accounts {at} WHERE id = $1"),
+    "total": Statement("SELECT sum(balance), max(_position) FROM accounts {at}"),
+    "counter": Statement("SELECT n, status FROM counters {at} WHERE id = $1"),
+    "list": Statement("SELECT items FROM lists {at} WHERE id = $1"),
+    "notes": _in_key_order("SELECT id, body FROM notes {at} WHERE id >= $1 AND id < $2"),
+    "scripts_of": _in_key_order("SELECT id FROM scripts {at} WHERE patient = $1"),
+    "patient_of": Statement("SELECT id FROM patients {at} WHERE code = $1"),
+    "join": Statement(
+        "SELECT p.code, count(*) FROM patients {at} p JOIN scripts s ON s.patient = p.id"
+        " GROUP BY p.code ORDER BY p.code"
+    ),
+    "account_history": _history("accounts", "balance"),
+    "note_history": _history("notes", "body"),
+    "diff": Statement(
+        "SELECT id, balance, _op FROM diff('accounts', $1, $2)",
+        f"SELECT id, {_balance_at('$2')}, 'update' FROM accounts a"
+        f" WHERE {_balance_at('$1')} <> {_balance_at('$2')} ORDER BY id",
+    ),
+    "unordered": Statement(
+        "SELECT id % 7, avg(balance), max(_time), min(_actor) FROM accounts {at} GROUP BY 1",
+        modelled=False,
+    ),
+    "applied": Statement("SELECT position, hash FROM daybook.applied {at}", modelled=False),
+    "log": Statement(
+        "SELECT position, hash FROM daybook.log {at} WHERE position > $1 AND position <= $2",
+        modelled=False,
+    ),
+    "holds": Statement(
+        "SELECT name, position FROM daybook.holds", "SELECT name, position FROM holds ORDER BY name"
+    ),
+    "advance_horizon": _call(
+        "CALL daybook.advance_horizon($1)", "UPDATE retention SET horizon = $1 WHERE horizon < $1"
+    ),
+    "place_hold": _call("CALL daybook.place_hold($1, $2)", "INSERT INTO holds VALUES ($1, $2)"),
+    "release_hold": _call("CALL daybook.release_hold($1)", "INSERT INTO releases VALUES ($1)"),
+    "grant": _call(
+        f"GRANT SELECT ON accounts TO {AUDITOR}", "UPDATE access SET granted = 1 WHERE NOT granted"
+    ),
+    "revoke": _call(
+        f"REVOKE SELECT ON accounts FROM {AUDITOR}", "UPDATE access SET granted = 0 WHERE granted"
+    ),
+} | {
+    f"all_{table}": _in_key_order(f"SELECT {columns}, _position FROM {table} {{at}}")
+    for table, columns in TABLES.items()
+}

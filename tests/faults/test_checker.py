@@ -1,0 +1,322 @@
+"""The checker passes a real record, and names the right rule after each kind of doctoring.
+
+$RECORD is the record of a run that passed. `run` makes one.
+"""
+
+import os
+import pickle
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from chain import decode, extend
+from checker import check
+from findings import Findings, Rule
+from history import History
+from record import HEALED, OK, LogRow, Mark, Operation, Record, Sample, Step, load
+from statements import AUDITOR
+
+SLACK = 30
+Doctor = Callable[[Record], None]
+DOCTORS: list[tuple[Rule, Doctor]] = []
+
+
+def caught_by(rule: Rule) -> Callable[[Doctor], None]:
+    return lambda doctor: DOCTORS.append((rule, doctor))
+
+
+@pytest.fixture(scope="session")
+def original() -> bytes:
+    record = load(Path(os.environ["RECORD"]))
+    record.log = list(record.log)
+    record.operations.sort(key=lambda operation: operation.began)
+    return pickle.dumps(record)
+
+
+def find(record: Record, name: str = "", **fields: object) -> Operation:
+    """The middle one of the operations like this. By default, plain ones that succeeded."""
+    fields = {"outcome": OK, "named": False, "style": "batch", "role": "admin"} | fields
+    alike = [
+        operation
+        for operation in record.operations
+        if name in ("", operation.steps[0].name)
+        and all(getattr(operation, key) == value for key, value in fields.items())
+    ]
+    return alike[len(alike) // 2]
+
+
+def transfer(record: Record, **fields: object) -> Operation:
+    return find(record, "add", **fields)
+
+
+def last_moment(record: Record) -> float:
+    return max(operation.ended for operation in record.operations)
+
+
+def add_at_end(record: Record, like: Operation, after: float = 1) -> Operation:
+    moment = last_moment(record) + after
+    record.operations.append(replace(like, began=moment, ended=moment + 0.001))
+    return record.operations[-1]
+
+
+def refuse(operation: Operation, code: str) -> None:
+    operation.outcome, operation.results, operation.position = code, [], 0
+
+
+def newest_sample(record: Record) -> Sample:
+    return max((sample for sample in record.samples if sample.hash), key=lambda s: s.began)
+
+
+def row_at(record: Record, position: int) -> LogRow:
+    return list(record.log)[position - 1]
+
+
+def add_entry(record: Record, like: LogRow) -> None:
+    """Appends a copy of an entry, with its position, time and hash put right."""
+    *_, last = record.log
+    position, data = last.position + 1, bytes.fromhex(like.bytes)
+    varint = bytes([position & 0x7F | 0x80, position >> 7 & 0x7F | 0x80, position >> 14])
+    rest = data[data.index(like.time.to_bytes(8, "little")) + 8 :]
+    data = b"\x01" + varint + b"\x01" + last.time.to_bytes(8, "little") + rest
+    assert decode(data).position == position
+    digest = extend(bytes.fromhex(last.hash), data).hex()
+    row = replace(like, position=position, time=last.time, bytes=data.hex(), hash=digest)
+    record.log = [*record.log, row]
+
+
+@caught_by(Rule.CHAIN)
+def changed_entry(record: Record) -> None:
+    row_at(record, transfer(record).position).bytes += "00"
+
+
+@caught_by(Rule.CHAIN)
+def missing_entry(record: Record) -> None:
+    gone = transfer(record).position
+    record.log = [row for row in record.log if row.position != gone]
+
+
+@caught_by(Rule.ACCOUNTED)
+def write_that_nobody_sent(record: Record) -> None:
+    record.operations.remove(transfer(record))
+
+
+@caught_by(Rule.SAVED)
+def acknowledged_write_lost(record: Record) -> None:
+    transfer(record).tag = "lost"
+
+
+@caught_by(Rule.SAVED)
+def log_lost_its_tail(record: Record) -> None:
+    record.log = list(record.log)[: transfer(record).position]
+
+
+@caught_by(Rule.SAVED)
+def acknowledged_at_wrong_position(record: Record) -> None:
+    transfer(record).position += 1
+
+
+@caught_by(Rule.UNWRITTEN)
+def refused_write_landed(record: Record) -> None:
+    refuse(transfer(record), "YD003")
+
+
+@caught_by(Rule.UNWRITTEN)
+def rolled_back_write_landed(record: Record) -> None:
+    transfer(record, style="interactive").outcome = "rolled-back"
+
+
+@caught_by(Rule.ONCE)
+def write_landed_twice(record: Record) -> None:
+    add_entry(record, row_at(record, transfer(record, named=True).position))
+
+
+@caught_by(Rule.ONCE)
+def retry_got_another_position(record: Record) -> None:
+    add_at_end(record, transfer(record, named=True)).position += 1
+
+
+@caught_by(Rule.ONCE)
+def request_id_served_other_statements(record: Record) -> None:
+    add_at_end(record, transfer(record, named=True)).steps = [Step("add", [1, 1])]
+
+
+@caught_by(Rule.ANSWER)
+def wrong_historical_answer(record: Record) -> None:
+    find(record, "balance", mode="position").results[0] += "0"
+
+
+@caught_by(Rule.ANSWER)
+def answer_from_another_position(record: Record) -> None:
+    find(record, "total", mode="position").results = ["1:30000|1"]
+
+
+@caught_by(Rule.ANSWER)
+def history_lacks_versions(record: Record) -> None:
+    find(record, "account_history").results = ["0:"]
+
+
+@caught_by(Rule.ANSWER)
+def lost_update(record: Record) -> None:
+    write = find(record, "increment")
+    write.steps = [Step("increment", [write.steps[0].params[0], 100_000])]
+
+
+@caught_by(Rule.ANSWER)
+def transaction_read_what_it_should_not(record: Record) -> None:
+    find(record, "list", style="interactive").results[0] = "1:other,"
+
+
+@caught_by(Rule.ANSWER)
+def dirty_read_before_rollback(record: Record) -> None:
+    find(record, style="interactive", outcome="rolled-back").results[0] = "1:never"
+
+
+@caught_by(Rule.ORDER)
+def write_ordered_before_an_earlier_one(record: Record) -> None:
+    write = transfer(record)
+    write.began = write.ended = last_moment(record)
+
+
+@caught_by(Rule.ORDER)
+def position_shown_before_it_committed(record: Record) -> None:
+    sample = newest_sample(record)
+    sample.began = sample.ended = transfer(record).began - 0.001
+
+
+@caught_by(Rule.FRESH)
+def stale_plain_read(record: Record) -> None:
+    add_at_end(record, find(record, "balance", mode="fresh"))
+
+
+@caught_by(Rule.TOKEN)
+def stale_token_read(record: Record) -> None:
+    read = find(record, "balance", mode="token")
+    read.at = read.position + 1
+
+
+@caught_by(Rule.AS_OF)
+def other_position_answered(record: Record) -> None:
+    find(record, mode="position").at += 1
+
+
+@caught_by(Rule.AS_OF)
+def other_time_answered(record: Record) -> None:
+    read = find(record, mode="time")
+    read.at = row_at(record, read.position).time - 1
+
+
+@caught_by(Rule.SAME_BYTES)
+def projections_disagree(record: Record) -> None:
+    add_at_end(record, find(record, "unordered")).results = ["7:other"]
+
+
+@caught_by(Rule.HORIZON)
+def answered_below_the_horizon(record: Record) -> None:
+    read = find(record, mode="position")
+    add_at_end(record, read).steps = [Step("advance_horizon", [read.at + 1])]
+    add_at_end(record, read)
+
+
+@caught_by(Rule.REVOKED)
+def answered_without_a_grant(record: Record) -> None:
+    read = replace(find(record, "balance", mode="position"), role=AUDITOR, began=0, ended=1)
+    record.operations.append(read)
+
+
+@caught_by(Rule.REFUSAL)
+def committed_position_called_future(record: Record) -> None:
+    refuse(add_at_end(record, find(record, mode="position")), "YD001")
+
+
+@caught_by(Rule.REFUSAL)
+def retained_position_called_expired(record: Record) -> None:
+    read = find(record, "balance", mode="fresh")
+    read.mode, read.at = "position", read.position
+    refuse(read, "YD002")
+
+
+@caught_by(Rule.REFUSAL)
+def constraint_error_without_cause(record: Record) -> None:
+    find(record, outcome="23514").steps = [Step("add", [1, 1])]
+
+
+@caught_by(Rule.REFUSAL)
+def conflict_that_should_have_run_again(record: Record) -> None:
+    find(record, outcome="23514").outcome = "40001"
+
+
+@caught_by(Rule.REFUSAL)
+def internal_error(record: Record) -> None:
+    refuse(find(record, "balance"), "XX000")
+
+
+@caught_by(Rule.MONOTONIC)
+def applied_position_fell(record: Record) -> None:
+    add_at_end(record, find(record, "applied"))
+
+
+@caught_by(Rule.MONOTONIC)
+def durable_position_fell(record: Record) -> None:
+    sample = newest_sample(record)
+    sample.durable, sample.durable_hash = 1, row_at(record, 1).hash
+
+
+@caught_by(Rule.HASH)
+def applied_hash_differs(record: Record) -> None:
+    newest_sample(record).hash = row_at(record, 1).hash
+
+
+@caught_by(Rule.HASH)
+def projection_showed_a_discarded_entry(record: Record) -> None:
+    find(record, "log").results[0] += "0"
+
+
+@caught_by(Rule.STALE_AFTER)
+def answered_long_after_losing_the_log(record: Record) -> None:
+    for sample in record.samples:
+        sample.staleness_ms = 60_000
+
+
+@caught_by(Rule.WAIT_LIMIT)
+def waited_past_the_limit(record: Record) -> None:
+    read = add_at_end(record, find(record, "all_accounts"))
+    read.waited = read.wait_limit + SLACK + 1
+
+
+@caught_by(Rule.CATCH_UP)
+def stayed_behind_after_healing(record: Record) -> None:
+    end, sample = last_moment(record), newest_sample(record)
+    record.marks += [Mark(end + 1, "pause", []), Mark(end + 2, HEALED, [])]
+    late = end + 10 + SLACK
+    record.samples.append(replace(sample, began=late, ended=late, position=1, apply_rate=10**5))
+
+
+@caught_by(Rule.AVAILABLE)
+def timed_out_with_no_fault(record: Record) -> None:
+    read = add_at_end(record, find(record, "balance"), after=SLACK + 2)
+    read.wait_limit = SLACK + 1
+    refuse(read, "YD003")
+
+
+def test_the_real_record_passes_and_exercises_the_rules(original: bytes) -> None:
+    findings = check(pickle.loads(original), SLACK)
+    assert not findings.violations
+    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED}
+
+
+def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:
+    history = History(pickle.loads(original), Findings())
+    shown = {history.known.before(mark.time) for mark in history.marks if mark.kind == HEALED}
+    assert len(shown) > 10
+
+
+def test_every_rule_has_a_doctored_record() -> None:
+    assert {rule for rule, _ in DOCTORS} == set(Rule)
+
+
+@pytest.mark.parametrize(("rule", "doctor"), DOCTORS, ids=[d.__name__ for _, d in DOCTORS])
+def test_doctoring_is_caught(original: bytes, rule: Rule, doctor: Doctor) -> None:
+    record = pickle.loads(original)
+    doctor(record)
+    assert rule in check(record, SLACK).violations
