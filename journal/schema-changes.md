@@ -93,6 +93,16 @@ hole: a role makes a view over a table that it may not read, grants it to `PUBLI
 that role is dropped, `AS OF` runs the view with the administrator's privileges. The dropped role now stays
 the owner. Replacing a view and then being relieved of it was the same hole, and is refused.
 
+## On real processes
+
+Five log replicas and three projections, twelve clients writing identity rows under unique and foreign
+keys, one busy counter and a table of 2 million rows. A unique index was built under them; a second build
+was cut off by killing its projection, and finished by the same statement elsewhere while the log's leader
+was killed. All 5,178 acknowledged ids were distinct and in history, the counter matched its
+acknowledgements (plus the one in flight at the kill), no child lacked a parent, and the index counted the
+same rows as a scan. The machine's load was over 120, so the times (21 and 33 s a build, the longest write
+197 ms) say nothing of a quiet one.
+
 ## Against PostgreSQL
 
 The scripts for writes, conflicts, constraints, foreign keys and `ALTER` were also run on PostgreSQL 15.

@@ -75,7 +75,8 @@ impl Engine {
         let mut default_settings = Settings::default();
         default_settings.fix("max_connections", &options.max_connections.to_string());
         Self(Arc::new(Shared {
-            writer: Writer::new(projection.clone(), key.clone()),
+            writer: Writer::new(projection.clone(), key.clone())
+                .with_settings(|name, value| Settings::default().set(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
             catalogs: CatalogCache::default(),
             sources: Sources::default(),

@@ -29,4 +29,4 @@ pub use errors::{commit_error, read_error, write_error};
 pub use identity::Drawn;
 pub use plan::{Plan, is_write};
 pub use run::{Outcome, Run};
-pub use writer::{FollowUp, Writer};
+pub use writer::{FollowUp, SettingCheck, Writer};

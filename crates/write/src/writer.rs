@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_catalog::{CatalogCache, ClusterKey};
 use daybook_format::{Label, Position, Timestamp};
 use daybook_projection::{Finish, Projection, Transaction};
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 
 use crate::ddl::backfill::Build;
 use crate::identity::Reserves;
@@ -19,7 +19,11 @@ pub struct Writer {
     pub(crate) reserves: Reserves,
     /// For the transactions that this crate starts itself.
     pub(crate) catalogs: CatalogCache,
+    pub(crate) check_setting: SettingCheck,
 }
+
+/// Refuses a name and value that a session could not start with.
+pub type SettingCheck = fn(&str, &str) -> Result<()>;
 
 /// What must happen between a transaction's commit and its acknowledgement.
 #[derive(Clone, Debug, Default)]
@@ -31,7 +35,19 @@ pub struct FollowUp {
 
 impl Writer {
     pub fn new(projection: Projection, key: ClusterKey) -> Self {
-        Self { projection, key, reserves: Reserves::default(), catalogs: CatalogCache::default() }
+        Self {
+            projection,
+            key,
+            reserves: Reserves::default(),
+            catalogs: CatalogCache::default(),
+            check_setting: |_, _| Err(SqlError::unsupported("ALTER ROLE ... SET")),
+        }
+    }
+
+    /// Allows `ALTER ROLE ... SET`, for the settings that pass the check.
+    #[must_use]
+    pub fn with_settings(self, check_setting: SettingCheck) -> Self {
+        Self { check_setting, ..self }
     }
 
     /// Finishes a statement whose transaction committed at `position`, and returns the position

@@ -93,7 +93,7 @@ impl Editor<'_, '_> {
                 return Err(SqlError::unsupported("renaming a role")
                     .with_detail("Past entries name their actor by the role's name."));
             }
-            _ => return Err(SqlError::unsupported("this form of ALTER ROLE")),
+            _ => return self.alter_settings(name, operation),
         };
         let mut role = self.role(name)?.clone();
         let only_password = options.iter().all(|o| matches!(o, ast::RoleOption::Password(_)));
@@ -107,6 +107,34 @@ impl Editor<'_, '_> {
         }
         self.catalog.put_role(role);
         self.follow_up().everywhere = true;
+        Ok(())
+    }
+
+    /// Changes what a role's later sessions start with.
+    fn alter_settings(
+        &mut self,
+        name: &ast::Ident,
+        operation: &ast::AlterRoleOperation,
+    ) -> Result<()> {
+        use ast::AlterRoleOperation::{Reset, Set};
+        use ast::{ResetConfig, SetConfigValue};
+        self.require_superuser("change a role's settings")?;
+        let mut role = self.role(name)?.clone();
+        let spelt = |name: &ast::ObjectName| name.to_string().replace('"', "").to_ascii_lowercase();
+        match operation {
+            Set { config_name, config_value: SetConfigValue::Value(value), in_database: None } => {
+                let (setting, value) = (spelt(config_name), setting_text(value));
+                (self.run.writer.check_setting)(&setting, &value)?;
+                role.settings.insert(setting, value);
+            }
+            Set { config_name, config_value: SetConfigValue::Default, in_database: None }
+            | Reset { config_name: ResetConfig::ConfigName(config_name), in_database: None } => {
+                role.settings.remove(&spelt(config_name));
+            }
+            Reset { config_name: ResetConfig::ALL, in_database: None } => role.settings.clear(),
+            _ => return Err(SqlError::unsupported("this form of ALTER ROLE")),
+        }
+        self.catalog.put_role(role);
         Ok(())
     }
 
@@ -209,6 +237,14 @@ impl Editor<'_, '_> {
             _ => self.catalog.role_named(&written),
         };
         found.ok_or_else(|| no_role(&written))
+    }
+}
+
+fn setting_text(value: &ast::Expr) -> String {
+    match value {
+        ast::Expr::Identifier(word) => identifier(word),
+        ast::Expr::Value(literal) if let Some(text) = literal.clone().into_string() => text,
+        other => other.to_string(),
     }
 }
 
