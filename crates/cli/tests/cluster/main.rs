@@ -6,3 +6,4 @@ mod evidence;
 mod harness;
 mod members;
 mod monitoring;
+mod questions;
