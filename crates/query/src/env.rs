@@ -8,7 +8,7 @@ use std::time::Instant;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-use crate::exec::SubqueryCache;
+use crate::exec::{StampCache, SubqueryCache};
 use crate::{Host, Limits, NoExtensions};
 
 /// What a session gives each of its statements.
@@ -41,6 +41,7 @@ pub struct Env<'a> {
     pub context: &'a Context<'a>,
     pub(crate) mode: Mode,
     pub(crate) subqueries: SubqueryCache,
+    pub(crate) stamps: StampCache,
     /// The first check, which is soon after the start. A lookup never reads the clock.
     started: OnceLock<Instant>,
     checks: AtomicUsize,
@@ -72,6 +73,7 @@ impl<'a> Env<'a> {
             context,
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
+            stamps: StampCache::default(),
             started: OnceLock::new(),
             checks: AtomicUsize::new(0),
             memory_bytes: AtomicUsize::new(0),

@@ -69,6 +69,20 @@ pub trait Reader: Send + Sync {
     /// The origin has the default stamp.
     fn stamp(&self, position: Position) -> Result<Stamp>;
 
+    /// Gives `visit` the time, actor and reason of each entry from `first` to `last`, in order.
+    /// `first` is after the origin.
+    fn stamps(
+        &self,
+        first: Position,
+        last: Position,
+        visit: &mut dyn FnMut(Timestamp, &str, &str),
+    ) -> Result<()> {
+        (first.get()..=last.get()).try_for_each(|position| {
+            self.stamp(Position::new(position))
+                .map(|stamp| visit(stamp.time, &stamp.actor, &stamp.reason))
+        })
+    }
+
     /// Cuts `range` into at most `parts` consecutive ranges of roughly equal work.
     /// The cuts differ between projections, so no answer may depend on them.
     fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>>;

@@ -1,6 +1,6 @@
 //! A view, read at one position.
 
-use daybook_format::{KeyRange, Position};
+use daybook_format::{KeyRange, Position, Timestamp};
 
 use crate::cursors::{Diff, History, Latest, Live};
 use crate::source::Window;
@@ -77,6 +77,31 @@ impl Reader for Snapshot {
         } else {
             self.view.with_stamps(position, |stamps| stamps[0].to_stamp())
         }
+    }
+
+    fn stamps(
+        &self,
+        mut first: Position,
+        last: Position,
+        visit: &mut dyn FnMut(Timestamp, &str, &str),
+    ) -> Result<()> {
+        if last > self.position {
+            return Err(StoreError::BeyondTip { requested: last, tip: self.position });
+        }
+        while first <= last {
+            first = first.plus(self.view.with_stamps(first, |stamps| {
+                let wanted = &stamps[..stamps.len().min(last.since(first) as usize + 1)];
+                for stamp in wanted {
+                    visit(
+                        stamp.time,
+                        &String::from_utf8_lossy(stamp.actor),
+                        &String::from_utf8_lossy(stamp.reason),
+                    );
+                }
+                wanted.len() as u64
+            })?);
+        }
+        Ok(())
     }
 
     fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>> {

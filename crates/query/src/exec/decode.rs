@@ -129,11 +129,12 @@ impl Decoder {
             row[slots.key().0] = Value::bytes(version.key);
         }
         if self.time || self.label {
-            let stamp = is_committed.then(|| env.reader.stamp(version.position)).transpose()?;
-            let text = |text: &String| (!text.is_empty()).then(|| Value::text(text));
-            row[slots.time().0] = stamp.as_ref().map(|stamp| stamp.time).into();
-            row[slots.actor().0] = stamp.as_ref().and_then(|stamp| text(&stamp.actor)).into();
-            row[slots.reason().0] = stamp.as_ref().and_then(|stamp| text(&stamp.reason)).into();
+            let stamp = is_committed.then(|| env.stamps.get(version.position, self.label, env));
+            let (time, label) = stamp.transpose()?.unzip();
+            row[slots.time().0] = time.into();
+            if self.label {
+                [row[slots.actor().0], row[slots.reason().0]] = label.flatten().unwrap_or_default();
+            }
         }
         Ok(())
     }

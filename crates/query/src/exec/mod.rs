@@ -14,6 +14,7 @@ mod records;
 mod scan;
 mod simple;
 mod sort;
+mod stamps;
 mod subquery;
 mod window;
 
@@ -23,6 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use scan::ScanPlan;
+pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;
 
 use crate::env::{Mode, ROWS_PER_CHECK};

@@ -68,11 +68,16 @@ impl Subquery {
         Ok(self.planned(env)?.step.rows)
     }
 
-    /// The values of an uncorrelated ANY over one column.
-    pub(crate) fn set(&self, env: &Env) -> Result<Arc<[Value]>> {
+    /// For an uncorrelated IN, a sorted set for each column of the values that a match can have.
+    pub(crate) fn columns(&self, env: &Env) -> Result<Vec<Arc<[Value]>>> {
         match self.only_answer(env)? {
-            Answer::Set(set) => Ok(Arc::clone(set)),
-            _ => Err(SqlError::internal("the subquery does not give a set")),
+            Answer::Set(set) => Ok(vec![Arc::clone(set)]),
+            Answer::Rows { whole, .. } => {
+                let column =
+                    |place: usize| sorted_set(whole.iter().map(|row| row[place].clone()).collect());
+                Ok((0..self.outputs.len()).map(column).collect())
+            }
+            Answer::Value(_) => Err(SqlError::internal("the subquery does not give a set")),
         }
     }
 

@@ -92,7 +92,8 @@ impl Path {
                 .enumerate()
                 .find_map(|(place, c)| Some((place, list_on(slot, c, own)?)));
             if let Some((place, array)) = lists {
-                ensured.push(place);
+                // The branches of an OR may ask for more than the value.
+                ensured.extend((!matches!(conditions[place], Expr::Or(_))).then_some(place));
                 tail = Tail::OneOf(array);
             } else if bounds.clone().next().is_some() {
                 ensured.extend(bounds.clone().map(|(place, _)| place));
@@ -189,7 +190,7 @@ impl Path {
     }
 }
 
-/// The array of a condition `slot = ANY (array)`.
+/// An array that has the value of `slot` in every row that passes the condition.
 fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
     match condition {
         Expr::In { input, set } if input.as_slot() == Some(slot) => {
@@ -199,12 +200,16 @@ fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
             (input.as_slot() == Some(slot) && is_fixed(array, own)).then(|| Expr::clone(array))
         }
         Expr::Or(parts) => {
-            let equal = |part| bound_on(slot, part, own).filter(|(op, _)| *op == Comparison::Eq);
-            parts
-                .iter()
-                .map(|part| Some(equal(part)?.1.clone()))
-                .collect::<Option<_>>()
-                .map(Expr::Array)
+            let equal = |part: &Expr| {
+                bound_on(slot, part, own)
+                    .filter(|(op, _)| *op == Comparison::Eq)
+                    .map(|(_, value)| value.clone())
+            };
+            let value = |part: &Expr| match part {
+                Expr::And(all) => all.iter().find_map(equal),
+                _ => equal(part),
+            };
+            parts.iter().map(value).collect::<Option<_>>().map(Expr::Array)
         }
         _ => None,
     }

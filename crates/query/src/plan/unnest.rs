@@ -70,12 +70,18 @@ impl Planner<'_> {
             Expr::Subquery { query, operands }
                 if query.kind == SubqueryKind::Any(Comparison::Eq) && kind == JoinKind::Semi =>
             {
-                if let (Some(env), [operand], true) =
-                    (self.env, operands.as_slice(), query.free.is_empty())
+                if let Some(env) = self.env.filter(|_| query.free.is_empty())
                     && query.estimated_rows(env)? <= LISTED_ROWS
                 {
-                    flat.filter
-                        .push(Expr::In { input: Box::new(operand.clone()), set: query.set(env)? });
+                    let lists = operands.iter().zip(query.columns(env)?);
+                    flat.filter.extend(
+                        lists.map(|(operand, set)| Expr::In {
+                            input: Box::new(operand.clone()),
+                            set,
+                        }),
+                    );
+                    // Each field being in its list is not enough for a row to be.
+                    flat.filter.extend((operands.len() > 1).then_some(condition));
                     return Ok(());
                 }
                 let pairs = operands.iter().cloned().zip(query.outputs.iter().cloned());

@@ -48,6 +48,8 @@ SELECT * FROM two WHERE c = 'w2' AND d <= 1.5
 SELECT * FROM two WHERE c = 'w2' AND d = 1
 SELECT * FROM word WHERE a IN (3, 4, 5)
 SELECT * FROM word WHERE a = 3
+SELECT * FROM two WHERE (a, b) IN ((3, 0), (4, 2), (3, 2))
+SELECT * FROM two WHERE (a, b) IN (VALUES (3, 0), (4, 2), (5, NULL))
 SELECT * FROM word WHERE c LIKE 'w1%' AND c > 'w1'
 
 -- Joins

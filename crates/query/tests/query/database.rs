@@ -57,7 +57,14 @@ impl Database {
                         create.name.to_string(),
                         create.query.to_string(),
                     );
-                    self.catalog.put_relation(View { id, name, sql, columns: Vec::new(), sources });
+                    self.catalog.put_relation(View {
+                        id,
+                        name,
+                        sql,
+                        columns: Vec::new(),
+                        sources,
+                        was_replaced: false,
+                    });
                 }
                 ast::Statement::Insert(insert) => {
                     let names = insert.columns.iter().map(ToString::to_string).collect_vec();

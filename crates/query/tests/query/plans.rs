@@ -27,6 +27,14 @@ fn conditions_reach_keys_and_indexes_through_views_and_joins() {
             "SELECT * FROM fill WHERE (rx_id, fill_no) > ('rx9990', 0) ORDER BY rx_id LIMIT 5",
             &["Key Range on fill"],
         ),
+        (
+            "SELECT * FROM fill WHERE (rx_id, fill_no) IN (('rx1', 0), ('rx2', 1))",
+            &["Key Range on fill"],
+        ),
+        (
+            "SELECT * FROM fill WHERE (rx_id, fill_no) IN (VALUES ('rx1', 0))",
+            &["Key Range on fill"],
+        ),
         ("SELECT * FROM history('fill') WHERE rx_id = 'rx7'", &["Key Range on history(fill)"]),
         (
             "SELECT * FROM diff('fill', 0, 2) WHERE rx_id = 'rx7'",

@@ -1,8 +1,9 @@
 //! AS OF, the hidden columns, `history()` and `diff()`.
 
 use daybook_format::Position;
-use daybook_query::{ReadPoint, parse};
+use daybook_query::{Limits, ReadPoint, parse};
 use daybook_value::{Context, Type, Value};
+use itertools::Itertools;
 
 use crate::database::Database;
 
@@ -94,4 +95,21 @@ fn positions_may_be_parameters_and_must_agree() {
     assert_eq!(resolve(7, 7), Ok(ReadPoint::AsOf(Position::new(7))));
     assert_eq!(resolve(7, 8).unwrap_err().code.as_str(), "0A000");
     assert_eq!(resolve(-1, -1).unwrap_err().code.as_str(), "22023");
+}
+
+#[test]
+fn a_long_scan_gets_the_same_stamps_from_its_cache_whatever_room_that_has() {
+    let entry = |n| format!("INSERT INTO t SELECT n * 300 + {n} FROM generate_series(0, 9) n;");
+    let mut database = Database::new(&format!(
+        "CREATE TABLE t (k INT, PRIMARY KEY (k)); {}",
+        (0..200).map(entry).join("")
+    ));
+    database.write(&(200..300).map(entry).join(""));
+    let sql =
+        "SELECT count(*) FROM t WHERE extract(epoch FROM _time) = k % 300 + 1 AND _actor = 'clerk'
+        AND (_reason IS NULL) = (k % 2 = 0)";
+    for memory_bytes in [1 << 10, 8 << 10, 1 << 20] {
+        let limits = Limits { memory_bytes, ..Limits::default() };
+        assert_eq!(database.run_within(sql, limits).unwrap().rows, ["3000"]);
+    }
 }
