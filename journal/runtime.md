@@ -80,6 +80,8 @@ but does not close it.
 The first version told every node at once. The process test then showed a removed projection's
 clients getting `40003`: the log had cut it off between their proposals and the verdicts. Now the node
 that leaves hears first and drains or hands over, for at most ten seconds, before anyone else is told.
+On two cores the same test found a second fault: the dismissed node exited before it had saved the
+list, so a restart did not know that it was revoked. It now saves first.
 
 The list pins each node's public key, so a certificate is only a dated statement about that key.
 Renewal therefore sends no secret, and needs no restart.
@@ -101,3 +103,17 @@ a snapshot of its memory, where the marker and the boot id come back too.
   last writes would end as `40003`. So `up`'s nodes ignore SIGINT, and it stops projections first.
 - A projection's freshness is timed by `CLOCK_BOOTTIME`. `CLOCK_MONOTONIC` stands still while a
   machine is suspended, and a projection could wake and answer for a revoked role.
+
+## What the whole cluster showed
+
+Measured with `daybook bench` on 17 processes while other work kept the machine's load average
+between 45 and 65, so these are rough.
+
+- At 27 writes a second the median write took 2.7 ms. The median `fdatasync` was 0.65 ms, and a lookup,
+  which is one round trip between sleeping processes, 0.41 ms. With the data on tmpfs the write took
+  1.8 ms. That is about four such round trips and one sync, with no timer in it.
+- I wanted to choose `up`'s threads for each projection by measuring 1, 2 and 3 at 25,000 a second.
+  CPU for a transaction ranged from 212 to 492 µs, and followed the other work's load more than the
+  setting: a busier machine makes bigger batches (0.05 to 0.88 socket writes a transaction), and so
+  cheaper transactions. It settled nothing. `up` divides the cores by the projections.
+- An idle node uses about 3.5% of a core, and the leader 6%, on ticks and heartbeats.

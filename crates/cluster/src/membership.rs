@@ -101,12 +101,15 @@ impl Membership {
         if !roster.is_sealed_by(self.cluster(), self.config.operator_key) {
             return Err(ClusterError::Unsigned);
         }
-        self.publish(roster.clone());
-        let saved = self.home.config()?;
-        if saved.roster.generation < roster.generation {
-            self.home.save_config(&Config { roster, ..saved })?;
-        }
-        Ok(())
+        // Saved first: a node that the roster dismisses exits as soon as it is published.
+        let saving = self.home.config().and_then(|saved| {
+            if saved.roster.generation >= roster.generation {
+                return Ok(());
+            }
+            self.home.save_config(&Config { roster: roster.clone(), ..saved })
+        });
+        self.publish(roster);
+        saving
     }
 
     /// Checks a renewed certificate, saves it, and uses it for new connections.
