@@ -42,9 +42,16 @@ groups:
         expr: >-
           daybook_log_damaged == 1
           or daybook_log_repairs_total > 0
+          or daybook_tree_repairs_total > 0
           or daybook_store_damage_total > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged files since it started"}
+
+      - alert: DaybookRowsUnchecked
+        expr: daybook_comparison_unable == 1 or daybook_comparison_disputed == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot show that its rows agree with a peer's"}
 
       - alert: DaybookCannotWrite
         expr: daybook_log_disk_full == 1 or daybook_store_troubled == 1

@@ -39,7 +39,9 @@ def signers(note: SignedNote, keys: Keys) -> set[str]:
     for signature in note.signatures:
         key = keys[signature.name]
         assert key[0] == 1
-        assert signature.sig_hash == hashlib.sha256(f"{signature.name}\n".encode() + key).digest()[:4]
+        assert (
+            signature.sig_hash == hashlib.sha256(f"{signature.name}\n".encode() + key).digest()[:4]
+        )
         public = Ed25519PublicKey.from_public_bytes(key[1:])
         public.verify(base64.b64decode(signature.signature), note.note.encode())
     return {signature.name for signature in note.signatures}
@@ -126,7 +128,9 @@ def digest(lists: Iterable[Sequence[str | None]]) -> str:
         hasher.update(len(texts).to_bytes(8, "big"))
         for text in texts:
             encoded = (text or "").encode()
-            hasher.update(b"\xff" * 8 if text is None else len(encoded).to_bytes(8, "big") + encoded)
+            hasher.update(
+                b"\xff" * 8 if text is None else len(encoded).to_bytes(8, "big") + encoded
+            )
     return hasher.hexdigest()
 
 

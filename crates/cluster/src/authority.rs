@@ -27,7 +27,8 @@ pub struct Authority {
 impl Authority {
     /// Writes the keys of a new cluster, and returns its configuration for the caller to save
     /// last of all. With `heir_of`, the cluster keeps that one's cluster key, checkpoint key and
-    /// administrator's password, so that it can carry on from its log.
+    /// administrator's password, so that it can carry on from its log. It lists that one's
+    /// projections as retired, so that their receipts still verify.
     pub fn found(
         home: &Home,
         layout: &Layout,
@@ -35,6 +36,9 @@ impl Authority {
     ) -> Result<Config, ClusterError> {
         layout.check()?;
         let cluster = ClusterId(rand::random());
+        let old = heir_of.filter(|old| old.config_path().exists()).map(Home::config).transpose()?;
+        let old = old.into_iter().flat_map(|old| [old.roster.retired, old.roster.node]).flatten();
+        let retired = old.filter(|member| !member.name.is_log()).collect();
         for (file, fresh) in [
             (KeyFile::Cluster, Secret::generate().to_file()),
             (KeyFile::Checkpoint, Secret::generate().to_file()),
@@ -53,7 +57,7 @@ impl Authority {
         let (_, operator) = authority.make_keys(Peer::Operator, None)?;
         let node = layout.nodes().map(|(name, address)| authority.enrol(name, address.clone()));
         let node = node.collect::<Result<_, _>>()?;
-        let mut roster = Roster { generation: 0, signature: Vec::new(), node, retired: Vec::new() };
+        let mut roster = Roster { generation: 0, signature: Vec::new(), node, retired };
         authority.seal(&mut roster)?;
         Ok(Config {
             version: CONFIG_VERSION,

@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
+use daybook_cluster::{Authority, Home};
 use daybook_disk::RealDisk;
 use daybook_evidence::compare::Standing;
 use daybook_evidence::{LogCopy, LogFolder};
@@ -65,6 +66,12 @@ async fn a_receipt_outlives_the_horizon_and_needs_the_callers_privileges() {
     cluster.signal("log1", Signal::TERM).await;
     let said = cluster.run(verify).await;
     assert!(said.contains("warfarin") && said.contains("gives the same answer"), "{said}");
+
+    // A restored cluster has new keys for its projections, and still vouches for the old ones'.
+    let heir = Home::in_folder(&cluster.scratch().join("heir")).unwrap();
+    let config = Authority::found(&heir, &cluster.config().layout(), Some(&cluster.home()));
+    heir.save_config(&config.unwrap()).unwrap();
+    cluster.run("receipt verify rx.json --keys heir/cluster.toml --signers 3").await;
 
     let path = cluster.scratch().join("rx.json");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("warfarin", "morphine")).unwrap();
