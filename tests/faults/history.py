@@ -85,8 +85,8 @@ class History:
             return bisect_right(self.chain.times, operation.at) - 1
         if operation.mode == "position":
             return operation.at
-        if name in ("diff", "place_hold"):
-            return int(params[0 if name == "diff" else 1])
+        if name in ("diff", "changes", "place_hold"):
+            return int(params[1 if name == "place_hold" else 0])
         return None
 
     def samples_around(self, operation: Operation) -> list[Sample]:

@@ -36,7 +36,8 @@ def _versioning(table: str, columns: str) -> str:
     keeps_history = table in ("accounts", "notes")
     if keeps_history:
         script += f"""CREATE TABLE {table}_history (id BIGINT, {columns.removeprefix("id, ")},
-            _position, _until, _op, _reason, PRIMARY KEY (id, _position)) WITHOUT ROWID;"""
+            _position, _until, _op, _reason, PRIMARY KEY (id, _position)) WITHOUT ROWID;
+            CREATE INDEX {table}_changes ON {table}_history (_position);"""
     for op, event in (
         ("insert", "INSERT"),
         ("update", f"UPDATE OF {columns}"),

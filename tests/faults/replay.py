@@ -58,8 +58,11 @@ def _claims(history: History, operation: Operation) -> list[Claim]:
 
 def _compare_write(attempts: list[Operation], answer: Answer, findings: Findings) -> None:
     first = attempts[0]
-    if not first.named:
-        findings.expect(Rule.ANSWER, answer.outcome == OK, "committed, but", answer, first)
+    if answer.outcome != OK:
+        findings.expect(Rule.ANSWER, first.named, "committed, but", answer, first)
+    else:
+        asked = any(attempt.committing for attempt in attempts)
+        findings.expect(Rule.UNWRITTEN, asked, "committed with no COMMIT:", attempts)
     for attempt in attempts:
         if attempt.steps != first.steps:
             continue

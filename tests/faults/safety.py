@@ -37,8 +37,9 @@ def writes(history: History, findings: Findings) -> None:
 
 
 def _may_have_written(attempt: Operation) -> bool:
-    remembered = attempt.named and attempt.outcome in DATA_ERRORS
-    return attempt.committing and (attempt.outcome in {OK, *UNKNOWN} or remembered)
+    if attempt.named and attempt.outcome in DATA_ERRORS | UNKNOWN:
+        return True  # A named write's error is an entry too, and needs no COMMIT.
+    return attempt.committing and attempt.outcome in {OK, *UNKNOWN}
 
 
 def retries(history: History, findings: Findings) -> None:
@@ -94,11 +95,13 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
     if outcome == "22023":
         return operation.named and operation.steps != history.attempts[operation.tag][0].steps
     if outcome == "40003":
-        return bool(operation.tag) and operation.committing
+        return bool(operation.tag) and (operation.committing or operation.named)
+    if outcome == "40001":
+        return bool(operation.tag) and bool(operation.results)
     if outcome == "42501":
         return operation.role == AUDITOR
     # The replay judges those that depend on rows, and `timing` those that depend on faults.
-    return outcome in {*DATA_ERRORS, *UNKNOWN, "40001", "YD003", ROLLED_BACK}
+    return outcome in {*DATA_ERRORS, *UNKNOWN, "YD003", ROLLED_BACK}
 
 
 def refusals(history: History, findings: Findings) -> None:

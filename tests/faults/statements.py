@@ -131,6 +131,12 @@ STATEMENTS = {
         f"SELECT id, {_balance_at('$2')}, 'update' FROM accounts a"
         f" WHERE {_balance_at('$1')} <> {_balance_at('$2')} ORDER BY id",
     ),
+    "changes": Statement(
+        "SELECT position, new ->> 'id', old ->> 'balance', new ->> 'balance', op, reason"
+        " FROM daybook.changes($1, 'accounts') WHERE position <= $2",
+        f"SELECT _position, id, {_balance_at('a._position - 1')}, balance, _op, _reason"
+        " FROM accounts_history a WHERE _position > $1 AND _position <= $2 ORDER BY _position, id",
+    ),
     "unordered": Statement(
         "SELECT id % 7, avg(balance), max(_time), min(_actor) FROM accounts {at} GROUP BY 1",
         modelled=False,

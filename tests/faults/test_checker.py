@@ -164,7 +164,7 @@ def lost_update(record: Record) -> None:
 
 @caught_by(Rule.ANSWER)
 def transaction_read_what_it_should_not(record: Record) -> None:
-    find(record, "list", style="interactive").results[0] = "1:other,"
+    transfer(record, style="interactive").results[0] = "1:other,"
 
 
 @caught_by(Rule.ANSWER)

@@ -89,16 +89,20 @@ class Client:
         self._perform(Operation(self._transaction(), tag=next(self._tags)))
 
     def _converse(self) -> None:
-        steps = [self._query() for _ in range(self.random.randrange(3))] + self._transaction()
-        operation = Operation(steps, "interactive", tag=next(self._tags))
+        operation = Operation([self._query() for _ in range(self.random.randrange(4))])
+        operation.style = "interactive"
+        if len(operation.steps) < 3:
+            operation.steps += self._transaction()
+            operation.tag = next(self._tags)
         self._perform(operation, commit=self.random.random() < 0.9)
 
     def _write_safely(self) -> None:
         """Sends a named write until its outcome is known, and sometimes again after that."""
         steps, tag, address = self._transaction(), next(self._tags), ""
+        style = self.random.choice(("batch", "batch", "interactive"))
         for _ in range(6):
-            outcome = self._perform(Operation(steps, tag=tag, named=True), address).outcome
-            known = outcome not in ("", LOST, GAVE_UP, "40003", "YD003", "57P01")
+            outcome = self._perform(Operation(steps, style, tag=tag, named=True), address).outcome
+            known = outcome not in ("", LOST, GAVE_UP, "40001", "40003", "YD003", "57P01")
             if outcome == OK and self.random.random() < 0.05:
                 self._perform(Operation([Step("add", [0, 7777])], tag=tag, named=True))
             if known and self.random.random() < 0.85:
@@ -173,6 +177,9 @@ class Client:
         chance, pick = self.random.random(), self.random.randrange
         if chance < 0.01:
             self._perform(Operation([Step("diff", sorted((self._past(), self._past())))]))
+        elif chance < 0.02:
+            after = self._past()
+            self._perform(Operation([Step("changes", [after, after + 50])]))
         elif chance < 0.06:
             self._perform(self._placed(Step("account_history", [6 + pick(ACCOUNTS - 6)])))
         elif chance < 0.11:
