@@ -17,6 +17,8 @@ const LOG_RECOVERY: Duration = Duration::from_secs(10);
 const CATCH_UP_RATE: f64 = 500.0;
 /// A damaged store is outside the bound: it must first be found and replaced.
 const REPAIR: Duration = Duration::from_secs(10);
+/// How long a replacement that its old process displaced waits, to be sure that it is alone.
+const REJOIN: Duration = Duration::from_secs(3);
 /// A projection is current if it has everything that committed this long ago.
 const CURRENT_WITHIN: Duration = Duration::from_millis(100);
 
@@ -37,9 +39,14 @@ impl World {
         let (healed, commit) = (self.now, self.checker.borrow().commit());
         // A delay has healed once the last message or disk job that it held up is through.
         let mut deadlines = self.catch_up_deadlines(self.delays_end.max(healed), CATCH_UP_RATE);
+        let mut rejoin = Some(REJOIN);
         while self.checker.borrow().commit() == commit {
             let in_time = self.now.since(healed) < LOG_RECOVERY;
             assert!(in_time, "nothing committed within {LOG_RECOVERY:?} of healing");
+            let displaced = self.replicas().iter().any(|&index| self.logs[index].is_displaced());
+            if let Some(wait) = rejoin.take_if(|_| displaced) {
+                deadlines.iter_mut().for_each(|deadline| deadline.bound += wait);
+            }
             self.watch(&mut deadlines);
         }
         // A projection that had everything has only now something to follow.
@@ -60,7 +67,7 @@ impl World {
 
     fn heal(&mut self) {
         self.profile.faults.clear();
-        self.profile.outage = Duration::ZERO;
+        let longest_pause = std::mem::take(&mut self.profile.outage);
         self.note(|| "HEAL".to_owned());
         self.mend_network();
         self.network.weather = Weather { latency: self.network.weather.latency, ..Weather::CALM };
@@ -78,6 +85,11 @@ impl World {
         // With too few confirmed replicas, every replica is needed: the old-disk rule's price.
         let replicas = self.replicas();
         let mut sound: Vec<_> = replicas.iter().filter(|&&index| self.is_sound(index)).collect();
+        // A replaced process is a fault until its last message has been read.
+        sound.retain(|&&index| {
+            let mut old = self.logs.iter().filter(|it| it.replaced && it.id == self.logs[index].id);
+            old.all(|old| old.machine.heard_until + longest_pause < self.now)
+        });
         sound.shuffle(&mut self.rng);
         if let Some(core) = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7)) {
             let rest = replicas.iter().filter(|index| !core.contains(index));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_log::Sizes;
 use daybook_store::Options;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -17,6 +18,9 @@ pub struct Profile {
     pub tiny: bool,
     /// Whether the faults all aim at the log's elections, which are made ten times as quick.
     pub stormy: bool,
+    /// The most that a leader has in flight to one follower. A backlog then takes several round
+    /// trips, between which the leader can be lost.
+    pub narrow_bytes: Option<usize>,
     pub feed_from_leader: bool,
     pub freshness: Duration,
     pub rebuild_backlog: u64,
@@ -53,6 +57,7 @@ impl Profile {
             projections,
             tiny: false,
             stormy: false,
+            narrow_bytes: None,
             feed_from_leader: false,
             freshness: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
@@ -74,13 +79,23 @@ impl Profile {
         }
     }
 
+    pub fn log_sizes(&self) -> Sizes {
+        let sizes = if self.tiny { Sizes::tiny() } else { Sizes::default() };
+        let narrow = |bytes| Sizes { message_bytes: bytes, follower_window_bytes: bytes, ..sizes };
+        self.narrow_bytes.map_or(sizes, narrow)
+    }
+
     pub fn store_options(&self) -> Options {
         if self.tiny { Options::tiny() } else { Options::default() }
     }
 
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mixed = Self::mixed(rng);
-        if rng.random_bool(0.3) { mixed.into_storm(rng) } else { mixed }
+        match rng.random_range(0..10) {
+            0 => mixed.into_storm(rng).one_entry_at_a_time(),
+            1..3 => mixed.into_storm(rng),
+            _ => mixed,
+        }
     }
 
     fn mixed(rng: &mut impl Rng) -> Self {
@@ -129,12 +144,26 @@ impl Profile {
             projections: pick(rng, &[1, 2]),
             tiny: true,
             stormy: true,
+            narrow_bytes: Some(512),
             weather: Weather { latency: micros(rng, &[200, 2000]), ..self.weather },
             disk_time: micros(rng, &[100, 1000]),
             request_gap: millis(rng, &[2, 10, 50]),
             faults,
             fault_gap: millis(rng, &[10, 25, 60]),
             outage: millis(rng, &[100, 300, 800]),
+            ..self
+        }
+    }
+
+    /// Quick machines and a light load make up for it.
+    fn one_entry_at_a_time(mut self) -> Self {
+        self.faults.extend([(FaultKind::Ambush, 20), (FaultKind::Isolate, 20)]);
+        Self {
+            narrow_bytes: Some(32),
+            weather: Weather { latency: Duration::from_micros(100), ..self.weather },
+            disk_time: Duration::from_micros(100),
+            step_gap: Duration::ZERO,
+            request_gap: Duration::from_millis(50),
             ..self
         }
     }

@@ -123,3 +123,47 @@ impl CommitPoints {
         self.waiters.retain(|(_, waiter)| waiter.is_waiting(now));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEVER: Time = Time(u64::MAX);
+
+    fn answer(points: &mut CommitPoints, number: u64, position: u64) {
+        let ask = points.take(number).expect("it was asked");
+        points
+            .answered(ask, CommitPoint { position: Position::new(position), clock: Timestamp(0) });
+    }
+
+    #[test]
+    fn a_reader_is_answered_only_by_an_ask_sent_after_it_arrived() {
+        let mut points = CommitPoints::new(7);
+        let earlier = points.ask(Time(0), Position::ORIGIN).unwrap();
+        let mut reply = points.wait(NEVER);
+        let later = points.ask(Time(1), Position::ORIGIN).unwrap();
+        answer(&mut points, earlier, 5);
+        assert!(reply.try_recv().unwrap().is_none());
+        answer(&mut points, later, 6);
+        assert_eq!(reply.try_recv().unwrap().unwrap().position, Position::new(6));
+    }
+
+    #[test]
+    fn freshness_dates_from_the_ask_and_begins_once_the_answer_is_applied() {
+        let mut points = CommitPoints::new(7);
+        let ask = points.ask(Time(30), Position::ORIGIN).unwrap();
+        answer(&mut points, ask, 5);
+        points.applied(Position::new(4));
+        assert_eq!(points.complete_at(), None);
+        points.applied(Position::new(5));
+        assert_eq!(points.complete_at(), Some(Time(30)));
+    }
+
+    #[test]
+    fn starting_over_ignores_answers_that_are_on_their_way() {
+        let mut points = CommitPoints::new(7);
+        let ask = points.ask(Time(0), Position::ORIGIN).unwrap();
+        points.start_over();
+        assert!(points.take(ask).is_none());
+    }
+}

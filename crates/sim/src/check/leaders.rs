@@ -1,4 +1,5 @@
-//! A term has one leader, and a new leader holds everything that earlier terms committed.
+//! A term has one leader. It holds everything that earlier terms committed, and commits only by
+//! an entry of its own.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,14 @@ pub struct Leaders {
 }
 
 impl Leaders {
-    pub fn observe(&mut self, id: LogId, replica: &Replica, status: &Status) {
+    /// `committed_term` is that of the last entry, if this step was the first to commit any.
+    pub fn observe(
+        &mut self,
+        id: LogId,
+        replica: &Replica,
+        status: &Status,
+        committed_term: Option<Term>,
+    ) {
         let ((commit, committed_in), term) = (self.commit, status.term);
         if status.commit > commit.position {
             self.commit = (replica.commit(), term);
@@ -21,6 +29,9 @@ impl Leaders {
         if status.role != Role::Leader {
             return;
         }
+        // A majority does not make an older entry safe: a rival from a term between can still win.
+        let own = committed_term.is_none_or(|committed| committed == term);
+        assert!(own, "{id} committed {} without an entry of its own term", status.commit);
         if let Some(other) = self.elected.insert(term, (id, status.incarnation)) {
             let same = other == (id, status.incarnation);
             assert!(same, "{} and {id} both lead term {}", other.0, term.0);

@@ -65,6 +65,7 @@ impl Checker {
         status: &daybook_log::Status,
         (now, wall): (Time, Timestamp),
     ) {
+        let mut committed_term = None;
         for bytes in self.log.observe(id, replica) {
             let entry = Entry::decode(&bytes).expect("a committed entry decodes");
             if matches!(entry.header.kind, Kind::Transaction { .. }) {
@@ -72,8 +73,9 @@ impl Checker {
             }
             self.model.apply(&entry);
             self.committed_at.push(now);
+            committed_term = Some(entry.header.term);
         }
-        self.leaders.observe(id, replica, status);
+        self.leaders.observe(id, replica, status, committed_term);
         self.clocks.observe(id, now, wall, self.log.latest_time);
     }
 

@@ -57,7 +57,7 @@ impl World {
         self.ambushes.push(Ambush { cue, faults });
     }
 
-    /// Call after each step of a replica, with its status on both sides of the step.
+    /// Call after each step of a replica, and before its messages leave.
     pub(crate) fn spring_ambush(&mut self, index: usize, before: &Status, after: &Status) {
         let (node, elected_at) = (Node::Log(index), &mut self.logs[index].commit_when_elected);
         if before.role != Role::Leader {
@@ -71,7 +71,11 @@ impl World {
             if self.rng.random() {
                 delay += up_to(&mut self.rng, reach * 2);
             }
-            self.schedule(delay, Event::Strike(kind, node));
+            if delay.is_zero() && kind != FaultKind::HandOver {
+                self.strike(kind, node);
+            } else {
+                self.schedule(delay, Event::Strike(kind, node));
+            }
         }
     }
 }

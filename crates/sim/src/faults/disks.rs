@@ -35,16 +35,20 @@ impl World {
         let names = self.machine(node).disk.list().unwrap_or_default();
         // The newest files are the few that are read at every start, so aim at them more often.
         let newest = if self.rng.random_bool(0.3) { names.len().saturating_sub(5) } else { 0 };
-        names[newest..].choose(&mut self.rng).is_some_and(|name| self.flip_a_bit_in(node, name))
+        names[newest..].choose(&mut self.rng).is_some_and(|name| {
+            let share = self.rng.random();
+            self.flip_a_bit_in(node, name, share)
+        })
     }
 
-    pub fn flip_a_bit_in(&mut self, node: Node, name: &str) -> bool {
+    /// `share` says how far into the file, from 0 to 1.
+    pub fn flip_a_bit_in(&mut self, node: Node, name: &str, share: f64) -> bool {
         let disk = self.machine(node).disk.clone();
         // Aim at what has been written, not at a preallocated end.
         let bytes = disk.read(name).ok().flatten().unwrap_or_default();
         let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return false };
         self.mark_damaged(node);
-        disk.flip_bit(name, self.rng.random_range(0..=last as u64), self.rng.random())
+        disk.flip_bit(name, ((last + 1) as f64 * share) as u64, self.rng.random())
     }
 
     pub fn fill_disk(&mut self, node: Node, spare_bytes: u64) {

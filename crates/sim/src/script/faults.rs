@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::Position;
+use rand::Rng;
 
 use super::{Command, Story};
 use crate::world::{Node, Route, World};
@@ -76,7 +77,7 @@ impl Story<'_> {
             "fill-disk" => world.fill_disk(node, 0),
             "slow-disk" => world.machine(node).disk_time = Duration::from_millis(300),
             "mend-disk" => world.mend_disk(node),
-            "flip-bits" => flip_bits(world, node, command.text("files").unwrap_or_default()),
+            "flip-bits" => flip_bits(world, node, command),
             "copy-disk" => {
                 self.disks.insert(command.required("as").to_owned(), world.back_up(node));
             }
@@ -108,9 +109,13 @@ const NODE_FAULTS: [&str; 13] = [
     "replace",
 ];
 
-/// Flips one bit in each file whose name has `part` in it.
-fn flip_bits(world: &mut World, node: Node, part: &str) {
+/// Flips one bit in each file whose name has `files` in it: anywhere, or the share `at` into it.
+fn flip_bits(world: &mut World, node: Node, command: &Command<'_>) {
+    let (part, at) = (command.text("files").unwrap_or_default(), command.number("at"));
     let mut names = world.machine(node).disk.list().expect("the disk works");
-    names.retain(|name| name.contains(part) && world.flip_a_bit_in(node, name));
+    names.retain(|name| {
+        let share = at.unwrap_or_else(|| world.rng.random());
+        name.contains(part) && world.flip_a_bit_in(node, name, share)
+    });
     assert!(!names.is_empty(), "{node:?} has no such file to damage");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_disk::SimDisk;
 use daybook_format::protocol::{Answer, FromLog};
 use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
-use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Sizes, Status, TICK};
+use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK};
 use rand::Rng;
 
 use super::{EPOCH, Machine, Node, Work, World};
@@ -35,15 +35,6 @@ pub struct LogNode {
     pub replaced: bool,
 }
 
-fn sizes(profile: &Profile) -> Sizes {
-    match (profile.tiny, profile.stormy) {
-        // A backlog then takes several round trips, between which a leader can be lost.
-        (_, true) => Sizes { message_bytes: 512, follower_window_bytes: 512, ..Sizes::tiny() },
-        (true, _) => Sizes::tiny(),
-        _ => Sizes::default(),
-    }
-}
-
 impl LogNode {
     /// A machine with an empty disk.
     pub fn blank(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
@@ -69,10 +60,14 @@ impl LogNode {
         let mut node = Self::blank(rng, profile, id);
         let replicas = usize::from(profile.logs);
         let genesis = Genesis { cluster: CLUSTER, replicas, time: EPOCH, body: Body::EMPTY };
-        daybook_log::create(Arc::new(node.machine.disk.clone()), genesis, sizes(profile))
+        daybook_log::create(Arc::new(node.machine.disk.clone()), genesis, profile.log_sizes())
             .expect("a new disk takes a log");
         node.machine.backups.push(node.machine.disk.copy(0));
         node
+    }
+
+    pub fn is_displaced(&self) -> bool {
+        self.incarnation.is_some_and(|(_, displaced)| displaced)
     }
 
     pub fn reboot(&mut self) {
@@ -98,7 +93,7 @@ impl World {
     pub(super) fn start_log(&mut self, index: usize) -> Result<(), String> {
         let (log, replicas) = (&mut self.logs[index], usize::from(self.profile.logs));
         let mut config = Config::new(CLUSTER, log.id, replicas, log.boot, self.rng.random());
-        config.sizes = sizes(&self.profile);
+        config.sizes = self.profile.log_sizes();
         if self.profile.tiny {
             (config.timing.scrub_pause, config.timing.scrub_rest) = (TICK * 2, TICK * 100);
         }
@@ -171,6 +166,14 @@ impl World {
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
         self.check_memory(index, &before, &after);
         self.note_who_is_reliable(index, &after);
+        self.spring_ambush(index, &before, &after);
+        if self.is_running(node) {
+            self.carry_out(index, effects);
+        }
+    }
+
+    fn carry_out(&mut self, index: usize, effects: Vec<Effect>) {
+        let (node, from) = (Node::Log(index), self.logs[index].id);
         for effect in effects {
             match effect {
                 Effect::SendPeer { to, message } => {
@@ -190,7 +193,6 @@ impl World {
                 }
             }
         }
-        self.spring_ambush(index, &before, &after);
     }
 
     /// A replica counts only while it has the committed entries that it once had, and what it
@@ -216,7 +218,7 @@ impl World {
         if status.incarnation.is_some() && log.incarnation.map(|it| it.0) != status.incarnation {
             log.incarnation = status.incarnation.map(|incarnation| (incarnation, false));
         }
-        log.forgetful &= !status.confirmed || log.incarnation.is_some_and(|it| it.1);
+        log.forgetful &= !status.confirmed || log.is_displaced();
         for successor in usize::from(self.profile.logs)..self.logs.len() {
             let LogNode { id, incarnation, .. } = self.logs[successor];
             if let (Some((incarnation, false)), Some(log)) =

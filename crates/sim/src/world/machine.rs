@@ -29,6 +29,8 @@ pub struct Machine {
     pub crash_cuts_power: bool,
     /// Whether it stays down once stopped.
     pub kept_down: bool,
+    /// When the last message that it has sent arrives.
+    pub heard_until: Time,
     pub wall_offset_micros: i64,
     drift_per_million: i64,
 }
@@ -46,6 +48,7 @@ impl Machine {
             damaged: false,
             crash_cuts_power: false,
             kept_down: false,
+            heard_until: Time::default(),
             wall_offset_micros: rng.random_range(-2000..=2000),
             drift_per_million: rng.random_range(-5000..=5000),
         }

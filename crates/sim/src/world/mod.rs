@@ -178,6 +178,7 @@ impl World {
                 if arrival.since(self.now) > self.network.weather.latency * 2 {
                     self.delays_end = self.delays_end.max(arrival);
                 }
+                self.machine(from).heard_until = self.machine(from).heard_until.max(arrival);
                 let event = Event::Work { node: to, life: None, work: work() };
                 self.schedule(arrival.since(self.now), event);
             }
@@ -188,6 +189,7 @@ impl World {
     pub fn mend_route(&mut self, route: Route) {
         self.network.cut.remove(&route);
         for work in self.network.clogged.remove(&route).unwrap_or_default() {
+            self.machine(route.0).heard_until = self.machine(route.0).heard_until.max(self.now);
             self.schedule(Duration::ZERO, Event::Work { node: route.1, life: None, work });
         }
     }

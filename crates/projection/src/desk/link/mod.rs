@@ -235,3 +235,6 @@ impl Link {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

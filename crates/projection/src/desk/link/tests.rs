@@ -1,0 +1,78 @@
+use bytes::Bytes;
+use daybook_format::Timestamp;
+
+use super::*;
+
+const PROCESS: u64 = 7;
+const OPENED_AT: Position = Position::new(10);
+
+fn apply(link: &mut Link, position: u64, term: u64, kind: Kind) {
+    let (position, term, mut settled) = (Position::new(position), Term(term), Vec::new());
+    link.applied(&Header { position, term, time: Timestamp(0), kind }, &mut settled);
+    settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
+}
+
+fn opened() -> Link {
+    let mut link = Link::new(PROCESS);
+    apply(&mut link, OPENED_AT.get(), 2, Kind::Link(LinkName { process: PROCESS, count: 1 }));
+    link
+}
+
+fn queue(link: &mut Link) -> Reply<Verdict> {
+    let (snapshot, reads, rebases) = (OPENED_AT, Reads::default(), Vec::new());
+    let body = Bytes::new();
+    link.propose(Proposal { sequence: 0, snapshot, turn: None, reads, rebases, body }, Time(100))
+}
+
+fn send(link: &mut Link) -> Reply<Verdict> {
+    let reply = queue(link);
+    link.flush(Time(0), drop);
+    reply
+}
+
+fn verdict(reply: &mut Reply<Verdict>) -> Option<Verdict> {
+    reply.try_recv().expect("a proposal is always answered")
+}
+
+#[test]
+fn an_applied_proposal_commits_and_those_that_it_overtook_are_lost() {
+    let mut link = opened();
+    let mut replies = [(); 3].map(|()| send(&mut link));
+    apply(&mut link, 11, 2, Kind::Transaction { link: OPENED_AT, sequence: 2 });
+    let expected = [Some(Verdict::Lost), Some(Verdict::Committed(Position::new(11))), None];
+    assert_eq!(replies.each_mut().map(verdict), expected);
+}
+
+#[test]
+fn news_of_a_later_term_settles_nothing_until_an_entry_of_it_is_applied() {
+    let mut link = opened();
+    let mut reply = send(&mut link);
+    link.leader_changed(Term(3));
+    assert_eq!(verdict(&mut reply), None);
+    apply(&mut link, 11, 3, Kind::Mark);
+    assert_eq!(verdict(&mut reply), Some(Verdict::Lost));
+}
+
+#[test]
+fn at_the_deadline_only_what_was_sent_is_unknown() {
+    let mut link = opened();
+    let mut replies = [send(&mut link), queue(&mut link)];
+    link.expire(Time(100), None);
+    assert_eq!(replies.each_mut().map(verdict), [Some(Verdict::Unknown), Some(Verdict::Lost)]);
+}
+
+#[test]
+fn skipping_entries_leaves_what_was_sent_unknown() {
+    let mut link = opened();
+    let mut reply = send(&mut link);
+    link.skipped_entries();
+    assert_eq!(verdict(&mut reply), Some(Verdict::Unknown));
+}
+
+#[test]
+fn a_refusal_on_another_link_is_ignored() {
+    let mut link = opened();
+    let mut reply = send(&mut link);
+    link.refused(OPENED_AT.previous(), 1, Refusal::Busy);
+    assert_eq!(verdict(&mut reply), None);
+}
