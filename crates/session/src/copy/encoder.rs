@@ -87,7 +87,9 @@ impl CopyEncoder {
         } else if is_forced
             || field == null.as_bytes()
             || (field == b"\\." && self.layout.columns.len() == 1)
-            || field.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte))
+            || memchr::memchr2(delimiter, quote, field)
+                .or(memchr::memchr2(b'\n', b'\r', field))
+                .is_some()
         {
             let field = out.split_off(start);
             out.push(quote);

@@ -1,15 +1,16 @@
 //! The ends of a transaction: its commit, or an error made final.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_format::{Label, Position};
-use daybook_projection::Finish;
+use daybook_projection::{CommitError, Finish};
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, SqlState, Text, Value};
 use daybook_write::{Stamp, commit_error, write_error};
 use tokio::runtime::Handle;
 
-use super::{Step, Work};
+use super::{LARGE_BYTES, Step, Work};
 use crate::Outcome;
 use crate::errors::{conflict, is_transient};
 use crate::request::{self, Record, StoredEffect};
@@ -63,8 +64,26 @@ impl Work {
             let key = request::key(self.caller.role, &self.request_id);
             run.txn.put(key, record(&self.steps[..steps]).encode()).map_err(write_error)?;
         }
+        if run.txn.written_bytes() > LARGE_BYTES {
+            return Box::pin(self.propose_large(reason.into())).await;
+        }
         let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
         self.attempts.finish(&run.txn, label).await.map_err(commit_error)
+    }
+
+    async fn propose_large(&mut self, reason: Text) -> Result<Finish> {
+        let stand_in = self.caller.engine.0.projection.attempts(Duration::ZERO);
+        let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
+        let run = self.run.take().expect("a run has begun");
+        let (caller, request_id) = (Arc::clone(&self.caller), self.request_id.clone());
+        let proposed = tokio::task::spawn_blocking(move || {
+            let label = Label { actor: &caller.name, request_id: &request_id, reason: &reason };
+            (pollster::block_on(attempts.finish(&run.txn, label)), attempts, run)
+        });
+        let (finish, attempts, run) =
+            proposed.await.map_err(|_| commit_error(CommitError::Unknown))?;
+        (self.attempts, self.run) = (attempts, Some(run));
+        finish.map_err(commit_error)
     }
 
     /// Commits, and gives the results that have not been seen.

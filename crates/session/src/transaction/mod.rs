@@ -33,6 +33,8 @@ use crate::{Outcome, RowStream};
 const MAX_TRANSCRIPT_BYTES: usize = 320 << 20;
 /// A long run lets other sessions use the thread after this many statements.
 const STEPS_PER_YIELD: usize = 64;
+/// Encoding or freeing more than this would hold up the other sessions of a thread.
+const LARGE_BYTES: usize = 1 << 20;
 
 struct Step {
     order: Order,
@@ -331,6 +333,18 @@ impl Work {
             Long::run(&self.caller, &settings, move || (work(&mut run, &order), run)).await?;
         self.run = Some(run);
         result
+    }
+}
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        let written_bytes = self.run.as_ref().map_or(0, |run| run.txn.written_bytes());
+        if written_bytes + self.transcript_bytes > LARGE_BYTES
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let contents = (self.run.take(), std::mem::take(&mut self.steps));
+            runtime.spawn_blocking(move || drop(contents));
+        }
     }
 }
 
