@@ -100,8 +100,11 @@ class Cluster:
         (self.folder / f"{name}.old").rename(self.folder / name)
 
     def damage(self, name: str, chance: random.Random) -> None:
-        """Cuts short one of a stopped projection's files, or overwrites some of it."""
-        path = max((self.folder / name).iterdir(), key=lambda path: path.stat().st_size)
+        """Cuts short one of a stopped node's files of records, or overwrites some of it."""
+        files = sorted((self.folder / name).iterdir())
+        path = chance.choice(
+            [path for path in files if path.suffix in (".run", ".open", ".sealed")]
+        )
         size = path.stat().st_size
         with path.open("r+b") as file:
             if chance.random() < 0.5:

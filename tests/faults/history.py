@@ -7,7 +7,7 @@ from itertools import accumulate
 
 from chain import Chain
 from findings import Findings
-from record import GAVE_UP, HEALED, LOST, OK, Operation, Record, Sample
+from record import DAMAGE, GAVE_UP, HEALED, LOST, OK, Operation, Record, Sample
 
 #: After these a write may or may not have committed.
 UNKNOWN = {LOST, GAVE_UP, "40003", "57P01"}
@@ -101,3 +101,13 @@ class History:
         ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
         since = ends[-1] if ends else 0
         return any(name in mark.nodes and since < mark.time < end for mark in self.marks)
+
+    def may_be_damaged(self, operation: Operation) -> bool:
+        """Whether its projection had a file damaged, and has not been seen to copy a peer since."""
+        samples = [s for s in self.samples[operation.address] if s.ended < operation.began]
+        names = {sample.name for sample in samples}
+        copied = max((sample.began for sample in samples if sample.copying), default=0)
+        return any(
+            mark.kind == DAMAGE and names & set(mark.nodes) and copied < mark.time < operation.ended
+            for mark in self.marks
+        )

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster import Cluster
-from record import MAINTENANCE, Mark, add_mark
+from record import DAMAGE, MAINTENANCE, Mark, add_mark
 
 
 class Nemesis:
@@ -167,9 +167,9 @@ class Nemesis:
         self._hold()
 
     def damage(self) -> None:
-        """A damaged projection copies a peer, while the horizon moves and cleanup runs."""
-        names = self._projections()
-        self._mark("damage", names)
+        """Log replicas repair themselves, and projections copy a peer while cleanup runs."""
+        names = self._minority() + self._projections()
+        self._mark(DAMAGE, names)
         self.cluster.stop(names)
         for name in names:
             self.cluster.damage(name, self.random)

@@ -97,6 +97,8 @@ class Mark:
 HEALED = "healed"
 #: Planned work, during which nothing but a dropped connection is excused.
 MAINTENANCE = "maintenance"
+#: A file is damaged. The node may find that out long after the healing.
+DAMAGE = "damage"
 
 
 @dataclass(slots=True)

@@ -98,6 +98,8 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
         return bool(operation.tag) and (operation.committing or operation.named)
     if outcome == "40001":
         return bool(operation.tag) and bool(operation.results)
+    if outcome == "XX001":
+        return history.may_be_damaged(operation)
     if outcome == "42501":
         return operation.role == AUDITOR
     # The replay judges those that depend on rows, and `timing` those that depend on faults.

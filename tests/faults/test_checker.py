@@ -251,6 +251,12 @@ def internal_error(record: Record) -> None:
     refuse(find(record, "balance"), "XX000")
 
 
+@caught_by(Rule.REFUSAL)
+def damage_reported_on_a_sound_disk(record: Record) -> None:
+    record.marks = [replace(mark, kind="wipe") if mark.nodes else mark for mark in record.marks]
+    refuse(find(record, "balance"), "XX001")
+
+
 @caught_by(Rule.MONOTONIC)
 def applied_position_fell(record: Record) -> None:
     add_at_end(record, find(record, "applied"))
