@@ -7,6 +7,8 @@ use clap::{Parser, Subcommand};
 mod common;
 mod completions;
 mod demo;
+mod export;
+mod import;
 mod init;
 mod local;
 mod member;
@@ -40,6 +42,8 @@ enum Command {
     Node(node::Args),
     Status(status::Args),
     Sql(sql::Args),
+    Import(Box<import::Args>),
+    Export(export::Args),
     Bench(Box<daybook_bench::Args>),
     Receipt(receipt::Args),
     Verify(verify::Args),
@@ -57,6 +61,8 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
         Command::Sql(args) => sql::run(args),
+        Command::Import(args) => import::run(*args),
+        Command::Export(args) => export::run(args),
         Command::Bench(args) => daybook_bench::run(*args).map_err(Into::into),
         Command::Receipt(args) => receipt::run(args),
         Command::Verify(args) => verify::run(args),

@@ -10,12 +10,12 @@ use std::time::Duration;
 use daybook_catalog::{RoleId, spaces};
 use daybook_format::{DecodeError, Position, Timestamp};
 use daybook_store::Reader;
-use daybook_value::{Context, Result, SqlError, Type, Value};
+use daybook_value::{Context, Result, SqlError, Type, Value, binary};
 use daybook_write::Stamp;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::copy::{binary_field, take_binary_field};
+use crate::copy::take_binary_field;
 use crate::job::Job;
 use crate::statement::Action;
 use crate::transaction::Effect;
@@ -60,7 +60,7 @@ impl Fingerprint {
 }
 
 pub fn put_row(out: &mut Vec<u8>, types: impl Iterator<Item = Type>, row: &[Value]) {
-    types.zip(row).for_each(|(ty, value)| binary_field(out, ty, value));
+    types.zip(row).for_each(|(ty, value)| binary::write_field(out, ty, value));
 }
 
 #[derive(Serialize, Deserialize)]

@@ -132,6 +132,17 @@ fn parse_array(input: &mut Input<'_>, element: Type) -> Result<Vec<Value>> {
     (0..count).map(item).collect()
 }
 
+/// Appends a value's binary form after its length, which is -1 for NULL.
+pub fn write_field(out: &mut Vec<u8>, ty: Type, value: &Value) {
+    let start = out.len();
+    out.extend_from_slice(&(-1i32).to_be_bytes());
+    if !value.is_null() {
+        write(out, ty, value);
+        let length = (out.len() - start - 4) as u32;
+        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
 /// Appends the value's binary form, without its length; nothing for NULL.
 pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value) {
     match value {

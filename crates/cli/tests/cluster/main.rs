@@ -3,6 +3,7 @@
 mod commands;
 mod crashes;
 mod evidence;
+mod files;
 mod harness;
 mod members;
 mod monitoring;

@@ -243,7 +243,7 @@ impl<'a> Decoder<'a> {
     }
 }
 
-/// Reads what [`super::binary_field`] wrote.
+/// Reads what [`binary::write_field`] wrote.
 pub fn take_binary_field(data: &mut &[u8], ty: Type) -> Result<Value> {
     match take_i32(data)? {
         -1 => Ok(Value::Null),

@@ -67,7 +67,7 @@ impl CopyEncoder {
     fn binary_row(&self, row: &[Value], out: &mut Vec<u8>) {
         out.extend_from_slice(&(row.len() as u16).to_be_bytes());
         for (value, column) in row.iter().zip(self.layout.columns.iter()) {
-            binary_field(out, column.ty, value);
+            binary::write_field(out, column.ty, value);
         }
     }
 
@@ -107,16 +107,5 @@ fn text_escape(byte: u8, delimiter: u8) -> Option<u8> {
     match byte {
         0x08..=0x0d => Some(b"btnvfr"[usize::from(byte) - 0x08]),
         _ => (byte == b'\\' || byte == delimiter).then_some(byte),
-    }
-}
-
-/// Appends a value's binary form after its length, which is -1 for NULL.
-pub(crate) fn binary_field(out: &mut Vec<u8>, ty: daybook_value::Type, value: &Value) {
-    let start = out.len();
-    out.extend_from_slice(&(-1i32).to_be_bytes());
-    if !value.is_null() {
-        binary::write(out, ty, value);
-        let length = (out.len() - start - 4) as u32;
-        out[start..start + 4].copy_from_slice(&length.to_be_bytes());
     }
 }

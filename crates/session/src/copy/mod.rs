@@ -17,7 +17,6 @@ use daybook_write::{Loader, Run};
 use self::decoder::Decoder;
 pub(crate) use self::decoder::take_binary_field;
 pub use self::encoder::CopyEncoder;
-pub(crate) use self::encoder::binary_field;
 pub(crate) use self::options::{CopyOptions, Direction, OptionValue};
 use crate::plans::to_columns;
 use crate::statement::Action;

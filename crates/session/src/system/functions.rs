@@ -36,6 +36,10 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
     }),
     function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
     SystemFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
+    SystemFunction {
+        schema: "daybook",
+        ..function("table_id", &[Type::Text], Type::Int8, table_id)
+    },
     evidence::CHECKPOINT,
     evidence::CHECKPOINT_OF_SIZE,
     evidence::RECEIPT,
@@ -43,6 +47,13 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
 
 fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
     Ok(Value::text(&system.job.caller.name))
+}
+
+/// A number that no other table of the cluster has had, or will. NULL if there is no such table.
+fn table_id(system: &System<'_>, args: &[Value]) -> Result<Value> {
+    let catalog = system.job.shared().catalogs.of(system.snapshot)?;
+    let table = args[0].as_str().and_then(|name| catalog.table(name));
+    Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }
 
 fn current_setting(system: &System<'_>, args: &[Value]) -> Result<Value> {

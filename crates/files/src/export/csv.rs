@@ -1,0 +1,67 @@
+//! CSV that `import` reads back exactly: NULL is an empty field, and empty text is `""`.
+
+use std::io::{self, Write};
+
+use daybook_value::Value;
+
+use super::{ExportError, Sink, is_number, spell};
+use crate::{Column, NULL_MARK, formula};
+
+pub struct Csv<'a, W> {
+    out: W,
+    columns: &'a [Column],
+    guards_formulas: bool,
+    scratch: Vec<u8>,
+}
+
+impl<'a, W: Write> Csv<'a, W> {
+    pub fn new(mut out: W, columns: &'a [Column], guards_formulas: bool) -> io::Result<Self> {
+        for (place, column) in columns.iter().enumerate() {
+            out.write_all(if place > 0 { b"," } else { b"" })?;
+            field(&mut out, &column.name, guards_formulas)?;
+        }
+        out.write_all(b"\n")?;
+        Ok(Self { out, columns, guards_formulas, scratch: Vec::new() })
+    }
+}
+
+impl<W: Write> Sink for Csv<'_, W> {
+    fn row(&mut self, values: &[Value]) -> Result<(), ExportError> {
+        // A row of empty fields would be taken for a gap between rows.
+        if values.iter().all(Value::is_null) {
+            self.out.write_all(NULL_MARK.as_bytes())?;
+        }
+        for (place, (value, column)) in values.iter().zip(self.columns).enumerate() {
+            self.out.write_all(if place > 0 { b"," } else { b"" })?;
+            if !value.is_null() {
+                let text = spell(column.ty, value, &mut self.scratch);
+                field(&mut self.out, text, self.guards_formulas && !is_number(value, text))?;
+            }
+        }
+        Ok(self.out.write_all(b"\n")?)
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<(), ExportError> {
+        Ok(self.out.flush()?)
+    }
+}
+
+fn field(out: &mut impl Write, text: &str, may_guard: bool) -> io::Result<()> {
+    let is_guarded = may_guard && formula::is_risky(text);
+    // Any separator is quoted, since a spreadsheet splits at its own.
+    let is_special = |byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b'"' | b'\n' | b'\r');
+    let is_padded = text.starts_with(' ') || text.ends_with(' ');
+    if !(is_guarded
+        || is_padded
+        || text.is_empty()
+        || text == NULL_MARK
+        || text.bytes().any(is_special))
+    {
+        return out.write_all(text.as_bytes());
+    }
+    out.write_all(b"\"")?;
+    if is_guarded {
+        write!(out, "{}", formula::GUARD)?;
+    }
+    write!(out, "{}\"", text.replace('"', "\"\""))
+}

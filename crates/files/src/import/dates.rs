@@ -1,0 +1,257 @@
+//! Dates and times as people write them.
+
+use daybook_value::{Date, Timestamp};
+use jiff::civil;
+use jiff::tz::{Offset, TimeZone};
+
+use super::error::ValueProblem;
+use super::options::Dates;
+
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+const EPOCH: civil::DateTime = civil::datetime(2000, 1, 1, 0, 0, 0, 0);
+/// Day numbers from 1 March 1900, before which spreadsheets disagree, to the end of 2199.
+const SERIALS: std::ops::Range<f64> = 61.0..109_575.0;
+const SERIAL_OF_EPOCH: i64 = 36_526;
+const SECONDS_A_DAY: i64 = 86_400;
+const MICROS: i64 = 1_000_000;
+const NOT_A_DATE: ValueProblem = ValueProblem::Not("a date or time in a known spelling");
+
+/// Text that has the shape of a date, perhaps with a time.
+#[derive(Clone, Copy, Debug)]
+pub struct Spelling {
+    year: u32,
+    is_year_short: bool,
+    month: u32,
+    day: u32,
+    /// The month and the day, which are as written, may be the other way round.
+    is_order_open: bool,
+    pub time: Option<civil::Time>,
+    pub offset: Option<Offset>,
+}
+
+struct Cursor<'a>(&'a [u8]);
+
+impl Cursor<'_> {
+    fn eat(&mut self, word: &str) -> bool {
+        let is_there =
+            self.0.get(..word.len()).is_some_and(|s| s.eq_ignore_ascii_case(word.as_bytes()));
+        self.0 = &self.0[if is_there { word.len() } else { 0 }..];
+        is_there
+    }
+
+    /// Up to `most` digits, and how many there were.
+    fn digits(&mut self, most: usize) -> Option<(u32, usize)> {
+        let count = self.0.iter().take(most).take_while(|byte| byte.is_ascii_digit()).count();
+        let digits = self.0.split_off(..count).filter(|_| count > 0)?;
+        Some((digits.iter().fold(0, |sum, digit| sum * 10 + u32::from(digit - b'0')), count))
+    }
+
+    fn pair(&mut self) -> Option<u32> {
+        self.digits(2).filter(|&(_, count)| count == 2).map(|(value, _)| value)
+    }
+
+    fn piece(&mut self) -> Option<Piece> {
+        if let Some((value, count)) = self.digits(4) {
+            return Some(if count > 2 {
+                Piece::Year(value, count)
+            } else {
+                Piece::Small(value, count)
+            });
+        }
+        let count = self.0.iter().take_while(|byte| byte.is_ascii_alphabetic()).count();
+        let word = self.0.split_off(..count).filter(|_| count >= 3)?;
+        let starts = |name: &&str| {
+            name.as_bytes().get(..count).is_some_and(|s| s.eq_ignore_ascii_case(word))
+        };
+        MONTHS.iter().position(starts).map(|place| Piece::Month(place as u32 + 1))
+    }
+
+    /// The mark between two pieces.
+    fn gap(&mut self) -> Option<u8> {
+        let mark = *self.0.split_off_first().filter(|mark| b"-/., ".contains(mark))?;
+        self.eat(" ");
+        Some(mark)
+    }
+
+    fn time(&mut self) -> Option<civil::Time> {
+        let mut hour = self.digits(2)?.0;
+        let minute = self.eat(":").then(|| self.pair())??;
+        let second = if self.eat(":") { self.pair()? } else { 0 };
+        let (fraction, count) =
+            if self.eat(".") || self.eat(",") { self.digits(9)? } else { (0, 0) };
+        _ = self.eat(" ") || self.eat("\u{202f}");
+        if let Some(half) = ["am", "pm"].iter().position(|half| self.eat(half)) {
+            hour = (1..=12).contains(&hour).then_some(hour % 12 + 12 * half as u32)?;
+            self.eat(" ");
+        }
+        let nanos = fraction * 10_u32.pow(9 - count as u32);
+        civil::Time::new(hour as i8, minute as i8, second as i8, nanos as i32).ok()
+    }
+
+    /// Abbreviations such as IST and CST are not read: each stands for several zones.
+    fn offset(&mut self) -> Option<Offset> {
+        if (self.eat("z") || self.eat("utc") || self.eat("gmt")) && self.0.is_empty() {
+            return Some(Offset::UTC);
+        }
+        let sign = if self.eat("-") { -1 } else { self.eat("+").then_some(1)? };
+        let mut seconds = self.digits(2)?.0 * 3600;
+        for unit in [60, 1] {
+            if self.eat(":") || !self.0.is_empty() {
+                seconds += unit * self.pair().filter(|&value| value < 60)?;
+            }
+        }
+        Offset::from_seconds(sign * seconds as i32).ok()
+    }
+}
+
+/// Numbers come with their count of digits.
+#[derive(Clone, Copy)]
+enum Piece {
+    Small(u32, usize),
+    Year(u32, usize),
+    Month(u32),
+}
+
+impl Spelling {
+    pub fn of(text: &str) -> Option<Self> {
+        use Piece::{Month, Small, Year};
+        let mut at = Cursor(text.as_bytes());
+        let (first, gap, second, next_gap, third) =
+            (at.piece()?, at.gap()?, at.piece()?, at.gap()?, at.piece()?);
+        let is_numeric_gap = gap == next_gap && b"-/.".contains(&gap);
+        let (year, month, day, is_order_open) = match (first, second, third) {
+            (year @ Year(..), Small(month, _), Small(day, _)) if is_numeric_gap => {
+                (year, month, day, false)
+            }
+            (Small(a, _), Small(b, _), year) if is_numeric_gap => (year, a, b, true),
+            (year @ Year(..), Month(month), Small(day, _))
+            | (Small(day, _), Month(month), year)
+            | (Month(month), Small(day, _), year) => (year, month, day, false),
+            _ => return None,
+        };
+        let (Year(year, count @ 4) | Small(year, count @ 2)) = year else { return None };
+        let (mut time, mut offset) = (None, None);
+        if at.eat("t") || at.eat(", ") || at.eat(" ") {
+            time = Some(at.time()?);
+            offset = if at.0.is_empty() { None } else { Some(at.offset()?) };
+        }
+        let is_possible = day.min(month) >= 1 && day.min(month) <= 12 && day.max(month) <= 31;
+        let is_year_short = count == 2;
+        (at.0.is_empty() && is_possible).then_some(Self {
+            year,
+            is_year_short,
+            month,
+            day,
+            is_order_open,
+            time,
+            offset,
+        })
+    }
+
+    /// The order that it shows to be in use.
+    pub fn proves(&self) -> Option<Dates> {
+        match (self.is_order_open, self.month, self.day) {
+            (true, 13.., _) => Some(Dates::Dmy),
+            (true, _, 13..) => Some(Dates::Mdy),
+            _ => None,
+        }
+    }
+
+    pub fn resolve(
+        &self,
+        order: Option<Dates>,
+        years_from: Option<i32>,
+    ) -> Result<Moment, ValueProblem> {
+        let year = match (self.is_year_short, years_from) {
+            (false, _) => self.year as i32,
+            (true, Some(first)) => first + (self.year as i32 - first).rem_euclid(100),
+            (true, None) => return Err(ValueProblem::WhichCentury),
+        };
+        let (month, day) = match order {
+            _ if !self.is_order_open || self.month == self.day => (self.month, self.day),
+            Some(Dates::Mdy) => (self.month, self.day),
+            Some(Dates::Dmy) => (self.day, self.month),
+            _ => return Err(ValueProblem::WhichOrder),
+        };
+        let date = civil::Date::new(year as i16, month as i8, day as i8).ok().filter(|_| year > 0);
+        let date = date.ok_or(ValueProblem::Not("a day of the calendar"))?;
+        Ok(Moment { local: date.to_datetime(self.time.unwrap_or_default()), offset: self.offset })
+    }
+}
+
+/// A date and time with nothing left open but, perhaps, its zone.
+pub struct Moment {
+    pub local: civil::DateTime,
+    pub offset: Option<Offset>,
+}
+
+impl Moment {
+    /// From a spreadsheet's day number, whose fraction is good to the second.
+    pub fn of_serial(text: &str) -> Result<Self, ValueProblem> {
+        let serial = serial(text).ok_or(NOT_A_DATE)?;
+        let seconds =
+            (serial * SECONDS_A_DAY as f64).round() as i64 - SERIAL_OF_EPOCH * SECONDS_A_DAY;
+        Ok(Self { local: EPOCH + jiff::SignedDuration::from_secs(seconds), offset: None })
+    }
+
+    pub fn date(&self) -> Result<Date, ValueProblem> {
+        match self.local.time() == civil::Time::midnight() {
+            true => Ok(Date(self.timestamp().0.div_euclid(SECONDS_A_DAY * MICROS) as i32)),
+            false => Err(ValueProblem::Loses("time of day")),
+        }
+    }
+
+    /// As on the wall, to the nearest microsecond.
+    pub fn timestamp(&self) -> Timestamp {
+        let since = self.local.duration_since(EPOCH);
+        let micros = (since.subsec_nanos() + 500).div_euclid(1000);
+        Timestamp(since.as_secs() * MICROS + i64::from(micros))
+    }
+
+    pub fn instant(&self, zone: Option<&TimeZone>) -> Result<Timestamp, ValueProblem> {
+        let offset = match (
+            self.offset,
+            zone.map(|zone| zone.to_ambiguous_timestamp(self.local).offset()),
+        ) {
+            (Some(offset), _) | (_, Some(jiff::tz::AmbiguousOffset::Unambiguous { offset })) => {
+                offset
+            }
+            (None, Some(_)) => return Err(ValueProblem::ClockChange),
+            (None, None) => return Err(ValueProblem::WhichZone),
+        };
+        Ok(Timestamp(self.timestamp().0 - i64::from(offset.seconds()) * MICROS))
+    }
+}
+
+pub fn serial(text: &str) -> Option<f64> {
+    let is_plain =
+        text.len() < 24 && text.bytes().all(|b| b.is_ascii_digit() || b == b'.' || b == b',');
+    is_plain.then(|| text.replace(',', "."))?.parse().ok().filter(|serial| SERIALS.contains(serial))
+}
+
+/// Why a text that has no [`Spelling`] is refused. `None` for the rare values that only SQL
+/// spells: the infinities, and years before 1 or after 9999.
+pub fn refusal(text: &str) -> Option<ValueProblem> {
+    let year_digits = text.bytes().take_while(u8::is_ascii_digit).count();
+    let has_far_year = text[year_digits..].starts_with('-')
+        && (year_digits > 4 || year_digits == 4 && text.ends_with(" BC"));
+    match text {
+        "infinity" | "-infinity" => None,
+        _ if has_far_year => None,
+        _ if serial(text).is_some() => Some(ValueProblem::MaybeSerial),
+        _ => Some(NOT_A_DATE),
+    }
+}

@@ -1,0 +1,203 @@
+//! Why an import stopped, and what it had loaded by then.
+
+use std::fmt;
+use std::io;
+
+use daybook_client::ClientError;
+use daybook_value::SqlError;
+
+use super::Loaded;
+use crate::shown;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("cannot read the file: {0}")]
+    Read(#[from] io::Error),
+    #[error("the file is {0}, not CSV; save it as CSV first")]
+    NotCsv(&'static str),
+    #[error("the file is empty")]
+    Empty,
+    #[error("the file changed while it was being read; run the command again")]
+    Changed,
+    #[error("line {line}: {problem}")]
+    Line { line: u64, problem: LineProblem },
+    #[error("line {line}, column {}: {} {problem}", shown(.column), shown(.value))]
+    Value { line: u64, column: String, value: String, problem: ValueProblem },
+    #[error("{option} names {}, which is not a column of the file", shown(.name))]
+    UnknownColumn { option: &'static str, name: String },
+    #[error("there is no table {}; add --create to make it from the file", shown(.0))]
+    NoTable(String),
+    #[error("table {} already exists; leave out --create to add to it", shown(.0))]
+    TableExists(String),
+    #[error(
+        "lines {first} to {last} are not what an earlier import of this file loaded. To resume \
+         it, put those lines and the options back as they were. To load the whole file as a \
+         new one, add --again with a new label"
+    )]
+    Differs { first: u64, last: u64 },
+    #[error(
+        "this file was loaded into the table before, and the table has since been emptied; to \
+         load it once more, add --again with a new label"
+    )]
+    Emptied,
+    #[error("lines {first} to {last} may or may not have been loaded: {cause}")]
+    InDoubt { first: u64, last: u64, cause: ClientError },
+    #[error("{0}\nA lower --part-rows makes smaller transactions.")]
+    TooLarge(ClientError),
+    #[error(transparent)]
+    Server(#[from] ClientError),
+    #[error(transparent)]
+    Sql(#[from] SqlError),
+}
+
+impl From<daybook_client::postgres::Error> for ImportError {
+    fn from(error: daybook_client::postgres::Error) -> Self {
+        Self::Server(error.into())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LineProblem {
+    #[error("the text is not valid {0}; name its encoding, as in --encoding windows-1252")]
+    Encoding(&'static str),
+    #[error(
+        "it has a NUL character, which text cannot hold; if the file is UTF-16 without a byte \
+         order mark, add --encoding utf-16le"
+    )]
+    Nul,
+    #[error("a quote opens here and never closes; a quote inside a quoted field is written twice")]
+    UnclosedQuote,
+    #[error("text follows a closing quote; a quote inside a quoted field is written twice")]
+    AfterQuote,
+    #[error("the row is over the limit of {0} MiB; is a quote left open?")]
+    TooLong(usize),
+    #[error("the row is over the limit of {0} fields")]
+    TooWide(usize),
+    #[error("both {0:?} and {1:?} could separate its fields; choose one with --separator")]
+    TwoSeparators(char, char),
+    #[error("there is no row here for --header-line")]
+    NoHeader,
+    #[error(
+        "{} looks like data, not a column's name; give the names with --columns, or their line \
+         with --header-line", shown(.0)
+    )]
+    HeaderIsData(String),
+    #[error(
+        "{} makes {found} field(s), but there are {expected} columns. Quote values that hold the \
+         separator, leave the line out with --skip-lines, or set --separator or --header-line",
+        shown(.start)
+    )]
+    Width { start: String, found: usize, expected: usize },
+    #[error(
+        "{} looks like a row of totals; leave it out with --skip-lines {line}, or load it with \
+         --keep-last-row", shown(.label)
+    )]
+    Totals { label: String, line: u64 },
+    #[error("the header appears again; leave it out with --skip-lines {0}")]
+    SecondHeader(u64),
+    #[error(
+        "the table has no column {}; use --rename {number}=NAME or --ignore {number}. Its \
+         columns are {known}", shown(.name)
+    )]
+    NoSuchColumn { name: String, number: usize, known: String },
+    #[error(
+        "column {number} ({}) needs a name of 1 to 63 bytes that no other has; use --rename \
+         {number}=NAME or --ignore {number}", shown(.name)
+    )]
+    BadName { name: String, number: usize },
+    #[error("no column is left to load")]
+    NoColumns,
+    #[error(
+        "its key is the same as line {0}'s; add a column to --key, or leave --key out for a \
+         hidden one"
+    )]
+    SameKey(u64),
+    #[error(transparent)]
+    Refused(ClientError),
+}
+
+impl LineProblem {
+    pub(super) fn at(self, line: u64) -> ImportError {
+        ImportError::Line { line, problem: self }
+    }
+}
+
+/// Each message goes on from the value.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ValueProblem {
+    #[error(
+        "is not {0}. Correct it, make it NULL with --null, or leave the line out with --skip-lines"
+    )]
+    Not(&'static str),
+    #[error(
+        "is not {0}, as the rest of the column is. Correct it, make it NULL with --null, leave \
+         the line out with --skip-lines, or keep the column as written with --type COL=text"
+    )]
+    Odd(&'static str),
+    #[error(
+        "could have a decimal mark or a thousands mark; add --decimal point or --decimal comma"
+    )]
+    WhichDecimal,
+    #[error("could have the day or the month first; add --dates dmy or --dates mdy")]
+    WhichOrder,
+    #[error(
+        "is written another way than {} on line {line}; make them agree, or choose with {option}",
+        shown(.other)
+    )]
+    Disagrees { other: String, line: u64, option: &'static str },
+    #[error("has a two-digit year; say where the hundred years start, as in --years-from 1950")]
+    WhichCentury,
+    #[error(
+        "could be a spreadsheet's day number; if so add --dates serial. A new table can keep it \
+         as a number with --type COL=numeric"
+    )]
+    MaybeSerial,
+    #[error("has no UTC offset; name its zone with --time-zone, as in --time-zone UTC")]
+    WhichZone,
+    #[error("is skipped or repeated when that zone's clocks change; write its UTC offset")]
+    ClockChange,
+    #[error("would lose its {0} in this column; change the column's type, or the value")]
+    Loses(&'static str),
+    #[error("would lose its leading zeros in this column; make it TEXT, or add --drop-zeros")]
+    LosesZeros,
+    #[error("has more decimal places than the column keeps; widen the column, or add --round")]
+    NeedsRounding,
+    #[error("is empty, and a key cannot be; choose another --key, or none for a hidden one")]
+    EmptyKey,
+    #[error("does not fit the column: {}", .0.message.escape_debug())]
+    Invalid(#[from] SqlError),
+}
+
+/// A failed import.
+#[derive(Debug)]
+pub struct Stopped {
+    pub error: ImportError,
+    pub loaded: Loaded,
+}
+
+impl fmt::Display for Stopped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Loaded { rows, last_line, position, is_created, .. } = self.loaded;
+        let is_in_doubt = matches!(self.error, ImportError::InDoubt { .. });
+        writeln!(f, "{}", self.error)?;
+        match (rows, position) {
+            (0, _) | (_, None) if is_in_doubt => write!(f, "No other line was loaded.")?,
+            (0, _) | (_, None) => write!(f, "This run loaded nothing.")?,
+            (_, Some(position)) => write!(
+                f,
+                "The first {rows} rows, through line {last_line}, are loaded as of position \
+                 {position}. This run loaded no {} line.",
+                if is_in_doubt { "other" } else { "later" }
+            )?,
+        }
+        if is_created {
+            write!(f, " The table was created.")?;
+        }
+        if rows > 0 || is_in_doubt {
+            write!(f, " Run the same command again to go on: no row is loaded twice.")?;
+        }
+        Ok(())
+    }
+}
+
+impl std::error::Error for Stopped {}

@@ -1,0 +1,185 @@
+//! Finds a file's separator and its header, from its first rows.
+
+use std::cmp::Reverse;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use super::error::{ImportError, LineProblem};
+use super::mapping::simplified;
+use super::options::Options;
+use super::records::{Record, Records};
+use super::{dates, numbers};
+use crate::{Column, formula};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+const SAMPLE_ROWS: usize = 200;
+const SAMPLE_BYTES: u64 = 4 << 20;
+const OTHER_FORMATS: [(&[u8], &str); 7] = [
+    (b"PK\x03\x04", "a workbook or a zip archive"),
+    (b"\xd0\xcf\x11\xe0", "an Excel workbook"),
+    (b"\x1f\x8b", "compressed with gzip"),
+    (b"PAR1\x15", "Parquet"),
+    (b"%PDF-", "a PDF"),
+    (b"{\"", "JSON"),
+    (b"[{", "JSON"),
+];
+
+#[derive(Debug)]
+pub struct Layout {
+    pub separator: u8,
+    /// As written. Empty ones at the end are left out.
+    pub names: Vec<String>,
+    /// Zero if the names came from `--columns`.
+    pub header_line: u64,
+    /// Lines above the header that were not blank.
+    pub has_title: bool,
+    /// The writer quoted even the plain names, so quotes do not tell empty text from NULL.
+    pub quotes_everything: bool,
+}
+
+/// The first rows, split at one separator.
+struct Sample {
+    separator: u8,
+    /// None is blank.
+    rows: Vec<Record>,
+    /// What ended the sample early.
+    error: Option<ImportError>,
+}
+
+impl Layout {
+    /// `table` has the columns to look for, and is empty for a new table.
+    pub fn find(file: &File, options: &Options, table: &[Column]) -> Result<Self, ImportError> {
+        let mut start = [0; 8];
+        let count = file.read_at(&mut start, 0)?;
+        if let Some((_, format)) = OTHER_FORMATS.iter().find(|f| start[..count].starts_with(f.0)) {
+            return Err(ImportError::NotCsv(format));
+        }
+        let mut records = Records::new(file, options.encoding, b',');
+        let first = records.skip_line()?.ok_or(ImportError::Empty)?.trim_matches('"');
+        // Excel's way to name the separator.
+        let named = match first.as_bytes() {
+            &[b's', b'e', b'p', b'=', separator] => Some(separator),
+            _ => None,
+        };
+        let first_line = options.header_line.unwrap_or(1 + u64::from(named.is_some()));
+        let sample = |separator| Sample::take(file, options, separator, first_line);
+        let mut sample = match options.separator.or(named) {
+            Some(separator) => sample(separator),
+            None => Sample::best(SEPARATORS.map(sample))?,
+        };
+        let separator = sample.separator;
+        if !options.columns.is_empty() {
+            let (names, header_line) = (options.columns.clone(), first_line - 1);
+            let quotes_everything = false;
+            return Ok(Self { separator, names, header_line, has_title: false, quotes_everything });
+        }
+        if sample.rows.is_empty() {
+            let missing = options.header_line.map(|line| LineProblem::NoHeader.at(line));
+            return Err(sample.error.take().or(missing).unwrap_or(ImportError::Empty));
+        }
+        let place = match options.header_line {
+            Some(line) if sample.rows[0].line != line => return Err(LineProblem::NoHeader.at(line)),
+            Some(_) => 0,
+            None => sample.header(table)?,
+        };
+        let header = &sample.rows[place];
+        let fields = || header.fields().take(header.extent());
+        let is_plain = |name: &str| name.chars().all(|c| c.is_alphanumeric() || " _".contains(c));
+        let name = |text| formula::unguard(text).unwrap_or(text).to_owned();
+        Ok(Self {
+            separator,
+            names: fields().map(|field| name(field.text)).collect(),
+            header_line: header.line,
+            has_title: place > 0,
+            quotes_everything: fields().all(|field| field.is_quoted)
+                && header.filled().any(|name| is_plain(name) && name == name.trim()),
+        })
+    }
+}
+
+impl Sample {
+    fn take(file: &File, options: &Options, separator: u8, first_line: u64) -> Self {
+        let mut rows = Vec::new();
+        let mut read = || {
+            let mut records = Records::new(file, options.encoding, separator);
+            while records.line() < first_line && records.skip_line()?.is_some() {}
+            let mut record = Record::default();
+            while rows.len() < SAMPLE_ROWS && (records.offset < SAMPLE_BYTES || rows.len() < 2) {
+                if options.skip_lines.contains(&records.line()) {
+                    records.skip_line()?;
+                } else if !records.next(&mut record)? {
+                    break;
+                } else if record.extent() > 0 {
+                    rows.push(record.clone());
+                }
+            }
+            Ok(())
+        };
+        let error = read().err();
+        Self { separator, rows, error }
+    }
+
+    /// The commonest number of fields above one, and how many rows have it.
+    fn usual_width(&self) -> (usize, usize) {
+        let count = |width| self.rows.iter().filter(|row| row.width() == width).count();
+        let widths = self.rows.iter().map(Record::width).filter(|&width| width > 1);
+        widths.max_by_key(|&width| (count(width), width)).map_or((1, 0), |w| (w, count(w)))
+    }
+
+    /// The one whose separator makes the most rows equally wide.
+    fn best(mut samples: [Self; 4]) -> Result<Self, ImportError> {
+        // Decimal commas split every row of data alike, but leave the header whole.
+        let score = |sample: &Self| {
+            let (width, rows) = sample.usual_width();
+            let first = sample.rows.iter().find(|row| row.width() > 1);
+            (first.is_some_and(|row| data_in(row).is_none()) && rows > 0, rows, width)
+        };
+        let rank = |sample: &Self| {
+            let (has_names, rows, _) = score(sample);
+            (rows + usize::from(has_names), has_names)
+        };
+        samples.sort_by_cached_key(|sample| Reverse((rank(sample), score(sample))));
+        let [best, next, ..] = samples;
+        if score(&best).1 > 0 && score(&best) == score(&next) {
+            let problem = LineProblem::TwoSeparators(best.separator.into(), next.separator.into());
+            return Err(problem.at(best.rows[0].line));
+        }
+        Ok(best)
+    }
+
+    /// Which row has the names. Rows above it are passed over only on good evidence.
+    fn header(&self, table: &[Column]) -> Result<usize, ImportError> {
+        let known: Vec<_> = table.iter().map(|column| simplified(&column.name)).collect();
+        let matches =
+            |row: &Record| row.filled().filter(|n| known.contains(&simplified(n))).count();
+        let is_named = |row: &Record| matches(row) * 2 > row.filled().count();
+        let usual = self.usual_width().0;
+        let rows = || self.rows.iter().filter(|row| row.width() == usual);
+        let width = rows().map(Record::extent).max().unwrap_or(1);
+        let is_full =
+            |row: &Record| row.filled().count() >= width.saturating_sub(1).max(width.min(2));
+        let top = &self.rows[0];
+        if let Some(place) = self.rows.iter().position(|row| is_named(row) && is_full(row))
+            && !is_named(top)
+        {
+            return Ok(place);
+        }
+        if is_named(top) {
+            return Ok(0);
+        }
+        if let Some(place @ 1..) = self.rows.iter().position(is_full) {
+            let (above, row) = (&self.rows[place - 1], &self.rows[place]);
+            let is_set_apart = row.line > above.line + 1;
+            let heads_data = self.rows[place + 1..].iter().any(|row| data_in(row).is_some());
+            if data_in(row).is_none() && (is_set_apart || heads_data) {
+                return Ok(place);
+            }
+        }
+        data_in(top).map_or(Ok(0), |text| Err(LineProblem::HeaderIsData(text.into()).at(top.line)))
+    }
+}
+
+fn data_in(row: &Record) -> Option<&str> {
+    row.filled()
+        .find(|text| numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some())
+}

@@ -1,0 +1,137 @@
+//! What the user can say about a file. Each option settles one thing that a file may leave open.
+
+use std::num::NonZeroU32;
+
+use daybook_value::Type;
+use encoding_rs::Encoding;
+
+#[derive(Clone, Debug, clap::Parser)]
+#[group(id = "import")]
+pub struct Options {
+    /// The table to load into
+    #[arg(long, value_parser = crate::table_name)]
+    pub table: String,
+    /// Create the table, with types inferred from the whole file
+    #[arg(long)]
+    pub create: bool,
+    /// The new table's primary key [default: a hidden one]
+    #[arg(long, value_name = "COL,...", value_delimiter = ',', requires = "create")]
+    pub key: Vec<String>,
+    /// The type of one of the new table's columns
+    #[arg(long = "type", value_name = "COL=TYPE", value_parser = typed, requires = "create")]
+    pub types: Vec<(String, Type)>,
+    /// Why, for the history [default: the file's name]
+    #[arg(long, value_name = "TEXT")]
+    pub reason: Option<String>,
+    /// Check the file and show how it would be read, without writing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Load a file that was loaded before. Repeating the label resumes, and a new one starts over
+    #[arg(long, value_name = "LABEL")]
+    pub again: Option<String>,
+    /// The most rows in one transaction
+    #[arg(long, value_name = "N", default_value = "250000")]
+    pub part_rows: NonZeroU32,
+
+    /// The encoding of a file with no byte order mark, such as windows-1252
+    #[arg(long, value_parser = encoding, default_value = "utf-8", help_heading = "Layout")]
+    pub encoding: &'static Encoding,
+    /// The character between fields, or "tab" [default: found from the file]
+    #[arg(long, value_name = "CHAR", value_parser = separator, help_heading = "Layout")]
+    pub separator: Option<u8>,
+    /// The line with the columns' names [default: found from the file]
+    #[arg(long, value_name = "LINE", help_heading = "Layout")]
+    pub header_line: Option<u64>,
+    /// The columns' names, for a file that has none
+    #[arg(long, value_name = "COL,...", value_delimiter = ',', help_heading = "Layout")]
+    #[arg(conflicts_with = "header_line")]
+    pub columns: Vec<String>,
+    /// Lines that are not data, such as units or totals
+    #[arg(long, value_name = "LINE,...", value_delimiter = ',', help_heading = "Layout")]
+    pub skip_lines: Vec<u64>,
+    /// Load a last row that looks like a row of totals
+    #[arg(long, help_heading = "Layout")]
+    pub keep_last_row: bool,
+    /// Load a column under another name. FROM may be its number
+    #[arg(long, value_name = "FROM=TO", value_parser = pair, help_heading = "Layout")]
+    pub rename: Vec<(String, String)>,
+    /// Columns to leave out, by name or number
+    #[arg(long, value_name = "COL,...", value_delimiter = ',', help_heading = "Layout")]
+    pub ignore: Vec<String>,
+
+    /// The decimal mark [default: found from the file]
+    #[arg(long, value_name = "MARK", help_heading = "Values")]
+    pub decimal: Option<Decimal>,
+    /// How to read dates that do not start with the year [default: found from the file]
+    #[arg(long, value_name = "STYLE", help_heading = "Values")]
+    pub dates: Option<Dates>,
+    /// Read two-digit years as the hundred years from this one
+    #[arg(long, value_name = "YEAR", help_heading = "Values")]
+    #[arg(value_parser = clap::value_parser!(i32).range(1..9900))]
+    pub years_from: Option<i32>,
+    /// The zone of times that have no offset, such as UTC or America/New_York
+    #[arg(long, value_name = "ZONE", value_parser = zone, help_heading = "Values")]
+    pub time_zone: Option<jiff::tz::TimeZone>,
+    /// One more spelling of NULL, such as n/a
+    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true, help_heading = "Values")]
+    pub nulls: Vec<String>,
+    /// Round values that have more decimal places than their column keeps
+    #[arg(long, help_heading = "Values")]
+    pub round: bool,
+    /// Let numbers lose their leading zeros in a numeric column
+    #[arg(long, help_heading = "Values")]
+    pub drop_zeros: bool,
+    /// Keep the apostrophe in "'=text", which `export` adds to guard against formulas
+    #[arg(long, help_heading = "Values")]
+    pub keep_apostrophes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Decimal {
+    /// 1,234.5
+    Point,
+    /// 1.234,5
+    Comma,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Dates {
+    /// 31/01/2024
+    Dmy,
+    /// 01/31/2024
+    Mdy,
+    /// 45322: a spreadsheet's days since 1899-12-30
+    Serial,
+}
+
+fn pair(text: &str) -> Result<(String, String), String> {
+    let (left, right) = text.rsplit_once('=').ok_or("it has no equals sign")?;
+    Ok((left.into(), right.into()))
+}
+
+fn typed(text: &str) -> Result<(String, Type), String> {
+    let (column, name) = pair(text)?;
+    let ty = Type::parse(&name).map_err(|error| error.message.clone())?;
+    if ty.is_storable() {
+        Ok((column, ty))
+    } else {
+        Err(format!("a column cannot be of type {ty}"))
+    }
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("try utf-8, utf-16le, windows-1252, shift_jis, gbk or euc-kr")
+}
+
+fn separator(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" | b"\t" => Ok(b'\t'),
+        &[byte] if byte.is_ascii_punctuation() && byte != b'"' => Ok(byte),
+        _ => Err("give one punctuation mark, or the word tab"),
+    }
+}
+
+fn zone(name: &str) -> Result<jiff::tz::TimeZone, String> {
+    jiff::tz::TimeZone::get(name).map_err(|error| error.to_string())
+}

@@ -1,0 +1,178 @@
+//! How files are read. What reaches a cluster is tested with the `daybook` command.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use clap::Parser;
+use daybook_value::{Context, Type, Value, text};
+
+use super::rows::Row;
+use super::{ImportError, Options, Plan};
+use crate::Column;
+
+/// The columns, then the rows, or else the error. `table` is as in `a text, b date`.
+fn read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> String {
+    let column = |written: &str| {
+        let (name, ty) = written.split_once(' ')?;
+        Some(Column { name: name.into(), ty: Type::parse(ty).unwrap() })
+    };
+    let table: Vec<_> = table.split(", ").filter_map(column).collect();
+    let words = ["import", "--table", "t", "--create"].into_iter().chain(flags.split_whitespace());
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(bytes.as_ref()).unwrap();
+    let plan = match Plan::make(file, Options::parse_from(words), &table, Arc::new(drop)) {
+        Ok(plan) => plan,
+        Err(error) => return error.to_string(),
+    };
+    let columns = plan.columns();
+    let heading: Vec<_> =
+        columns.iter().map(|c| format!("{} {}", c.name, c.ty.catalog_name())).collect();
+    let mut lines = vec![heading.join(", ")];
+    let show = |_: &Row<'_>, values: &[Value]| {
+        let cell = |(value, column): (&Value, &Column)| match value {
+            Value::Null => "NULL".into(),
+            _ => text::to_string(column.ty, value, &Context::default()),
+        };
+        lines.push(values.iter().zip(&columns).map(cell).collect::<Vec<_>>().join("|"));
+        Ok(())
+    };
+    plan.converter.convert::<ImportError>(None, show, |_| Ok(())).unwrap();
+    lines.join("\n")
+}
+
+#[track_caller]
+fn refused(bytes: impl AsRef<[u8]>, table: &str, flags: &str, words: &[&str]) {
+    let message = read(bytes, table, flags);
+    assert!(words.iter().all(|word| message.contains(word)), "{message}");
+}
+
+const CLEAN: &str =
+    "zip,born,paid,drug name\n02155,2024-01-31,1234.50,aspirin\n10001,2024-02-03,-7.00,\n";
+const TABLE: &str = "zip text, born date, paid numeric, drug_name text";
+const ROWS: &str = "02155|2024-01-31|1234.50|aspirin\n10001|2024-02-03|-7.00|NULL";
+
+#[test]
+fn a_file_as_people_save_it_reads_like_a_clean_one() {
+    let european = CLEAN.replace(',', ";").replace('.', ",");
+    let dates = |a, b| CLEAN.replace("2024-01-31", a).replace("2024-02-03", b);
+    let quoted = |line: &str| format!("\"{}\"\n", line.replace(',', "\",\""));
+    let utf16 = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let files = [
+        CLEAN.into(),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace('\n', "\r\n"),
+        CLEAN.replace('\n', "\r"),
+        CLEAN.trim_end().into(),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', " | "),
+        CLEAN.replace('\n', ",\n"),
+        CLEAN.replace('\n', "\n\n  \n,,,\n"),
+        CLEAN.replace("drug name", "\"Drug\nName \"").replace("zip", "ZIP"),
+        CLEAN.lines().map(quoted).collect(),
+        format!("Refills, March\n\n{CLEAN}"),
+        format!("Exported,2024-03-01,,\nPatient,,Money,\n{CLEAN}"),
+        format!("sep=;\n{european}"),
+        european.replace("1234", "1.234"),
+        european.replace("1234", "1\u{a0}234"),
+        european,
+        CLEAN.replace("1234.50", "\"1,234.50\"").replace("-7.00", "(7.00)"),
+        CLEAN.replace("1234.50", "1.23450e3").replace("-7.00", "−7.00"),
+        dates("31/01/2024", "03/02/2024"),
+        dates("1/31/2024", "2/3/2024"),
+        dates("31.01.2024", "3.2.2024"),
+        dates("2024/01/31", "2024/2/3"),
+        dates("31 Jan 2024", "\"February 3, 2024\""),
+    ];
+    for file in files.map(String::into_bytes).into_iter().chain([utf16]) {
+        for table in ["", TABLE] {
+            let text = String::from_utf8_lossy(&file);
+            assert_eq!(read(&file, table, ""), format!("{TABLE}\n{ROWS}"), "{text}");
+        }
+    }
+}
+
+#[test]
+fn what_a_file_leaves_open_is_refused_until_an_option_settles_it() {
+    let cases = [
+        ("a;b\nx;1.234", "", "\"1.234\"", "--decimal comma", "x|1234"),
+        ("a,b\nx,\"1,234\"", "", "\"1,234\"", "--decimal point", "x|1234"),
+        ("a,b\nx,01/02/2024", "", "01/02/2024", "--dates dmy", "x|2024-02-01"),
+        ("a,b\nx,31-Jan-49", "", "31-Jan-49", "--years-from 1950", "x|2049-01-31"),
+        ("a,end date\nx,45322", "", "45322", "--dates serial", "x|2024-01-31"),
+        ("b\n45322.5", "b timestamp", "45322.5", "--dates serial", "2024-01-31 12:00:00"),
+        (
+            "b\n2024-01-31 1:05 PM",
+            "b timestamptz",
+            "1:05",
+            "--time-zone UTC",
+            "2024-01-31 13:05:00+00",
+        ),
+        ("b\n1.005", "b numeric(5,2)", "1.005", "--round", "1.01"),
+        ("b\n007", "b integer", "007", "--drop-zeros", "7"),
+        ("a,b\nx,n/a\ny,2", "", "n/a", "--null n/a", "x|NULL\ny|2"),
+        ("a,b\nTotal,3", "", "Total", "--keep-last-row", "Total|3"),
+        ("a,b\nmg\nx,3", "", "mg", "--skip-lines 2", "x|3"),
+    ];
+    for (file, table, value, flags, rows) in cases {
+        refused(file, table, "", &["line 2", value, flags.split(' ').next().unwrap()]);
+        assert_eq!(read(file, table, flags).split_once('\n').unwrap().1, rows);
+    }
+    refused(b"a\nx\nZo\xeb\n", "", "", &["line 3", "--encoding"]);
+    assert_eq!(read(b"a\nZo\xeb\n", "", "--encoding windows-1252"), "a text\nZoë");
+    refused("x,1\ny,2\n", "", "", &["line 1", "--columns"]);
+    assert_eq!(read("x,1\n", "", "--columns a,b"), "a text, b int8\nx|1");
+    refused("a,c\nx,1\n", "a text, b int4", "", &["line 1", "--rename 2=NAME"]);
+    assert_eq!(
+        read("a,c,d\nx,1,2\n", "a text, b int4", "--rename 2=b --ignore d"),
+        "a text, b int4\nx|1"
+    );
+}
+
+#[test]
+fn a_damaged_file_is_refused_at_its_line() {
+    refused("a,b\n\"x\ny\",1\nz,\"2\n", "", "", &["line 4", "never closes"]);
+    refused("a,b\nx,1\n\"y\"z,2\n", "", "", &["line 3", "closing quote"]);
+    refused("a,b\nx,1,5\ny,2,5\nz,3,5\n", "", "", &["line 2", "3 field(s)"]);
+    refused("a,b\nx,1\ny\0,2\n", "", "", &["line 3", "NUL"]);
+    refused("a,b\nx,1\na,b\ny,2\n", "", "", &["line 3", "header appears again"]);
+    refused("a,A\nx,y\n", "", "", &["line 1", "--rename 2"]);
+    refused("a\n13/01/2024\n01/13/2024\n", "", "", &["line 3", "line 2", "--dates"]);
+    refused("a;b\nx;1.5\ny;1,5\n", "", "", &["line 3", "line 2", "--decimal"]);
+    refused("a\n2023-02-29\n", "", "", &["line 2", "calendar"]);
+    refused("a\nnow\n", "a timestamp", "", &["line 2", "not a date"]);
+    refused("a\n2024-01-31 10:00\n", "a date", "", &["time of day"]);
+    refused("a\n2024-01-31T10:00Z\n", "a timestamp", "", &["UTC offset"]);
+    refused("a\n2024-11-03 01:30\n", "", "--time-zone America/New_York", &["clocks change"]);
+    refused("a\n1.5\n", "a integer", "", &["--round"]);
+    refused("a\n40000\n", "a smallint", "", &["out of range"]);
+    refused("a,b\n1,x\n2,y\n1,z\n", "", "--key a", &["line 4", "line 2"]);
+    refused("a,b\n1,x\n,y\n", "", "--key a", &["line 3", "a key cannot be"]);
+    refused(b"PK\x03\x04", "", "", &["workbook"]);
+    refused("\n \n", "", "", &["empty"]);
+}
+
+#[test]
+fn input_past_a_limit_is_refused() {
+    refused(format!("a\n\"{}", "x".repeat(34 << 20)), "", "--separator ,", &["line 2", "33 MiB"]);
+    refused(format!("a,b\n1,2\n{}", ",".repeat(30_000)), "", "", &["line 3", "20000 fields"]);
+}
+
+#[test]
+fn codes_stay_text_and_numbers_keep_every_digit() {
+    let header = "a,b,c,d,e,f,g,h";
+    let row = "+15551234,12E3,555 123 456,99999999999999999999,0.10,TRUE,1.2.3,2024-01-31T10:00:00.5-05:30";
+    assert_eq!(
+        read(format!("{header}\n{row}"), "", ""),
+        "a text, b text, c text, d numeric, e numeric, f bool, g text, h timestamptz\n\
+         +15551234|12E3|555 123 456|99999999999999999999|0.10|t|1.2.3|2024-01-31 15:30:00.5+00"
+    );
+}
+
+#[test]
+fn a_record_may_straddle_any_read() {
+    for padding in 0..12 {
+        let rows = "\"é\"\"\r\n\",1\r\n".repeat(30_000);
+        let file = format!("a,b{}\r\n{rows}x,y\r\n", " ".repeat(padding));
+        refused(file, "", "", &["line 60002, column \"b\""]);
+    }
+}

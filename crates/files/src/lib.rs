@@ -1,0 +1,51 @@
+//! Files in and out of a cluster, as an ordinary client: `docs/files.md` is the manual.
+//!
+//! Values are read and written by `daybook-value`, the server's own code, and travel in
+//! PostgreSQL's binary format. So no value from a file is ever part of a statement's text.
+
+pub mod export;
+mod formula;
+pub mod import;
+
+use daybook_client::postgres::Statement;
+use daybook_value::{SqlError, Type, quote_identifier};
+
+/// Stands for NULL in an unquoted CSV field, as an empty field does.
+const NULL_MARK: &str = "\\N";
+
+/// A column of a table or of a query's result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+}
+
+/// Reads a table's name. As in SQL, a plain one is folded to lower case, and a quoted one is not.
+pub fn table_name(text: &str) -> Result<String, String> {
+    let text = text.strip_prefix("public.").unwrap_or(text);
+    let name = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\""),
+        None if text.chars().all(|c| c.is_alphanumeric() || c == '_') => text.to_ascii_lowercase(),
+        None => text.into(),
+    };
+    if name.is_empty() { Err("the name is empty".into()) } else { Ok(name) }
+}
+
+/// The query for a whole table.
+pub fn select_all(table: &str) -> String {
+    format!("SELECT * FROM {}", quote_identifier(table))
+}
+
+fn columns_of(statement: &Statement) -> Result<Vec<Column>, SqlError> {
+    let columns = statement.columns().iter().map(|column| {
+        let ty = Type::try_from((column.type_().oid(), column.type_modifier()))?;
+        Ok(Column { name: column.name().into(), ty })
+    });
+    columns.collect()
+}
+
+/// A text for a message: quoted, cut short, and with no control character to reach a terminal.
+fn shown(text: &str) -> String {
+    let end = text.floor_char_boundary(80);
+    format!("{:?}{}", &text[..end], if end < text.len() { "..." } else { "" })
+}
