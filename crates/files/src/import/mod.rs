@@ -151,18 +151,20 @@ impl Loader<'_> {
                 Ok(series)
             };
         };
-        if !self.server.is_empty().await? {
-            return Ok(series);
-        }
         if !is_single {
-            return Err(ImportError::Emptied);
+            return if self.server.is_empty().await? {
+                Err(ImportError::Emptied)
+            } else {
+                Ok(series)
+            };
         }
-        // Each load into the emptied table is named after the one before it.
+        // Each load into a table that has been emptied is named after the one before it. The table
+        // is looked at last, so that a load still in flight is either seen there or shares the name.
         loop {
-            series = name(&format!("{series} {}", receipt.position));
-            match self.server.receipt(&request_id(&series, 0)).await? {
-                Some(later) if self.server.is_empty().await? => receipt = later,
-                _ => return Ok(series),
+            let next = name(&format!("{series} {}", receipt.position));
+            match self.server.receipt(&request_id(&next, 0)).await? {
+                Some(later) => (series, receipt) = (next, later),
+                None => return Ok(if self.server.is_empty().await? { next } else { series }),
             }
         }
     }
