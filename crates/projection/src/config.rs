@@ -23,7 +23,7 @@ pub struct Config {
     /// Progress is reported to the source after this many bytes. Keep it well below the
     /// log's feed window.
     pub report_bytes: usize,
-    /// How long a damaged projection waits for a donor before it replays the whole log.
+    /// The longest that a damaged projection waits for a donor before it replays the whole log.
     pub donor_wait: Duration,
     /// The least backlog, in entries, at which copying a peer is weighed against replaying.
     pub rebuild_backlog: u64,

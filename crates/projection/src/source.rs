@@ -66,10 +66,9 @@ impl Source {
     pub fn heard(&mut self, now: Time, commit: Position, known: Position) {
         if commit >= self.owed {
             (self.healthy_at, self.owed) = (Some(now), known);
-        } else {
-            // It speaks, so no large entry is in the way.
-            self.patience = PATIENCE;
         }
+        // It speaks, so no large entry is in the way.
+        self.patience = PATIENCE;
     }
 
     pub fn made_progress(&mut self) {

@@ -19,6 +19,8 @@ use crate::{Effect, PeerMessage, RebuildProgress};
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's answer is believed.
 const STANDING_LIFE: Duration = Duration::from_millis(500);
+/// Time enough for a peer that is serving to answer.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// What a copy and a replay are assumed to achieve, at best, over an ordinary link.
 const COPY_BYTES_PER_SECOND: f64 = 100e6;
 const REPLAY_ENTRIES_PER_SECOND: u64 = 300_000;
@@ -96,9 +98,11 @@ impl Rebuild {
                 return self.advance(shared, Ok(()), effects);
             }
         }
+        // Waiting for longer than the replay would take gains nothing.
+        let wait = replay_time(shared, commit.get()).max(LEAST_WAIT).min(shared.config.donor_wait);
         match &mut self.damaged {
             Some(since) if !self.standings.is_empty() => *since = now,
-            Some(since) if peers.is_empty() || now.since(*since) >= shared.config.donor_wait => {
+            Some(since) if peers.is_empty() || now.since(*since) >= wait => {
                 reached("replay-from-origin");
                 return self.replace_store(shared, || shared.store.reset());
             }

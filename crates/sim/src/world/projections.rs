@@ -108,7 +108,7 @@ impl World {
             config.feed_from = FeedFrom::Leader;
         }
         if profile.tiny {
-            (config.report_bytes, config.donor_wait) = (1 << 10, Duration::from_secs(1));
+            config.report_bytes = 1 << 10;
         }
         let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into()));
         let store = store.map_err(|error| error.to_string())?;

@@ -1,0 +1,106 @@
+# The simulator: what it checked, what it did not, and what it took to catch each bug
+
+The first simulator (724a5a5) was written together with the projection. This is the record of reading
+both as an outsider, asking of each check: what wrong system would pass it?
+
+## Checks that were too weak
+
+| It was | What would have passed | It is now |
+|---|---|---|
+| Durability was each replica's own highest synced *position*, ever | A majority that had synced some other entry at that position; a replica that never calls `sync` | Counted for each entry's hash. A sample of claims is checked by opening a copy of the disk that has only synced sectors and names. |
+| A fork showed only once two replicas committed different entries | Weaker old-disk rules, unless several more faults lined up afterwards | Also: one leader to a term; a new leader holds all that is committed; a confirmed replica has every committed entry that it once had; only an entry of the leader's own term commits |
+| One full disk, failed sync or flipped bit excused every later death of that node | A replica stopping with "forked", or dying of a full disk | A death needs that very I/O error in its message, or a start on a full disk |
+| A damaged projection's durable position could fall anywhere | Installing an older copy | Only to the origin |
+| Rows were compared in full only at the end | A bad recovery that a later rebuild covered up | Also at every start |
+| The catch-up bound began at the first commit, up to 10 s after healing, and the target stood still | A 9 s election; a projection that never gains on the load | It also runs from the healing, and the target moves: everything committed 100 ms ago |
+| Any wait-limit refusal, conflict or "unknown" was accepted | Refusing at once; hanging past the limit; `40003` on every failover | Each must have waited its whole limit, and at most four ticks more. `40003` otherwise needs a rebuild. |
+| A refusal was judged by the position named in the error | Refusing the wrong position | By the one asked for |
+| Entry times only had to rise | A leader 400 days ahead | Two clocks must have been that far ahead |
+| What replicas send to projections was not looked at | | Every feed, answer and commit point is compared with the committed log |
+
+Not exercised before: `history()` and range scans in transactions, `confirm`, `begin_fresh`, tokens on
+transactions, `ask_log`, split scans, entries larger than a message, a replica taking several inputs in
+one step (as a node always does), failed reads, membership changes, and time spent applying.
+
+The tighter checks found no wrong answer. They found six ways to miss the catch-up bound or throw away a
+rebuild, all in the projection; reading found two more ([bugs.md](bugs.md)).
+
+## Changes to what the simulator may do or must see
+
+Each of these makes something easier for the system, so each needs a second reader.
+
+1. **A displaced replacement counts as an old disk** (proposed with the log's fixes, reviewed here). If the
+   old process is named after its replacement, it acknowledges entries that the replacement lacks, which is
+   what an old disk is. The proposal marked *any* replica whose incarnation was retired. That would have
+   excused a bug that retires a live replica with no double, so it applies to replacements only.
+2. **Healing does not rely on a replica whose old process may still be heard.** Seed 1879 broke two replicas
+   for good, and then a dead process's delayed acknowledgement displaced a third. That is three faulty of
+   five, where the rule says that the cluster waits. The budget for safety is unchanged.
+3. **The new bound from the healing** starts when the last straggling message or slow write is through
+   (seed 567: a dead leader's appends kept arriving for a second), and gets 3 s more if a displaced replica
+   has to rejoin (seeds 59 and 1718). I considered shortening those 3 s, and did not: they are what keeps a
+   process that should be dead from displacing its replacement. The older bound, from the first commit, has
+   neither allowance. Both cases are in docs/guarantees.md.
+
+## Widening the faults
+
+Faults at random times almost never land in the millisecond after a vote. Three additions aim there:
+**clogs** keep messages and release them after the world has changed; **ambushes** wait for a replica to
+vote, win, sync or commit; **storms** make elections ten times as quick and hit the log every 10 to 60 ms.
+Restarts are also sometimes immediate, so that a new process meets the old one's mail. I added these
+together with the new checks, and did not measure which of them each catch needs.
+
+Two planted bugs were still missed by 1,500 seeds:
+
+- `horizon-checked-before-pin` was planted only in the store, and the projection's own check hid it. It is
+  now the real mistake: the projection reads the horizon before it waits.
+- `commit-old-term`, figure 8 of the Raft paper, needs four leaders in a row, each lost at the right moment.
+  I expected that sending one entry at a time would do it: 3,000 seeds, no fork. Letting an ambush strike before
+  the step's messages leave: no fork in about 2,000 more. Both stay, but **this bug is caught by checking the
+  rule itself, not by a fork**. So the faults are known not to reach that depth often.
+
+## Seeds to catch each planted bug
+
+`scripts/planted-bugs 700000`, at a942357 with one later fix. Each catching seed passes without the bug.
+The five marked * are the weaker rules from the design's small model.
+
+| Bug | Seeds | Caught by |
+|---|---|---|
+| `ack-before-sync` | 2 | Committed with too few synced |
+| `ack-overtaken-proposal` | 1 | Acknowledged, but not committed |
+| `catch-up-then-vote` * | 3 | A leader contradicts a committed entry |
+| `commit-old-term` | 2 | The rule itself |
+| `dropped-delete` | 7 | A transaction's wrong results |
+| `endless-freshness` | 371 | An answer below the horizon in force |
+| `feed-before-commit` | 1 | A feed past the commit point |
+| `file-removed-under-reader` | 1 | Damage on a healthy disk |
+| `fresh-read-does-not-wait` | 1 | A stale read |
+| `horizon-checked-before-pin` | 7 | An answer below the horizon |
+| `index-keys-unchecked` | 1 | A transaction's wrong results |
+| `leader-trusts-its-clock` | 12 | An entry in the future |
+| `manifest-before-files` | 7 | A recovered store is damaged |
+| `marker-only-before-replies` * | 23 | A confirmed replica has forgotten |
+| `no-incarnation-in-votes` * | 3 | Elected without a committed entry |
+| `no-last-incarnation-check` * | 48 | Elected without a committed entry |
+| `plain-raft` * | 1 | A confirmed replica has forgotten |
+| `retry-after-snapshot` | 64 | Committed twice |
+| `retry-on-timeout` | 1 | Refused, then committed |
+| `serve-before-catch-up` | 1 | The visible position fell |
+| `skipped-read-check` | 1 | Not serializable |
+| `stale-no-op` | 1 | A stale result |
+| `stale-read-index` | 184 | A committed token refused |
+| `token-ignored` | 1 | Ran before its token |
+| `too-old-unchecked` | 2 | Not serializable |
+| `unconfirmed-vote-counted` | 3 | Two leaders in a term |
+
+## Smaller decisions
+
+- **The lists of probes come from the source**, in `build.rs`. A list kept by hand would miss the newest
+  path, which is the one least likely to be reached.
+- **Scripts print nothing that depends on the seed**: no positions, no leader's name. So a scenario can run
+  under many seeds, and its expected output is read as the story's claim.
+- **Applying takes simulated time.** With none, 400,000 entries behind costs nothing and the bound is empty.
+  My first version charged for entries when they arrived, including those that a copying projection drops,
+  and reported a miss that was the simulator's own.
+- **The third failure needed data that does not compress.** 50,000 equal rows fit in one chunk, so the "slow"
+  rebuild was over before the burst began. The script now asserts how far behind the projection fell.
