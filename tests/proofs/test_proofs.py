@@ -1,4 +1,4 @@
-"""Sigstore's client reads the notes and checks inclusion. The rest is written from RFC 9162 and
+"""Sigstore's client reads the notes and checks inclusion. The rest follows RFC 9162 and
 docs/evidence.md, and shares nothing with the server."""
 
 import base64

@@ -30,20 +30,23 @@ pub enum EntriesError {
 pub struct Walk<'a> {
     log: &'a dyn Entries,
     tip: Tip,
+    /// If not, only the position of `tip` is known so far.
+    has_hash: bool,
     /// Of the stretch last returned.
     leaves: Vec<Hash>,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(log: &'a dyn Entries, after: Tip) -> Self {
-        Self { log, tip: after, leaves: Vec::new() }
+        Self { log, tip: after, has_hash: true, leaves: Vec::new() }
     }
 
     /// Starts in the middle, taking the log's word for the hash there.
-    pub fn from_position(log: &'a dyn Entries, after: Position) -> Result<Self, EntriesError> {
-        Ok(Self::new(log, log.read(after, after)?.after))
+    pub fn from_position(log: &'a dyn Entries, after: Position) -> Self {
+        Self { has_hash: false, ..Self::new(log, Tip { position: after, ..Tip::ORIGIN }) }
     }
 
+    /// After [`Walk::from_position`], its hash means nothing until a stretch has been read.
     pub fn tip(&self) -> Tip {
         self.tip
     }
@@ -54,6 +57,9 @@ impl<'a> Walk<'a> {
             return Ok(None);
         }
         let stretch = self.log.read(self.tip.position, last)?;
+        if !std::mem::replace(&mut self.has_hash, true) {
+            self.tip.hash = stretch.before.hash;
+        }
         if stretch.before != self.tip {
             return Err(EntriesError::Unjoined(self.tip.position));
         }

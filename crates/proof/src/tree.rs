@@ -12,7 +12,7 @@ use daybook_format::probe::reached;
 use daybook_format::{Hash, Position, Tip};
 use tlog_tiles::tlog;
 
-use crate::tile::{Nodes, root_of};
+use crate::tile::{Nodes, WIDTH, root_of};
 use crate::{Entries, EntriesError, Frontier, Tile, TileId, TreeFileError, TreeFiles, Walk};
 
 /// The leaves of 256 entries are kept after all if the entries are larger than this together.
@@ -229,11 +229,11 @@ impl Tree {
         if id.level > 1 {
             return Ok(id.children().map(|child| Some(root_of(&self.stored(child)?))).collect());
         }
-        let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0))?, Vec::new());
+        let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0)), Vec::new());
         while walk.next(id.last())?.is_some() {
             leaves.extend_from_slice(walk.leaves());
         }
-        Ok(Some(leaves.chunks(leaves.len() / crate::tile::WIDTH).map(root_of).collect()))
+        Ok(Some(leaves.chunks(leaves.len() / WIDTH).map(root_of).collect()))
     }
 }
 

@@ -64,7 +64,7 @@ impl Trial {
         };
         let mut walk = match self.read {
             Some(tip) => Walk::new(log, tip),
-            None => Walk::from_position(log, self.position().previous())?,
+            None => Walk::from_position(log, self.position().previous()),
         };
         let stretch = walk.next(last)?.unwrap_or_default();
         for entry in stretch.entries.entries() {

@@ -81,7 +81,7 @@ fn a_log_of_17_million_proves_in_a_few_reads_and_survives_damage_at_each_level()
 
     let before = (disk.reads(), log.reads.get());
     tree.inclusion_proof(&log, at(77_777), at(12_345_678)).unwrap();
-    assert_eq!((disk.reads() - before.0, log.reads.get() - before.1), (3, 4));
+    assert_eq!((disk.reads() - before.0, log.reads.get() - before.1), (3, 2));
 
     for (file, mended) in [("tree-1", 1), ("tree-2", 2)] {
         assert!(disk.flip_bit(file, 100, 0));
