@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daybook_cluster::{Address, Home, Layout, Settings};
+use daybook_cluster::{Address, Config, Home, Layout, Settings};
 use daybook_node::bundle;
 
 use crate::common::say;
@@ -30,10 +30,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let home = Home::in_folder(&args.dir)?;
     let layout = Layout { logs: args.logs, projections: args.projections };
     let config = daybook_node::create(&home, &layout, Settings::default())?;
+    hand_out(&home, &config)
+}
+
+/// Writes a new cluster's bundles, and says what to do with them.
+pub fn hand_out(home: &Home, config: &Config) -> anyhow::Result<()> {
     say!("created cluster {} in {}\n", config.cluster, home.folder().display());
     let mut rows = vec![["NODE", "ADDRESS", "BUNDLE"].map(String::from).to_vec()];
     for member in &config.roster.node {
-        let bundle = bundle::write(&home, member.name, true)?.display().to_string();
+        let bundle = bundle::write(home, member.name, true)?.display().to_string();
         rows.push(vec![member.name.to_string(), member.address.to_string(), bundle]);
     }
     say!("{}", crate::table::render(&rows));

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+mod backup;
 mod common;
 mod completions;
 mod demo;
@@ -15,6 +16,7 @@ mod member;
 mod node;
 mod receipt;
 mod renew;
+mod restore;
 mod sim;
 mod sql;
 mod status;
@@ -47,6 +49,8 @@ enum Command {
     Bench(Box<daybook_bench::Args>),
     Receipt(receipt::Args),
     Verify(verify::Args),
+    Backup(backup::Args),
+    Restore(restore::Args),
     Member(member::Args),
     Sim(sim::Args),
     Renew(renew::Args),
@@ -66,6 +70,8 @@ fn main() -> ExitCode {
         Command::Bench(args) => daybook_bench::run(*args).map_err(Into::into),
         Command::Receipt(args) => receipt::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => restore::run(args),
         Command::Member(args) => member::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use daybook_backup::{Backup, Place};
 use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
@@ -23,7 +24,7 @@ use crate::receipt::read_keys;
 #[command(after_help = "Examples:\n  daybook verify --data D/log1 --checkpoint march.txt --keys \
                         keys.txt\n  daybook verify --data D/proj1 --log D/log1")]
 pub struct Args {
-    /// The folder to check
+    /// The folder to check, or a backup's S3 URL
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// A copy of the log: to replay against a projection's rows, or to compare with another log
@@ -32,8 +33,8 @@ pub struct Args {
     /// A checkpoint that was kept earlier. May be repeated
     #[arg(long, value_name = "FILE")]
     checkpoint: Vec<PathBuf>,
-    /// The cluster's public keys, to check the checkpoints' signatures
-    #[arg(long, value_name = "FILE", requires = "checkpoint")]
+    /// The cluster's public keys, to check the signatures of checkpoints and of a backup
+    #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
     #[command(flatten)]
     scratch: Scratch,
@@ -64,7 +65,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let given = args.log.as_deref().map(open_log).transpose()?;
     let (given, failed) = (given.as_deref(), || format!("{} FAILED", args.data.display()));
-    match open(&args.data)? {
+    let folder = open(&args.data, keys.as_ref())?;
+    ensure!(
+        keys.is_none() || !checkpoints.is_empty() || matches!(folder, Folder::Backup(_)),
+        "a node's folder has no signature for --keys to check; give --checkpoint too"
+    );
+    match folder {
+        Folder::Backup(backup) => {
+            say!("backup of cluster {}", backup.cluster());
+            report_log(&*backup, Against { checkpoints, other: given }).with_context(failed)?;
+            match keys {
+                Some(_) => say!("every entry is under a checkpoint that these keys signed"),
+                None => say!("not checked: the backup's signature; give --keys"),
+            }
+        }
         Folder::Log(log) => {
             report_log(&*log, Against { checkpoints, other: given }).with_context(failed)?;
         }
@@ -85,13 +99,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 enum Folder {
+    Backup(Box<Backup>),
     Log(Box<dyn LogCopy>),
     Projection(Arc<dyn Disk>),
 }
 
 /// Tells what a path holds. It stays locked against a node for as long as it is open.
-fn open(path: &Path) -> anyhow::Result<Folder> {
+fn open(path: &Path, keys: Option<&PublicKeys>) -> anyhow::Result<Folder> {
     let shown = path.display();
+    if Place::recognises(path) {
+        let backup = Backup::open(Place::open(path)?, keys);
+        return Ok(Folder::Backup(Box::new(backup.with_context(|| format!("{shown} FAILED"))?)));
+    }
     let disk = RealDisk::read_only(path).with_context(|| format!("cannot read {shown}"))?;
     match disk.lock() {
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -106,13 +125,14 @@ fn open(path: &Path) -> anyhow::Result<Folder> {
     let label = disk.read("label")?.unwrap_or_default();
     ensure!(
         label.starts_with(b"a projection") || disk.read("manifest")?.is_some(),
-        "{shown} holds neither a log nor a projection's rows"
+        "{shown} holds neither a log, a backup nor a projection's rows"
     );
     Ok(Folder::Projection(disk))
 }
 
 pub fn open_log(path: &Path) -> anyhow::Result<Box<dyn LogCopy>> {
-    match open(path)? {
+    match open(path, None)? {
+        Folder::Backup(backup) => Ok(backup),
         Folder::Log(log) => Ok(log),
         Folder::Projection(_) => bail!("{} is a projection's folder, not a log", path.display()),
     }

@@ -1,11 +1,14 @@
 //! Founding a cluster. Nothing else ever writes a first entry.
 
+use std::sync::Arc;
 use std::{fs, io};
 
 use daybook_catalog::ClusterKey;
 use daybook_cluster::{
     ADMIN_ROLE, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
 };
+use daybook_disk::Disk;
+use daybook_format::Body;
 use daybook_log::{Genesis, Sizes};
 
 use crate::{NodeError, clock, folder};
@@ -16,24 +19,40 @@ const UNFINISHED: &str = "unfinished";
 /// Writes a new cluster's keys, first data folders, `admin.url` and `cluster.toml`.
 /// It overwrites nothing but the remains of an earlier call that was interrupted.
 pub fn create(home: &Home, layout: &Layout, settings: Settings) -> Result<Config, NodeError> {
+    found(home, layout, settings, None, |disks, genesis| {
+        let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
+        let password = home.key_text(Peer::Operator, KeyFile::AdminPassword)?;
+        let body = &daybook_catalog::genesis(ADMIN_ROLE, password.trim_end(), &key);
+        for disk in disks {
+            daybook_log::create(disk, Genesis { body, ..genesis }, Sizes::default())
+                .map_err(NodeError::Log)?;
+        }
+        Ok(())
+    })
+}
+
+/// As [`create`], with the shared keys of `heir_of`. `write_logs` gets the log replicas' empty
+/// folders, and the genesis to end each log with, less its body.
+pub fn found<E: From<NodeError> + From<ClusterError>>(
+    home: &Home,
+    layout: &Layout,
+    settings: Settings,
+    heir_of: Option<&Home>,
+    write_logs: impl FnOnce(Vec<Arc<dyn Disk>>, Genesis<'_>) -> Result<(), E>,
+) -> Result<Config, E> {
     layout.check()?;
     claim(home, layout)?;
-    let config = Config { settings, ..Authority::found(home, layout, None)? };
+    let config = Config { settings, ..Authority::found(home, layout, heir_of)? };
 
-    let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
-    let password = home.key_text(Peer::Operator, KeyFile::AdminPassword)?;
-    let genesis = Genesis {
-        cluster: config.cluster,
-        replicas: layout.logs.len(),
-        time: clock::now().wall,
-        body: &daybook_catalog::genesis(ADMIN_ROLE, password.trim_end(), &key),
-    };
+    let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for member in &config.roster.node {
         let disk = folder::open(&home.data_folder(member.name), config.cluster, member.name)?;
         if member.name.is_log() {
-            daybook_log::create(disk, genesis, Sizes::default()).map_err(NodeError::Log)?;
+            disks.push(disk);
         }
     }
+    let (cluster, replicas) = (config.cluster, disks.len());
+    write_logs(disks, Genesis { cluster, replicas, time: clock::now().wall, body: Body::EMPTY })?;
 
     home.save_admin_url(&config)?;
     // In this order, a crash can leave a folder that is refused, but never one that is cleared

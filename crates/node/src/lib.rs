@@ -24,7 +24,7 @@ pub mod report;
 pub mod survey;
 
 pub use control::{Control, ControlError};
-pub use create::create;
+pub use create::{create, found};
 pub use error::NodeError;
 use node::Node;
 pub use node::{Options, run};

@@ -22,7 +22,8 @@ impl Frontier {
         Position::new(digits.fold(0, |size, digit| size * WIDTH as u64 + digit))
     }
 
-    pub(crate) fn is_well_formed(&self) -> bool {
+    /// Check this first of one that was read from a file.
+    pub fn is_well_formed(&self) -> bool {
         self.levels.len() < 8 && self.levels.iter().all(|level| level.len() < WIDTH)
     }
 

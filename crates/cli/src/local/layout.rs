@@ -58,7 +58,8 @@ impl LocalArgs {
             return self.reopen(home);
         }
         let layout = self.layout()?;
-        Ok(daybook_node::create(home, &layout, shared_settings(layout.projections.len()))?)
+        let settings = shared_settings(Settings::default(), layout.projections.len());
+        Ok(daybook_node::create(home, &layout, settings)?)
     }
 
     fn reopen(&self, home: &Home) -> anyhow::Result<Config> {
@@ -118,8 +119,7 @@ fn renew_if_due(home: &Home, authority: &Authority, config: &Config) -> anyhow::
 }
 
 /// The projections' stores together get at most half of this machine's memory.
-fn shared_settings(projections: usize) -> Settings {
-    let mut settings = Settings::default();
+pub fn shared_settings(mut settings: Settings, projections: usize) -> Settings {
     #[cfg(target_os = "linux")]
     {
         let machine = rustix::system::sysinfo();

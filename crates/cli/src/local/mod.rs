@@ -21,7 +21,7 @@ use crate::common::say;
 
 mod layout;
 
-pub use layout::LocalArgs;
+pub use layout::{LocalArgs, shared_settings};
 
 const POLL_GAP: Duration = Duration::from_millis(25);
 /// How long "ready" is held back for the slowest nodes, once the cluster works without them.

@@ -1,0 +1,191 @@
+//! A running cluster's log, read from whichever replica answers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use daybook_cluster::{Config, Home, Membership, Peer};
+use daybook_format::protocol::{Answer, Query, Stretch};
+use daybook_format::{ClusterId, Position};
+use daybook_node::{Control, ControlError, Survey};
+use daybook_proof::{Entries, EntriesError, Name, PublicKeys};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+use crate::{BackupError, Source, place};
+
+/// How long one question goes round the replicas. It outlasts a restart or an election.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// How long to wait for a leader, before settling for what the replicas know without one.
+const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+const ROUND_GAP: Duration = Duration::from_millis(100);
+
+pub struct LiveLog {
+    operator: Arc<Membership>,
+    keys: PublicKeys,
+    /// The first is asked until it fails, and then goes last.
+    replicas: Mutex<VecDeque<Replica>>,
+    is_current: Mutex<bool>,
+    runtime: Runtime,
+}
+
+struct Replica {
+    name: Peer,
+    control: Option<Control>,
+}
+
+impl Replica {
+    async fn ask(&mut self, operator: &Membership, query: Query) -> Result<Answer, ControlError> {
+        let mut control = match self.control.take() {
+            Some(control) => control,
+            None => Control::connect(operator, self.name).await?,
+        };
+        let answer = control.query(query).await?;
+        self.control = Some(control);
+        Ok(answer)
+    }
+
+    /// At least what it had committed when this was called. `reported` may be a little older.
+    async fn commit_point(&mut self, operator: &Membership, reported: u64) -> Option<Position> {
+        let mut has = async |position| {
+            let query = Query::Entries { after: position, last: position };
+            Some(matches!(self.ask(operator, query).await.ok()?, Answer::Entries(_)))
+        };
+        let (mut found, mut step) = (Position::new(reported), 1);
+        has(found).await?.then_some(())?;
+        while has(found.plus(step)).await? {
+            (found, step) = (found.plus(step), step * 2);
+        }
+        while step > 1 {
+            step /= 2;
+            if has(found.plus(step)).await? {
+                found = found.plus(step);
+            }
+        }
+        Some(found)
+    }
+}
+
+pub(crate) fn checkpoint_keys(config: &Config) -> PublicKeys {
+    let mut keys = PublicKeys::default();
+    keys.add(Name::of_log(config.cluster), config.checkpoint_key.0);
+    keys
+}
+
+impl LiveLog {
+    /// Needs the operator's TLS key in `home`.
+    pub fn open(home: &Home) -> Result<Self, BackupError> {
+        let operator = Membership::load(home, Peer::Operator)?;
+        let replica = |id| Replica { name: Peer::Log(id), control: None };
+        Ok(Self {
+            keys: checkpoint_keys(operator.first_config()),
+            replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
+            is_current: Mutex::new(false),
+            runtime: place::runtime()?,
+            operator,
+        })
+    }
+
+    /// Whether the last commit point came from a leader, with a majority of replicas in sight.
+    /// If not, the cluster may have acknowledged later writes.
+    pub fn is_current(&self) -> bool {
+        *self.is_current.lock()
+    }
+
+    fn ask<T>(
+        &self,
+        wanted: &str,
+        query: &Query,
+        pick: impl Fn(Answer) -> Option<T>,
+    ) -> Result<T, BackupError> {
+        let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + PATIENCE);
+        loop {
+            let mut reasons = Vec::new();
+            for _ in 0..replicas.len() {
+                let asked = replicas[0].ask(&self.operator, query.clone());
+                let reason = match self.runtime.block_on(asked).map(&pick) {
+                    Ok(Some(answer)) => return Ok(answer),
+                    Ok(None) => "it cannot yet".into(),
+                    Err(error) => error.to_string(),
+                };
+                reasons.push(format!("{}: {reason}", replicas[0].name));
+                replicas.rotate_left(1);
+            }
+            if Instant::now() >= deadline {
+                let (wanted, reasons) = (wanted.into(), reasons.join("; "));
+                return Err(BackupError::Unanswered { wanted, reasons });
+            }
+            std::thread::sleep(ROUND_GAP);
+        }
+    }
+
+    /// The highest commit point among the replicas that answer, and whether it is current.
+    async fn find_commit_point(
+        &self,
+        replicas: &mut VecDeque<Replica>,
+    ) -> (Survey, Position, bool) {
+        let mut roster = (*self.operator.roster()).clone();
+        roster.node.retain(|member| member.name.is_log());
+        let survey = Survey::take(self.cluster(), &roster).await;
+        let (mut highest, mut answered) = (Position::ORIGIN, Vec::new());
+        for replica in replicas.iter_mut() {
+            let reported = survey.node(replica.name).and_then(|node| node.log()?.commit_position);
+            if let Some(reported) = reported
+                && let Some(commit) = replica.commit_point(&self.operator, reported).await
+            {
+                highest = highest.max(commit);
+                answered.push(replica.name);
+            }
+        }
+        let leader = survey.leader().filter(|leader| answered.contains(leader));
+        // Followers go first, to leave the leader's time to the writers.
+        let rank = |it: &Replica| (!answered.contains(&it.name), Some(it.name) == leader);
+        replicas.make_contiguous().sort_by_key(rank);
+        (survey, highest, leader.is_some() && answered.len() > replicas.len() / 2)
+    }
+}
+
+impl Entries for LiveLog {
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        let pick =
+            |answer| if let Answer::Entries(stretch) = answer { Some(stretch) } else { None };
+        let wanted = format!("the entries after position {after}");
+        let answer = self.ask(&wanted, &Query::Entries { after, last }, pick);
+        answer.map_err(|error| EntriesError::Unreadable(error.to_string()))
+    }
+}
+
+impl Source for LiveLog {
+    fn cluster(&self) -> ClusterId {
+        self.operator.cluster()
+    }
+
+    fn keys(&self) -> &PublicKeys {
+        &self.keys
+    }
+
+    fn commit_point(&self) -> Result<Position, BackupError> {
+        let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);
+        loop {
+            let is_last_try = Instant::now() >= deadline;
+            let (survey, commit, is_current) =
+                self.runtime.block_on(self.find_commit_point(&mut replicas));
+            *self.is_current.lock() = is_current;
+            if commit > Position::ORIGIN && (is_current || is_last_try) {
+                return Ok(commit);
+            }
+            if is_last_try {
+                let states =
+                    survey.nodes.iter().map(|it| format!("{} is {}", it.name, it.state.as_str()));
+                let reasons = states.collect::<Vec<_>>().join("; ");
+                return Err(BackupError::Unanswered { wanted: "a commit point".into(), reasons });
+            }
+            std::thread::sleep(ROUND_GAP);
+        }
+    }
+
+    fn checkpoint(&self, size: Position) -> Result<String, BackupError> {
+        let pick = |answer| if let Answer::Checkpoint(note) = answer { Some(note) } else { None };
+        self.ask(&format!("the checkpoint at position {size}"), &Query::Checkpoint { size }, pick)
+    }
+}

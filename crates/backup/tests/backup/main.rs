@@ -1,0 +1,5 @@
+//! Backups of a made-up log, in real folders.
+
+mod damage;
+mod made;
+mod writing;

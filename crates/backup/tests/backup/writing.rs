@@ -1,0 +1,138 @@
+//! Adding to a backup, reading it, and restoring it.
+
+use std::fs;
+use std::sync::Arc;
+
+use daybook_backup::{BackupError, PART_BYTES, back_up};
+use daybook_disk::RealDisk;
+use daybook_evidence::LogCopy;
+use daybook_format::{ClusterId, Position};
+use daybook_log::LogReader;
+use daybook_proof::{Entries, Walk};
+
+use crate::made::{CLUSTER, MadeLog, Site};
+
+#[test]
+fn a_second_run_adds_only_what_is_new() {
+    let (site, _) = Site::filled();
+    let (before, log) = (site.contents(), site.log(73));
+    let added = site.back_up(&log).unwrap();
+    assert_eq!((added.after.get(), added.tip), (50, log.tips[73]));
+    let after = site.contents();
+    assert_eq!((&after[1..6], after.len()), (&before[1..], 9));
+    assert_eq!(site.back_up(&log).unwrap().file_bytes, 0);
+    assert_eq!(site.contents(), after);
+}
+
+#[test]
+fn every_range_reads_back() {
+    let (site, log) = Site::filled();
+    let backup = site.checked().unwrap();
+    for (after, last) in (0..=50).flat_map(|after| (after..=50).map(move |last| (after, last))) {
+        let mut walk = Walk::from_position(&backup, Position::new(after)).unwrap();
+        while walk.next(Position::new(last)).unwrap().is_some() {}
+        assert_eq!(walk.tip(), log.tips[last as usize]);
+    }
+    assert!(backup.read(Position::new(50), Position::new(51)).is_err());
+}
+
+#[test]
+fn entries_larger_than_a_stretch_are_compressed_and_restored() {
+    let site = Site::new();
+    let log = MadeLog::new(CLUSTER, site.seed, &"long".repeat(300_000), 7);
+    assert!(back_up(&log, site.place(), PART_BYTES, |_| {}).unwrap().file_bytes < 10_000);
+    assert_eq!(site.restore("new", Some(4)).unwrap().tip, log.tips[4]);
+}
+
+#[test]
+fn an_interrupted_run_leaves_a_good_backup_that_the_next_completes() {
+    let site = Site::new();
+    let log = site.log(50);
+    for dies_after in [3, 17, 35] {
+        log.dies_after.set(dies_after);
+        assert!(matches!(site.back_up(&log), Err(BackupError::Log(_))));
+        // What a kill leaves of the write in progress.
+        fs::write(site.file(&(crate::made::part(dies_after / 10 * 10 + 1) + "#1")), "hal").unwrap();
+        match site.checked() {
+            Ok(backup) => assert_eq!(backup.last().get(), dies_after / 10 * 10),
+            Err(error) => assert!(dies_after < 10 && matches!(error, BackupError::NoBackup(_))),
+        }
+    }
+    log.dies_after.set(50);
+    site.back_up(&log).unwrap();
+    assert_eq!(site.restore("new", None).unwrap().tip, log.tips[50]);
+}
+
+#[test]
+fn runs_at_once_with_different_ends_and_part_sizes_make_one_backup() {
+    for _ in 0..5 {
+        let site = &Site::new();
+        std::thread::scope(|scope| {
+            for writer in 1..=4 {
+                scope.spawn(move || {
+                    let log = site.log(200);
+                    log.commit.set(200 - 3 * writer);
+                    match back_up(&log, site.place(), 70 * writer as usize, |_| {}) {
+                        Ok(added) => assert!(added.tip.position.get() >= log.commit.get()),
+                        // Only a made-up cluster's commit point stays behind another writer's.
+                        Err(BackupError::ClusterBehind { .. }) if writer > 1 => {}
+                        Err(error) => panic!("{error}"),
+                    }
+                });
+            }
+        });
+        assert_eq!(site.checked().unwrap().last().get(), 197);
+    }
+}
+
+#[test]
+fn another_cluster_or_history_is_refused_and_changes_nothing() {
+    let (site, _) = Site::filled();
+    let before = site.contents();
+    let refusal = |cluster, seed, reason, length| {
+        site.back_up(&MadeLog::new(cluster, seed, reason, length)).unwrap_err()
+    };
+    let other = ClusterId([2; 16]);
+    assert!(matches!(refusal(other, site.seed, "a", 60), BackupError::OtherCluster { .. }));
+    assert!(matches!(refusal(CLUSTER, site.seed, "b", 60), BackupError::OtherHistory(_)));
+    assert!(matches!(refusal(CLUSTER, site.seed, "b", 50), BackupError::OtherHistory(_)));
+    assert!(matches!(refusal(CLUSTER, site.seed, "a", 40), BackupError::ClusterBehind { .. }));
+    assert!(matches!(refusal(CLUSTER, [9; 32], "a", 60), BackupError::OtherKeys { .. }));
+
+    let mut altered = site.log(60);
+    *altered.entries[52].last_mut().unwrap() = b'b';
+    assert!(matches!(site.back_up(&altered), Err(BackupError::Log(_))));
+    assert_eq!(site.contents(), before);
+}
+
+#[test]
+fn a_folder_with_other_files_is_refused() {
+    let site = Site::new();
+    site.place();
+    fs::write(site.file("notes.txt"), "mine").unwrap();
+    assert!(matches!(site.back_up(&site.log(5)), Err(BackupError::Occupied { .. })));
+    assert_eq!(site.contents().len(), 1);
+}
+
+#[test]
+fn any_position_restores_to_the_same_log_on_every_replica() {
+    let (site, log) = Site::filled();
+    for position in [1, 10, 11, 37, 50] {
+        let name = format!("new{position}");
+        let restored = site.restore(&name, Some(position)).unwrap();
+        assert_ne!(restored.config.cluster, CLUSTER);
+        let tips = ["log1", "log2", "log3"].map(|replica| {
+            let disk = RealDisk::read_only(site.new_home(&name).folder().join(replica)).unwrap();
+            let (reader, at) = (LogReader::open(Arc::new(disk)).unwrap(), Position::new(position));
+            assert_eq!(reader.entries(at, at).unwrap().after, log.tips[position as usize]);
+            reader.verify().unwrap()
+        });
+        assert_eq!((tips, tips[0].position.get()), ([tips[0]; 3], position + 1));
+    }
+    for outside in [0, 51] {
+        assert!(matches!(site.restore("none", Some(outside)), Err(BackupError::Outside { .. })));
+    }
+    for occupied in ["new1", "old"] {
+        assert!(site.restore(occupied, None).unwrap_err().to_string().contains("already exists"));
+    }
+}

@@ -1,0 +1,71 @@
+//! `daybook restore`.
+
+use std::path::PathBuf;
+
+use daybook_backup::{Place, Restore, Restored};
+use daybook_cluster::{Address, Home, Layout};
+use daybook_format::Position;
+
+use crate::backup::S3_HELP;
+use crate::common::say;
+use crate::init::hand_out;
+use crate::local::{LocalArgs, shared_settings};
+
+/// Create a new cluster from a backup
+///
+/// The new cluster has the backup's entries, then one that names it. It has its own id and
+/// certificates, so no node or client of the old cluster can mistake it for that one. Old
+/// checkpoints and receipts still verify. Lay it out with the flags of `up` or those of `init`.
+#[derive(clap::Args)]
+#[command(mut_arg("dir", |dir| dir.default_value(None).required(true).help("A new folder")))]
+#[command(after_help = format!("Examples:\n  daybook restore --from /mnt/backup --keys OLD --dir NEW\n  \
+    daybook restore --from s3://records/pharmacy --keys OLD --dir NEW --position 1204557310 \\
+    --log l1:7400 l2:7400 l3:7400 --projection p1:7400 p2:7400\n\n{S3_HELP}"))]
+pub struct Args {
+    /// A folder or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "BACKUP")]
+    from: PathBuf,
+    /// The old cluster's folder, or a copy of its cluster.toml and keys/operator/
+    #[arg(long, value_name = "OLD")]
+    keys: PathBuf,
+    /// The last position to keep [default: the backup's last]
+    #[arg(long, value_name = "P")]
+    position: Option<u64>,
+    #[command(flatten)]
+    local: LocalArgs,
+    /// For separate machines: the addresses of log1, log2...
+    #[arg(long, value_name = "HOST:PORT", num_args = 1.., requires = "projection")]
+    #[arg(conflicts_with_all = ["logs", "projections", "base_port"])]
+    log: Vec<Address>,
+    /// For separate machines: the addresses of proj1, proj2...
+    #[arg(long, value_name = "HOST:PORT", num_args = 1.., requires = "log")]
+    #[arg(conflicts_with_all = ["logs", "projections", "base_port"])]
+    projection: Vec<Address>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
+    let restore = Restore::prepare(place, old, args.position.map(Position::new))?;
+    let (goal, is_local) = (restore.position(), args.log.is_empty());
+    let (layout, settings) = if is_local {
+        let layout = args.local.layout()?;
+        let settings = shared_settings(restore.old_settings(), layout.projections.len());
+        (layout, settings)
+    } else {
+        (Layout { logs: args.log, projections: args.projection }, restore.old_settings())
+    };
+
+    let home = Home::in_folder(&args.local.dir)?;
+    let Restored { config, from, tip } = restore.run(&home, &layout, settings, |position| {
+        if position < goal {
+            say!("restored up to position {position} of {goal}");
+        }
+    })?;
+    say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
+    if !is_local {
+        return hand_out(&home, &config);
+    }
+    say!("created cluster {} in {}", config.cluster, home.folder().display());
+    say!("Start it with\n  daybook up --dir {}", args.local.dir.display());
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! Backups of a cluster under load, and clusters restored from them.
+
+use std::fs;
+
+use daybook_client::Rows;
+
+use crate::harness::{Cluster, Ledger, Record, Signal};
+
+const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
+
+async fn value(cluster: &Cluster, sql: &str) -> String {
+    cluster.sql("proj1", sql).await.rows.remove(0).remove(0).unwrap()
+}
+
+/// Returns the position that the backup reaches, which covers all that was acknowledged before.
+async fn back_up(cluster: &Cluster, acknowledged: &Record) -> u64 {
+    let said = cluster.run("backup --to saved").await;
+    let reached = said.split_once("reaches position ").unwrap().1.lines().next().unwrap();
+    let reached = reached.parse().unwrap();
+    assert!(acknowledged.acknowledged.values().all(|&position| position <= reached));
+    reached
+}
+
+async fn answers_at(cluster: &Cluster, name: &str, position: u64) -> Vec<Vec<Vec<Option<String>>>> {
+    let mut answers = Vec::new();
+    for sql in [
+        format!("SELECT *, _position, _time, _actor FROM ledger AS OF POSITION {position}"),
+        format!("SELECT * FROM history('rx') AS OF POSITION {position}"),
+        format!("SELECT * FROM daybook.log WHERE position <= {position}"),
+        format!("SELECT * FROM daybook.inclusion_proof(2, {position})"),
+    ] {
+        let Rows { rows, .. } = cluster.sql(name, &sql).await;
+        assert!(!rows.is_empty(), "{sql}");
+        answers.push(rows);
+    }
+    answers
+}
+
+/// Stops the cluster, and keeps of it only the files that the manual says to keep, in `keys`.
+async fn destroy(cluster: &mut Cluster, keys: &str) {
+    for member in &cluster.config().roster.node {
+        cluster.signal(&member.name.to_string(), Signal::KILL).await;
+    }
+    _ = cluster.last_spawned().kill().await;
+    let kept = cluster.scratch().join(keys);
+    fs::create_dir_all(kept.join("keys")).unwrap();
+    for name in ["cluster.toml", "keys/operator"] {
+        fs::rename(cluster.dir().join(name), kept.join(name)).unwrap();
+    }
+    fs::remove_dir_all(cluster.dir()).unwrap();
+}
+
+#[tokio::test]
+async fn a_destroyed_cluster_comes_back_with_the_same_answers_and_its_receipts() {
+    let mut cluster = Cluster::up(3, 3).await;
+    let (old, port) = (cluster.config().cluster, cluster.base_port);
+    cluster.sql("proj1", "CREATE TABLE rx (id TEXT PRIMARY KEY, drug TEXT)").await;
+    cluster.sql("proj1", "INSERT INTO rx VALUES ('88-4410', 'warfarin')").await;
+    cluster.run("receipt --out rx.json SELECT/**/drug/**/FROM/**/rx").await;
+    let note = value(&cluster, "SELECT * FROM daybook.checkpoint()").await;
+    fs::write(cluster.scratch().join("old.txt"), note).unwrap();
+
+    let ledger = Ledger::start(&cluster, &PROJECTIONS).await;
+    let first = back_up(&cluster, &ledger.record()).await;
+    cluster.sql("proj1", "UPDATE rx SET drug = 'aspirin'").await;
+    let leader = cluster.leader().await;
+    cluster.signal(&leader, Signal::KILL).await;
+    ledger.await_progress().await;
+    let record = ledger.record();
+    let (one, other) = tokio::join!(back_up(&cluster, &record), back_up(&cluster, &record));
+    let second = one.max(other);
+    ledger.await_progress().await;
+    let mut record = ledger.stop().await;
+    record.acknowledged.retain(|_, position| *position <= second);
+    let early = answers_at(&cluster, "proj1", first).await;
+    let late = answers_at(&cluster, "proj1", second).await;
+    cluster.start(&leader);
+    destroy(&mut cluster, "old").await;
+
+    cluster.run("verify --data saved --keys old/cluster.toml --checkpoint old.txt").await;
+    cluster.run("receipt verify rx.json --keys old/cluster.toml --log saved").await;
+    let restore = "restore --from saved --keys old --dir daybook-data";
+    cluster.run(&format!("{restore} --logs 3 --projections 3 --base-port {port}")).await;
+    assert_ne!(cluster.config().cluster, old);
+    let (keys, log) = ("--keys daybook-data/cluster.toml", "daybook-data/log1");
+    cluster.run(&format!("verify --data {log} --checkpoint old.txt {keys} --log saved")).await;
+    cluster.run(&format!("receipt verify rx.json {keys} --log {log}")).await;
+
+    cluster.start_up("").await;
+    for name in PROJECTIONS {
+        assert!(answers_at(&cluster, name, first).await == early, "{name} at {first}");
+        assert!(answers_at(&cluster, name, second).await == late, "{name} at {second}");
+    }
+    record.check(&cluster).await;
+    cluster.sql("proj2", "UPDATE rx SET drug = 'heparin'").await;
+    cluster.run("receipt --out new.json SELECT/**/drug/**/FROM/**/rx").await;
+    cluster.expect_refusal("backup --to saved", &format!("is of cluster {old}")).await;
+    cluster.run("backup --to heir").await;
+    cluster.run(&format!("receipt verify new.json {keys} --log heir")).await;
+    destroy(&mut cluster, "newer").await;
+
+    // A restored cluster's backup restores too: to an earlier position, and laid out as by `init`.
+    let layout = format!("--log 127.0.0.1:{} --projection 127.0.0.1:{port}", port + 100);
+    let restore = format!("restore --from heir --keys newer --dir daybook-data {layout}");
+    cluster.expect_refusal(&format!("{restore} --position 99999999"), "holds positions").await;
+    cluster.run(&format!("{restore} --position {first}")).await;
+    assert!(cluster.dir().join("bundles/log1.tar.gz").exists());
+    cluster.run(&format!("receipt verify rx.json {keys} --log {log}")).await;
+    ["log1", "proj1"].into_iter().for_each(|name| cluster.start(name));
+    cluster.await_whole().await;
+    assert!(answers_at(&cluster, "proj1", first).await == early);
+    assert_eq!(value(&cluster, "SELECT drug FROM rx").await, "warfarin");
+}
+
+#[tokio::test]
+async fn without_a_majority_what_is_committed_is_saved_and_the_command_says_so() {
+    let cluster = Cluster::up(3, 1).await;
+    for name in ["log1", "log2"] {
+        cluster.signal(name, Signal::KILL).await;
+    }
+    cluster.expect_refusal("backup --to saved", "may lack the latest writes").await;
+    cluster.run("verify --data saved").await;
+
+    let part = "part-00000000000000000001";
+    fs::write(cluster.scratch().join("saved").join(part), "").unwrap();
+    let named = &format!("{part} is damaged");
+    cluster.expect_refusal("verify --data saved", named).await;
+    cluster.expect_refusal("backup --to saved", named).await;
+    cluster.expect_refusal("restore --from saved --keys daybook-data --dir new", named).await;
+    cluster.expect_refusal("restore --from saved --keys nowhere --dir new", "--keys names").await;
+    cluster.expect_refusal("backup --to gs://bucket", "neither a folder nor s3").await;
+}
