@@ -16,8 +16,7 @@ replays only at the commit where it failed.
 
 ## The projection
 
-Seeds are `daybook sim` seeds on the simulator of that hour. None of these gave a wrong answer; all but
-the last cost time that the catch-up bound does not allow.
+Seeds are `daybook sim` seeds on the simulator of that hour. None of these gave a wrong answer.
 
 | Found by | What happened | Cause | Fix |
 |---|---|---|---|
@@ -25,7 +24,7 @@ the last cost time that the catch-up bound does not allow.
 | Scenario `donor-dies` | When its first donor died, a damaged projection **emptied its store and replayed from position 1**, with a good donor in reach | The wait for a donor was counted from before the copy began, so any copy longer than the wait had used it up | The wait starts again when a copy ends (63b1ee6) |
 | Scenario `slow-rebuild` | A paused projection gave up a healthy donor | Its own pause counted as the donor's silence | Time away is excused (63b1ee6) |
 | Seed 10075 | Not current in 1 s | Patience with a source doubles after each move that brings no entries, to allow for a huge entry. In an idle log that is every move. It then stayed 480 ms with a cut-off replica that plainly said it was behind, twice. | A source that speaks resets the patience (a942357) |
-| Seed 15228 | The same, with a source that answered once and was then paused | That fix covered only a source that was behind | Any message resets it (the commit after a942357 in `source.rs`) |
-| Seed 13706 | No write for over 10 s | Both projections were damaged, and each waited 10 s for the other, to save replaying 45 entries | The wait is the time that the replay would take, from 1 to 10 s |
+| Seed 15228 | The same, with a source that answered once and was then paused | That fix covered only a source that was behind | Any message resets it (b11dba6) |
+| Seed 13706 | No write for over 10 s | Both projections were damaged, and each waited 10 s for the other, to save replaying 45 entries | The wait is the time that the replay would take, from 1 to 10 s (b11dba6) |
 | Reading, then a unit test | Every `REVOKE` and `advance_horizon` would take 10 s, until a restart | A projection removed during one roll call stayed in all later ones | It is dropped once nobody waits (a942357) |
 | Reading; no seed has shown it | The durable position could fall, and the projection stop serving | A donor rolled back between its answer and its manifest would be installed although it was behind | Such a manifest is refused (63b1ee6) |

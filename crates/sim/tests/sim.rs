@@ -38,6 +38,13 @@ fn every_scenario_prints_what_its_script_says() {
 }
 
 #[test]
+fn the_script_in_the_manual_passes() {
+    let manual = include_str!("../../../docs/simulator.md");
+    let script = manual.split("```text\n").nth(1).and_then(|rest| rest.split("```").next());
+    assert_eq!(run_script(script.unwrap(), 1, false).violation, None);
+}
+
+#[test]
 fn a_script_fails_on_other_output_and_on_unknown_words() {
     let violation = |rest| run_script(&format!("cluster\n{rest}"), 1, false).violation.unwrap();
     assert!(violation("read proj1\n---\ndose=1").contains(r#"printed ["no row"]"#));
