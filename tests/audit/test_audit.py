@@ -67,7 +67,7 @@ def with_times(lines: list[str]) -> list[list[object]]:
 
 
 def test_other_programs_read_what_is_exported(cluster: Cluster, tmp_path: Path) -> None:
-    query = """SELECT g AS n, true AS b, -12345678901234567890.05::numeric(30, 2) AS d, 0.10 AS e,
+    query = """SELECT g AS n, true AS b, 0.10 AS e, (-12345678901234567890.05)::numeric(30,2) AS d,
         date '1969-12-31' AS day, timestamptz '2024-01-31 10:00:00.5+01' AS at, '=é' AS t,
         'f2de2a64-fdf0-13f1-e7e5-2c466588d688'::uuid AS u, '\\x00ff'::bytea AS y, nullif(g, 1) AS z
         FROM generate_series(1, 300000) g"""
