@@ -13,6 +13,22 @@ use daybook_value::{SqlError, Type, quote_identifier};
 /// Stands for NULL in an unquoted CSV field, as an empty field does.
 const NULL_MARK: &str = "\\N";
 
+/// Whether a row that starts so may be the sum of the others.
+fn is_totals_label(text: &str) -> bool {
+    let words = [
+        "total",
+        "totals",
+        "grand total",
+        "subtotal",
+        "sum",
+        "summe",
+        "gesamt",
+        "totale",
+        "totaal",
+    ];
+    words.iter().any(|word| word.eq_ignore_ascii_case(text.trim_end_matches(':')))
+}
+
 /// A column of a table or of a query's result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {

@@ -31,7 +31,7 @@ async fn an_export_imports_back_to_the_same_rows_and_holds_no_formula() {
           (NULL, NULL, NULL, NULL, NULL, NULL, NULL),
           (' x ', 1e30, false, '0044-03-15 BC', '12345-01-01 00:00Z', '', '{{"a": "b,\"c"}}');
         INSERT INTO a ("=t") VALUES ('=1+1'), ('''=1+1'), (' @x'), (E'\t-'), ('\N'), (E'a\r\nb'),
-          ('007'), ('''); DROP TABLE a; --'), ('''plain')"#
+          ('007'), ('''); DROP TABLE a; --'), ('''plain'), ('Total')"#
     );
     cluster.sql("proj1", &fill).await;
     cluster.run("export --table a -o a.csv").await;
@@ -96,6 +96,18 @@ async fn a_bad_file_loads_nothing_or_says_what_it_loaded_and_resumes() {
     save(&cluster, "t.csv", &good);
     assert!(cluster.run(in_parts).await.contains("after 20 from an earlier run"));
     assert_eq!(one(&cluster, summary).await, "30|465");
+}
+
+#[tokio::test]
+async fn a_large_load_reports_its_first_duplicate() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (n INTEGER PRIMARY KEY, note TEXT UNIQUE)").await;
+    save(&cluster, "t.csv", &(numbers(5000) + "7,row 4000\n4999,x\n1,y\n"));
+    cluster.expect_refusal("import --table t t.csv", "Key (n)=(7) already exists").await;
+    save(&cluster, "t.csv", &numbers(5000));
+    cluster.run("import --table t t.csv").await;
+    assert_eq!(one(&cluster, "SELECT n FROM t WHERE note = 'row 4000'").await, "4000");
+    cluster.expect_refusal("import --table t --again 2 t.csv", "Key (n)=(1) already exists").await;
 }
 
 #[tokio::test]

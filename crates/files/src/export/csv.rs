@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use daybook_value::Value;
 
 use super::{ExportError, Sink, is_number, spell};
-use crate::{Column, NULL_MARK, formula};
+use crate::{Column, NULL_MARK, formula, is_totals_label};
 
 pub struct Csv<'a, W> {
     out: W,
@@ -18,7 +18,7 @@ impl<'a, W: Write> Csv<'a, W> {
     pub fn new(mut out: W, columns: &'a [Column], guards_formulas: bool) -> io::Result<Self> {
         for (place, column) in columns.iter().enumerate() {
             out.write_all(if place > 0 { b"," } else { b"" })?;
-            field(&mut out, &column.name, guards_formulas)?;
+            field(&mut out, &column.name, guards_formulas, false)?;
         }
         out.write_all(b"\n")?;
         Ok(Self { out, columns, guards_formulas, scratch: Vec::new() })
@@ -35,7 +35,10 @@ impl<W: Write> Sink for Csv<'_, W> {
             self.out.write_all(if place > 0 { b"," } else { b"" })?;
             if !value.is_null() {
                 let text = spell(column.ty, value, &mut self.scratch);
-                field(&mut self.out, text, self.guards_formulas && !is_number(value, text))?;
+                let may_guard = self.guards_formulas && !is_number(value, text);
+                // Unquoted, these could pass for a second header or a row of totals.
+                let must_quote = text == column.name || is_totals_label(text);
+                field(&mut self.out, text, may_guard, must_quote)?;
             }
         }
         Ok(self.out.write_all(b"\n")?)
@@ -46,17 +49,13 @@ impl<W: Write> Sink for Csv<'_, W> {
     }
 }
 
-fn field(out: &mut impl Write, text: &str, may_guard: bool) -> io::Result<()> {
+fn field(out: &mut impl Write, text: &str, may_guard: bool, must_quote: bool) -> io::Result<()> {
     let is_guarded = may_guard && formula::is_risky(text);
     // Any separator is quoted, since a spreadsheet splits at its own.
     let is_special = |byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b'"' | b'\n' | b'\r');
     let is_padded = text.starts_with(' ') || text.ends_with(' ');
-    if !(is_guarded
-        || is_padded
-        || text.is_empty()
-        || text == NULL_MARK
-        || text.bytes().any(is_special))
-    {
+    let is_null_like = text.is_empty() || text == NULL_MARK;
+    if !(must_quote || is_guarded || is_padded || is_null_like || text.bytes().any(is_special)) {
         return out.write_all(text.as_bytes());
     }
     out.write_all(b"\"")?;

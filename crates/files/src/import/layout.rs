@@ -1,6 +1,7 @@
 //! Finds a file's separator and its header, from its first rows.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
@@ -149,7 +150,7 @@ impl Sample {
 
     /// Which row has the names. Rows above it are passed over only on good evidence.
     fn header(&self, table: &[Column]) -> Result<usize, ImportError> {
-        let known: Vec<_> = table.iter().map(|column| simplified(&column.name)).collect();
+        let known: HashSet<_> = table.iter().map(|column| simplified(&column.name)).collect();
         let matches =
             |row: &Record| row.filled().filter(|n| known.contains(&simplified(n))).count();
         let is_named = |row: &Record| matches(row) * 2 > row.filled().count();
@@ -159,9 +160,7 @@ impl Sample {
         let is_full =
             |row: &Record| row.filled().count() >= width.saturating_sub(1).max(width.min(2));
         let top = &self.rows[0];
-        if let Some(place) = self.rows.iter().position(|row| is_named(row) && is_full(row))
-            && !is_named(top)
-        {
+        if let Some(place) = self.rows.iter().position(|row| is_named(row) && is_full(row)) {
             return Ok(place);
         }
         if is_named(top) {

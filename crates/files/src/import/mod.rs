@@ -83,6 +83,8 @@ pub async fn import(
         let plan = Plan::make(file, options, &table, Arc::clone(&watcher))?;
         if table.is_empty() {
             watcher(Event::Note(plan.create_statement()));
+        } else if plan.converter.source.options.create {
+            watcher(Event::Note("the table exists, and keeps its own types and key".into()));
         }
         if is_dry_run {
             loaded.rows = plan.checked.rows;

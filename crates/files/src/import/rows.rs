@@ -5,12 +5,9 @@ use std::fs::File;
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::layout::Layout;
 use super::options::Options;
-use super::records::{Record, Records};
+use super::records::{Field, Record, Records};
 use super::{Event, Stage, Watcher};
-use crate::{NULL_MARK, formula};
-
-const TOTALS: [&str; 9] =
-    ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"];
+use crate::{NULL_MARK, formula, is_totals_label};
 
 /// A file, and how to read it.
 pub struct Source {
@@ -44,13 +41,12 @@ impl Source {
             if !records.next(&mut record)? {
                 break;
             }
-            let has_empty_text = !layout.quotes_everything && record.fields().any(|f| f.is_quoted);
-            if record.extent() == 0 && !has_empty_text {
+            if record.extent() == 0 && !record.fields().any(|field| self.is_literal(field)) {
                 blanks += 1;
                 continue;
             }
             self.check_shape(&record)?;
-            totals = totals_label(&record).map(|label| (label.to_owned(), record.line));
+            totals = self.totals_label(&record).map(|label| (label.to_owned(), record.line));
             visit(&Row { source: self, record: &record }, records.offset)?;
             if let Some(stage) = stage.filter(|_| told < records.offset) {
                 told = records.offset;
@@ -79,10 +75,23 @@ impl Source {
             let (found, expected) = (record.width(), names.len());
             return Err(LineProblem::Width { start, found, expected }.at(line));
         }
-        if names.len() > 1 && record.fields().zip(names).all(|(field, name)| field.text == name) {
+        let is_name =
+            |(field, name): (Field<'_>, &String)| field.text == name && !self.is_literal(field);
+        if names.len() > 1 && record.fields().zip(names).all(is_name) {
             return Err(LineProblem::SecondHeader(line).at(line));
         }
         Ok(())
+    }
+
+    /// Whether its quotes say that it is data, to be taken as written.
+    fn is_literal(&self, field: Field<'_>) -> bool {
+        field.is_quoted && !self.layout.quotes_everything
+    }
+
+    fn totals_label<'a>(&self, record: &'a Record) -> Option<&'a str> {
+        let label = record.fields().find(|field| !field.text.is_empty())?;
+        (record.width() > 1 && !self.is_literal(label) && is_totals_label(label.text))
+            .then_some(label.text)
     }
 
     pub fn note(&self, text: String) {
@@ -101,20 +110,11 @@ impl Source {
     }
 }
 
-fn totals_label(record: &Record) -> Option<&str> {
-    let label = record.filled().next().filter(|_| record.width() > 1)?;
-    TOTALS
-        .iter()
-        .any(|word| word.eq_ignore_ascii_case(label.trim_end_matches(':')))
-        .then_some(label)
-}
-
 impl Row<'_> {
     /// A field's text, or `None` for NULL.
     pub fn text(&self, place: usize) -> Option<&str> {
-        let (field, Source { options, layout, .. }) = (self.record.field(place), self.source);
-        let is_literal = field.is_quoted && !layout.quotes_everything;
-        let is_null = (field.text.is_empty() && !is_literal)
+        let (field, options) = (self.record.field(place), &self.source.options);
+        let is_null = (field.text.is_empty() && !self.source.is_literal(field))
             || (field.text == NULL_MARK && !field.is_quoted)
             || options.nulls.iter().any(|null| null == field.text);
         let may_be_guarded = field.is_quoted && !options.keep_apostrophes;
