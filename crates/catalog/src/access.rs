@@ -48,9 +48,37 @@ impl Role {
         }
     }
 
+    pub fn read_log_mode(&self) -> ReadLogMode {
+        let named = self.settings.get(ReadLogMode::SETTING);
+        named.and_then(|name| ReadLogMode::parse(name).ok()).unwrap_or_default()
+    }
+
     /// What to check a login against, or `None` if the role cannot log in.
     pub fn verifier(&self, key: &ClusterKey) -> Option<Verifier> {
         key.open(&self.name, self.sealed_verifier.as_deref().filter(|_| self.login)?)
+    }
+}
+
+/// How a role's reads are recorded, from the weakest way to the strongest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReadLogMode {
+    Off,
+    /// Soon after the answer.
+    #[default]
+    Batched,
+    /// Before the answer.
+    Strict,
+}
+
+impl ReadLogMode {
+    pub const SETTING: &str = "daybook.read_log";
+
+    pub fn parse(name: &str) -> Result<Self, SqlError> {
+        let modes = [("off", Self::Off), ("batched", Self::Batched), ("strict", Self::Strict)];
+        let found = modes.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
+        found.map(|(_, mode)| mode).ok_or_else(|| {
+            SqlError::invalid_parameter(format!("{} must be batched, strict or off", Self::SETTING))
+        })
     }
 }
 

@@ -16,7 +16,7 @@ pub mod spaces;
 mod table;
 mod view;
 
-pub use access::{Access, Privileges, Role, RoleId};
+pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};
 pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
 pub use genesis::genesis;

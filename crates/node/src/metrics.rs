@@ -144,5 +144,6 @@ fn clients(page: &mut Page, stats: daybook_session::Stats) {
     page.add("sql_reads_total", stats.reads, "Reads answered.");
     page.add("sql_commits_total", stats.commits, "Transactions committed.");
     page.add("sql_reruns_total", stats.reruns, "Times that a transaction was run again.");
+    page.add("read_log_waiting_bytes", stats.read_log_bytes, "Records of reads that have not committed.");
     page.add("sql_errors_total", stats.errors, "Errors sent to clients.");
 }

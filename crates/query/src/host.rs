@@ -12,8 +12,25 @@ pub struct VirtualTable {
     pub id: u32,
     pub parameters: Vec<Type>,
     pub columns: Vec<(String, Type)>,
-    /// An integer column that never falls from row to row. The host is told its bounds.
+    /// An integer column that never falls from row to row.
     pub ordered_by: Option<usize>,
+}
+
+/// What a statement's conditions allow in a virtual table's `bigint` and `timestamptz` columns.
+/// Times are in microseconds since 1970.
+#[derive(Clone, Debug, Default)]
+pub struct Bounds(pub(crate) Vec<(usize, RangeInclusive<i64>)>);
+
+impl Bounds {
+    /// The only range that NULL may be in.
+    pub const ALL: RangeInclusive<i64> = i64::MIN..=i64::MAX;
+
+    pub fn of(&self, column: usize) -> RangeInclusive<i64> {
+        let ranges = self.0.iter().filter(|(bounded, _)| *bounded == column);
+        ranges.fold(Self::ALL, |all, (_, one)| {
+            *all.start().max(one.start())..=*all.end().min(one.end())
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,13 +64,13 @@ pub trait Host: Sync {
     /// NULL arguments are passed too.
     fn call(&self, id: u32, args: &[Value]) -> Result<Value>;
 
-    /// Gives a table's rows to `emit`, in a fixed order, until it returns false. Rows whose
-    /// `ordered_by` column is outside `bounds` may be left out.
+    /// Gives a table's rows to `emit`, in a fixed order, until it returns false. Rows that
+    /// are outside `bounds` may be left out.
     fn rows(
         &self,
         id: u32,
         args: &[Value],
-        bounds: RangeInclusive<i64>,
+        bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()>;
 }
@@ -80,7 +97,7 @@ impl Host for NoExtensions {
         &self,
         _: u32,
         _: &[Value],
-        _: RangeInclusive<i64>,
+        _: &Bounds,
         _: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
         Err(SqlError::unsupported("reading a system table here"))

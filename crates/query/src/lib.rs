@@ -31,7 +31,7 @@ mod tree;
 pub use bind::{Binder, Bound, RelationUse, Typed, type_from};
 pub use env::{Context, Env};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
-pub use host::{Extensions, Host, HostFunction, NoExtensions, VirtualTable};
+pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{
     Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query, parse_tokens,

@@ -27,6 +27,8 @@ pub(crate) struct Caller {
     pub name: String,
     /// `None` within the process.
     pub peer: Option<SocketAddr>,
+    /// The peer's host as text, or empty.
+    pub address: String,
     pub key: CancelKey,
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
@@ -95,6 +97,7 @@ impl Engine {
                     role,
                     name: name.to_owned(),
                     peer,
+                    address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),

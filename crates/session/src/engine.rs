@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::caller::Callers;
 use crate::plans::Sources;
+use crate::read_log::ReadLog;
 use crate::settings::Settings;
 use crate::witness::Witness;
 use crate::{CancelKey, Stats};
@@ -33,6 +34,10 @@ pub struct Options {
     pub request_id_lifetime: Duration,
     /// Signs receipts. Without it they are refused.
     pub receipt_key: Option<NoteKey>,
+    /// What the read log calls this projection.
+    pub name: String,
+    /// Reads wait once this much of the read log has not committed.
+    pub read_log_bytes: usize,
 }
 
 impl Default for Options {
@@ -44,6 +49,8 @@ impl Default for Options {
             max_idle_in_transaction: Duration::from_secs(3600),
             request_id_lifetime: Duration::from_secs(30 * 86_400),
             receipt_key: None,
+            name: String::new(),
+            read_log_bytes: 64 << 20,
         }
     }
 }
@@ -65,6 +72,7 @@ pub(crate) struct Shared {
     pub callers: Callers,
     pub long_statements: Arc<Semaphore>,
     pub witness: Witness,
+    pub read_log: ReadLog,
 }
 
 impl Engine {
@@ -76,13 +84,14 @@ impl Engine {
         default_settings.fix("max_connections", &options.max_connections.to_string());
         Self(Arc::new(Shared {
             writer: Writer::new(projection.clone(), key.clone())
-                .with_settings(|name, value| Settings::default().set(name, value)),
+                .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
             catalogs: CatalogCache::default(),
             sources: Sources::default(),
             callers: Callers::default(),
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
             witness: Witness::default(),
+            read_log: ReadLog::new(options.read_log_bytes),
             projection,
             options,
             key,
@@ -98,7 +107,13 @@ impl Engine {
     pub fn stats(&self) -> Stats {
         let long_statements =
             self.0.options.max_long_statements - self.0.long_statements.available_permits();
-        self.0.witness.stats(self.0.callers.count(), long_statements)
+        self.0.witness.stats(self.0.callers.count(), long_statements, &self.0.read_log)
+    }
+
+    /// Returns once the read log has committed all that it has been given. It needs
+    /// [`Engine::housekeep`] to be running, and waits for as long as the log is away.
+    pub async fn flush_read_log(&self) {
+        self.0.read_log.flush().await;
     }
 }
 

@@ -1,6 +1,7 @@
-//! What a projection does unasked: moving the retention horizon, and deleting old request ids.
+//! What a projection does unasked: committing its read log, moving the retention horizon, and
+//! deleting old request ids.
 //!
-//! Every projection does both. The work is in ordinary transactions, so two at once is harmless.
+//! Every projection does each. The work is in ordinary transactions, so two at once is harmless.
 
 use std::time::Duration;
 
@@ -43,7 +44,8 @@ impl Engine {
                 }
             }
         };
-        tokio::join!(retention, sweeps);
+        let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.options.name);
+        tokio::join!(read_log, retention, sweeps);
     }
 
     /// Deletes the records of request ids that have expired, and counts them.

@@ -17,7 +17,6 @@ use crate::engine::Shared;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
 use crate::system::{System, SystemNames};
-use crate::witness::Event;
 use crate::{Call, Layout};
 
 /// A call, with all else that its result may depend on besides the data.
@@ -89,7 +88,7 @@ impl Job {
 
     /// The call's arguments, in the types that this plan wants.
     pub fn arguments(&self, planned: &Planned, context: &Context) -> Result<Cow<'_, [Value]>> {
-        let (given, values) = (self.call.statement.parameters(), &self.call.arguments);
+        let (given, values) = (self.call.statement.parameters(), &self.call.arguments[..]);
         if given == planned.parameters {
             return Ok(values.into());
         }
@@ -130,21 +129,27 @@ impl Job {
         pace: Pace,
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
-        if pace == Pace::Brief && (!plan.query.is_direct() || plan.explain.is_some()) {
+        let is_long = || !plan.query.is_direct() || plan.explain.is_some();
+        if pace == Pace::Brief && (is_long() || self.caller.must_wait_to_read(sight.today)) {
             return Ok(false);
         }
         check_role(&self.caller, sight.today)?;
         plan.bound.check(sight.today, self.caller.role)?;
         self.within(sight.snapshot, sight.today, |context| {
             let arguments = &self.arguments(planned, context.settings)?;
-            let (sql, relations, at) =
-                (&source.sql, &plan.bound.relations, sight.reader.position());
-            self.caller.witness(Event::Read { sql, arguments, relations, at });
             let env = Env::new(sight.reader, arguments, context);
-            match (plan.explain, pace) {
-                (None, Pace::Brief) => Ok(plan.query.try_direct(&env, sink)?.is_some()),
-                (None, Pace::Patient) => plan.query.execute(&env, sink).map(|_| true),
-                (Some(explain), _) => {
+            let (asked, at) = (self.call.asking(source), (sight.reader.position(), sight.today));
+            if pace == Pace::Brief {
+                // One that turns out to be long is recorded when it runs again.
+                let Some(result) = plan.query.try_direct(&env, sink).transpose() else {
+                    return Ok(false);
+                };
+                return self.witness_read(asked, at, false).and(result).map(|_| true);
+            }
+            self.witness_read(asked, at, true)?;
+            match plan.explain {
+                None => plan.query.execute(&env, sink).map(|_| true),
+                Some(explain) => {
                     let lines = plan.query.explain(&env, explain == Explain::Analyze)?;
                     lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
                 }

@@ -8,7 +8,7 @@
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
 //! - `system` has the `daybook` schema's tables, and the functions that ask about the session.
-//! - `witness` is passed by every login, read and refusal.
+//! - `witness` is passed by every login, read and refusal, and `read_log` commits their records.
 //!
 //! `docs/transactions.md` says what clients see.
 
@@ -21,6 +21,7 @@ mod job;
 mod login;
 mod outcome;
 mod plans;
+mod read_log;
 mod request;
 mod session;
 mod settings;

@@ -10,6 +10,7 @@ use ring::hmac;
 
 use crate::caller::Seat;
 use crate::engine::Shared;
+use crate::read_log::Room;
 use crate::witness::Event;
 use crate::{Engine, Session};
 
@@ -29,6 +30,12 @@ impl Engine {
     pub async fn begin_login(&self, role: &str, peer: Option<SocketAddr>) -> Result<Login> {
         let shared = &*self.0;
         check_serving(shared)?;
+        let room = tokio::time::timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for(Room::Usual));
+        room.await.map_err(|_| {
+            let message = "this projection cannot record a login: its read log is full";
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Use another projection.")
+        })?;
         _ = shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT).await;
         let found = shared.local_catalog()?.role_named(role).filter(|role| role.login).cloned();
         let decoy = decoy(shared, role);
@@ -63,7 +70,7 @@ impl Login {
         settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
         for (name, value) in &role.settings {
             // Refusing would lock the role out, with no way to mend the setting itself.
-            if let Err(error) = settings.set(name, value) {
+            if let Err(error) = settings.set_for_role(name, value) {
                 tracing::warn!(role = role.name, %error, "a role's setting does not apply");
             }
         }

@@ -27,6 +27,8 @@ pub struct Source {
     pub parsed: Parsed,
     pub is_write: bool,
     pub is_shared: bool,
+    /// A write that may take values from other rows than its target's.
+    pub copies_rows: bool,
     declared: Vec<Option<Type>>,
     /// Oldest first.
     plans: RwLock<Vec<Arc<Planned>>>,
@@ -123,6 +125,7 @@ impl Source {
             parsed,
             is_write,
             is_shared,
+            copies_rows: is_write && is_shared && syntax::draws_on_tables(sql),
             declared,
             plans: RwLock::default(),
         })

@@ -8,6 +8,7 @@ use crate::Column;
 use crate::copy::CopyFrom;
 use crate::plans::Source;
 use crate::syntax::Command;
+use crate::witness::Asked;
 
 /// Cloning shares it.
 #[derive(Clone)]
@@ -66,7 +67,7 @@ impl Statement {
 #[derive(Clone)]
 pub struct Call {
     pub(crate) statement: Statement,
-    pub(crate) arguments: Vec<Value>,
+    pub(crate) arguments: Arc<[Value]>,
     /// Whether the client will read the result by its own description.
     pub(crate) accepts_any_columns: bool,
 }
@@ -75,7 +76,7 @@ impl Call {
     /// `arguments` must have the types of [`Statement::parameters`].
     pub fn new(statement: Statement, arguments: Vec<Value>) -> Self {
         assert_eq!(arguments.len(), statement.parameters().len(), "wrong number of arguments");
-        Self { statement, arguments, accepts_any_columns: false }
+        Self { statement, arguments: arguments.into(), accepts_any_columns: false }
     }
 
     pub(crate) fn described(statement: Statement, arguments: Vec<Value>) -> Self {
@@ -93,6 +94,10 @@ impl Call {
 
     pub(crate) fn action(&self) -> &Action {
         &self.statement.0.action
+    }
+
+    pub(crate) fn asking<'a>(&'a self, source: &'a Source) -> Asked<'a> {
+        Asked { sql: &source.sql, types: self.statement.parameters(), arguments: &self.arguments }
     }
 
     pub(crate) fn is_write(&self) -> bool {

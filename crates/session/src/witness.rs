@@ -1,30 +1,51 @@
-//! The one place that every login, read, commit and refusal passes.
+//! The one place that every login, read, commit and refusal passes, to be counted and recorded.
+//!
+//! A read whose record needs a wait, for room or for its commit, runs on a thread of its own and
+//! waits there before it starts. So no answer can leave ahead of its record, by any route.
 
+use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_format::Position;
-use daybook_query::RelationUse;
-use daybook_value::{SqlError, Value};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use crate::caller::Caller;
+use crate::errors::is_transient;
+use crate::job::Job;
+use crate::read_log::{Kind, ReadLog, Record, Room, put_parameter};
+use crate::statement::Action;
+use crate::{Call, syntax};
 
-pub(crate) enum Event<'a> {
+/// A read with a longer statement and parameters is refused, since it cannot be recorded whole.
+const MAX_READ_BYTES: usize = 32 << 20;
+/// Of a refused statement, and of its parameters, no more than this is kept.
+const MAX_REFUSED_BYTES: usize = 16 << 10;
+
+pub(crate) enum Event {
     Login,
     FailedLogin,
-    /// A query is about to run. In a transaction that runs again, it passes again.
-    Read {
-        sql: &'a str,
-        arguments: &'a [Value],
-        relations: &'a [RelationUse],
-        at: Position,
-    },
-    Commit {
-        at: Position,
-    },
+    Commit { at: Position },
     RunAgain,
-    /// The client is about to be given this error.
-    Refusal(&'a SqlError),
+}
+
+/// A statement and its arguments.
+#[derive(Clone, Copy)]
+pub(crate) struct Asked<'a> {
+    pub sql: &'a str,
+    pub types: &'a [Type],
+    pub arguments: &'a [Value],
+}
+
+/// What an error is about.
+pub(crate) enum Refused {
+    Call(Call),
+    /// Text that never became a call.
+    Text(String),
 }
 
 /// Figures for metrics. Counts run from when the process started.
@@ -40,6 +61,8 @@ pub struct Stats {
     /// Times that a transaction's statements were run again.
     pub reruns: u64,
     pub errors: u64,
+    /// Records of reads that have not committed yet.
+    pub read_log_bytes: u64,
 }
 
 #[derive(Default)]
@@ -53,7 +76,7 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
-    pub fn stats(&self, connections: usize, long_statements: usize) -> Stats {
+    pub fn stats(&self, connections: usize, long_statements: usize, read_log: &ReadLog) -> Stats {
         Stats {
             connections: connections as u64,
             long_statements: long_statements as u64,
@@ -63,38 +86,185 @@ impl Witness {
             commits: self.commits.load(Relaxed),
             reruns: self.reruns.load(Relaxed),
             errors: self.errors.load(Relaxed),
+            read_log_bytes: read_log.waiting_bytes() as u64,
         }
     }
 }
 
+impl Asked<'_> {
+    fn parameters(&self, context: &Context) -> Vec<u8> {
+        let (mut packed, mut text) = (Vec::with_capacity(64), Vec::with_capacity(32));
+        for (&ty, value) in self.types.iter().zip(self.arguments) {
+            text.clear();
+            text::write(&mut text, ty, value, context);
+            put_parameter(&mut packed, (!value.is_null()).then_some(&text));
+        }
+        packed
+    }
+}
+
+impl Refused {
+    pub fn text(sql: &str) -> Self {
+        Self::Text(fit_to_record(sql).into_owned())
+    }
+
+    fn statement_and_parameters(&self, context: &Context) -> (Cow<'_, str>, Vec<u8>) {
+        let call = match self {
+            Self::Call(call) => call,
+            Self::Text(sql) => return (sql.into(), Vec::new()),
+        };
+        match call.action() {
+            Action::Planned(source) => {
+                let parameters = source.is_shared.then(|| call.asking(source).parameters(context));
+                let parameters = parameters.filter(|packed| packed.len() <= MAX_REFUSED_BYTES);
+                (fit_to_record(&source.sql), parameters.unwrap_or_default())
+            }
+            Action::Load { copy, .. } => {
+                (format!("COPY {} FROM STDIN", copy.table.join(".")).into(), Vec::new())
+            }
+            Action::Command(_) => Default::default(),
+        }
+    }
+}
+
+fn fit_to_record(sql: &str) -> Cow<'_, str> {
+    syntax::without_secrets(&sql[..sql.floor_char_boundary(MAX_REFUSED_BYTES)])
+}
+
+/// Statements and messages can hold a patient's data, so the process's log gets neither.
 impl Caller {
-    /// Statements and messages can hold a patient's data, so the process's log gets neither.
-    pub fn witness(&self, event: Event<'_>) {
-        let (counts, role, peer) = (&self.engine.0.witness, &self.name, self.peer);
+    pub fn witness(&self, event: Event) {
+        let (counts, role, peer) = (&self.engine.0.witness, self.known_name(), self.peer);
         let count = match event {
             Event::Login => {
                 tracing::debug!(role, ?peer, "login");
+                self.read_log().add(&self.record(Kind::Login));
                 &counts.logins
             }
             Event::FailedLogin => {
                 tracing::warn!(role, ?peer, "failed login");
+                let sqlstate = SqlState::INVALID_PASSWORD.as_str();
+                self.read_log().add(&Record { sqlstate, ..self.record(Kind::FailedLogin) });
                 &counts.failed_logins
-            }
-            Event::Read { sql, arguments, relations, at } => {
-                let (sql_bytes, arguments) = (sql.len(), arguments.len());
-                tracing::trace!(role, %at, ?relations, sql_bytes, arguments, "read");
-                &counts.reads
             }
             Event::Commit { at } => {
                 tracing::trace!(role, %at, "commit");
                 &counts.commits
             }
             Event::RunAgain => &counts.reruns,
-            Event::Refusal(error) => {
-                tracing::debug!(role, code = %error.code, "refusal");
-                &counts.errors
-            }
         };
         count.fetch_add(1, Relaxed);
     }
+
+    /// Returns the error that the client may be given.
+    pub async fn witness_refusal(
+        &self,
+        error: SqlError,
+        refused: Option<Refused>,
+        (context, wait_limit): (Context, Duration),
+    ) -> SqlError {
+        tracing::debug!(role = self.name, code = %error.code, "refusal");
+        self.engine.0.witness.errors.fetch_add(1, Relaxed);
+        self.read_log().wait_for(Room::Reserve).await;
+        let (statement, parameters) =
+            refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
+        let ticket = self.read_log().add(&Record {
+            statement: &statement,
+            parameters: &parameters,
+            sqlstate: error.code.as_str(),
+            ..self.record(Kind::Refusal)
+        });
+        // Any other error may quote a row, so it is an answer too.
+        let is_strict = |today: &Catalog| self.read_log_mode(today) == ReadLogMode::Strict;
+        if is_transient(&error) || !self.engine.0.local_catalog().is_ok_and(|c| is_strict(&c)) {
+            return error;
+        }
+        let committed = timeout(wait_limit, self.read_log().wait_for_commit(ticket)).await;
+        committed.map_or_else(|_| not_recorded(wait_limit), |()| error)
+    }
+
+    /// Whether [`Job::witness_read`] would have to block.
+    pub fn must_wait_to_read(&self, today: &Catalog) -> bool {
+        match self.read_log_mode(today) {
+            ReadLogMode::Off => false,
+            ReadLogMode::Batched => !self.read_log().has(Room::Usual),
+            ReadLogMode::Strict => true,
+        }
+    }
+
+    fn read_log_mode(&self, today: &Catalog) -> ReadLogMode {
+        today.role(self.role).map(Role::read_log_mode).unwrap_or_default()
+    }
+
+    fn read_log(&self) -> &ReadLog {
+        &self.engine.0.read_log
+    }
+
+    /// A name that is no role's may be a password, typed in the wrong place.
+    fn known_name(&self) -> &str {
+        if self.role == RoleId::PUBLIC { "" } else { &self.name }
+    }
+
+    fn record(&self, kind: Kind) -> Record<'_> {
+        Record {
+            kind,
+            role: self.known_name(),
+            address: &self.address,
+            session: self.key.session,
+            statement: "",
+            parameters: &[],
+            position: None,
+            sqlstate: "",
+        }
+    }
+}
+
+impl Job {
+    /// Records a read. Unless `may_block`, the caller has just seen that no wait is needed.
+    pub fn witness_read(
+        &self,
+        asked: Asked<'_>,
+        (at, today): (Position, &Catalog),
+        may_block: bool,
+    ) -> Result<()> {
+        let (caller, read_log) = (&*self.caller, self.caller.read_log());
+        self.shared().witness.reads.fetch_add(1, Relaxed);
+        let mode = caller.read_log_mode(today);
+        if mode == ReadLogMode::Off {
+            return Ok(());
+        }
+        let parameters = &asked.parameters(&self.context());
+        if asked.sql.len() + parameters.len() > MAX_READ_BYTES {
+            let limit = MAX_READ_BYTES >> 20;
+            return Err(SqlError::limit(format!(
+                "a query and its parameters may take {limit} MiB"
+            )));
+        }
+        let record = Record {
+            statement: asked.sql,
+            parameters,
+            position: Some(at),
+            ..caller.record(Kind::Read)
+        };
+        if !may_block || !caller.must_wait_to_read(today) {
+            read_log.add(&record);
+            return Ok(());
+        }
+        let recorded = async {
+            read_log.wait_for(Room::Usual).await;
+            let ticket = read_log.add(&record);
+            if mode == ReadLogMode::Strict {
+                read_log.wait_for_commit(ticket).await;
+            }
+        };
+        let limit = self.settings.wait_limit;
+        Handle::current().block_on(caller.unless_canceled(async {
+            timeout(limit, recorded).await.map_err(|_| not_recorded(limit))
+        }))
+    }
+}
+
+fn not_recorded(limit: Duration) -> SqlError {
+    let message = format!("waited {limit:?} for the log to take the record of this statement");
+    SqlError::new(SqlState::WAIT_LIMIT, message).with_hint("Retry, or use another projection.")
 }

@@ -83,7 +83,11 @@ impl ProjectionHandle {
         let signing = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
         let receipt_key =
             Some(NoteKey::new(Name::of_projection(membership.cluster(), id), signing));
-        let options = daybook_session::Options { receipt_key, ..session_options(settings) };
+        let options = daybook_session::Options {
+            receipt_key,
+            name: membership.me().to_string(),
+            ..session_options(settings)
+        };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
         let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
         tokio::spawn(engine.clone().housekeep());
@@ -135,6 +139,10 @@ impl ProjectionHandle {
     pub async fn drain(&self) {
         if timeout(DRAIN_LIMIT, self.server.drain()).await.is_err() {
             tracing::warn!("some clients were still busy");
+        }
+        if timeout(DRAIN_LIMIT, self.engine.flush_read_log()).await.is_err() {
+            let bytes = self.engine.stats().read_log_bytes;
+            tracing::error!(bytes, "the log is away, so the last records of reads are lost");
         }
     }
 }

@@ -9,7 +9,7 @@ use super::{Flow, Halt, Out, Row, Stream, open, project};
 use crate::expr::all_true;
 use crate::plan::Planned;
 use crate::tree::{Generator, Source};
-use crate::{Comparison, Env, Expr, Slot};
+use crate::{Bounds, Comparison, Env, Expr, Slot};
 
 #[inline]
 fn fill(slots: &[Slot], values: &[Value], row: &mut Row) {
@@ -157,7 +157,7 @@ pub(super) fn recurse(
 
 pub(super) fn generate(
     generator: &Generator,
-    bounds: &[(Comparison, Expr)],
+    bounds: &[(usize, Comparison, Expr)],
     row: &mut Row,
     env: &Env,
     out: &mut Out,
@@ -188,7 +188,7 @@ pub(super) fn generate(
             let (args, bounds) =
                 (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
             let mut flow = Ok(());
-            env.context.host.rows(table.id, &args, bounds, &mut |values| {
+            env.context.host.rows(table.id, &args, &bounds, &mut |values| {
                 flow = give(values, row);
                 Ok(flow.is_ok())
             })?;
@@ -225,22 +225,24 @@ fn side_by_side(
     }
 }
 
-fn integer_bounds(
-    bounds: &[(Comparison, Expr)],
-    row: &Row,
-    env: &Env,
-) -> Result<RangeInclusive<i64>> {
-    let (mut low, mut high) = (i64::MIN, i64::MAX);
-    for (op, value) in bounds {
-        let Some(value) = value.eval(row, env)?.as_int() else {
-            return Ok(RangeInclusive::new(1, 0));
+fn integer_bounds(bounds: &[(usize, Comparison, Expr)], row: &Row, env: &Env) -> Result<Bounds> {
+    let range = |op: Comparison, value: Value| {
+        let value = match value {
+            Value::Int(value) => value,
+            Value::TimestampTz(time) => daybook_format::Timestamp::from(time).0,
+            Value::Null => return RangeInclusive::new(1, 0),
+            _ => return Bounds::ALL,
         };
+        let (mut low, mut high) = (i64::MIN, i64::MAX);
         if !op.holds(std::cmp::Ordering::Less) {
-            low = low.max(value.saturating_add(i64::from(*op == Comparison::Gt)));
+            low = value.saturating_add(i64::from(op == Comparison::Gt));
         }
         if !op.holds(std::cmp::Ordering::Greater) {
-            high = high.min(value.saturating_sub(i64::from(*op == Comparison::Lt)));
+            high = value.saturating_sub(i64::from(op == Comparison::Lt));
         }
-    }
-    Ok(low..=high)
+        low..=high
+    };
+    let each =
+        bounds.iter().map(|(column, op, value)| Ok((*column, range(*op, value.eval(row, env)?))));
+    each.collect::<Result<_>>().map(Bounds)
 }

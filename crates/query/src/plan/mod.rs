@@ -10,7 +10,7 @@ mod scan;
 mod step;
 mod unnest;
 
-use daybook_value::{Result, Value};
+use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail};
@@ -123,12 +123,17 @@ impl<'a> Planner<'a> {
         let rows = match (&generator.source, generator.args.as_slice()) {
             (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
             (Source::Virtual { table, .. }, _) => {
-                if let Some(slot) = table.ordered_by.map(|column| generator.slots[column]) {
-                    let own = generator.slots.iter().copied().collect();
+                order.extend(table.ordered_by.map(|column| generator.slots[column]));
+                let own = generator.slots.iter().copied().collect();
+                for (column, (&slot, (_, ty))) in
+                    generator.slots.iter().zip(&table.columns).enumerate()
+                {
+                    if ![Type::Int8, Type::TIMESTAMPTZ].contains(ty) {
+                        continue;
+                    }
                     let found =
                         filter.iter().filter_map(|condition| path::bound_on(slot, condition, &own));
-                    bounds.extend(found.map(|(op, value)| (op, value.clone())));
-                    order.push(slot);
+                    bounds.extend(found.map(|(op, value)| (column, op, value.clone())));
                 }
                 1000.0
             }

@@ -51,10 +51,10 @@ pub(crate) struct Planned {
 pub(crate) enum Op {
     OneRow,
     Scan(Box<ScanPlan>),
-    /// `bounds` are on a virtual table's ordered column.
+    /// `bounds` are on a virtual table's columns, by their places.
     Generate {
         generator: Generator,
-        bounds: Vec<(Comparison, Expr)>,
+        bounds: Vec<(usize, Comparison, Expr)>,
     },
     Filter {
         input: Box<Step>,

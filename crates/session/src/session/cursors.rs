@@ -78,7 +78,7 @@ impl Session {
                 let action = Action::Planned(self.shared().sources.get(sql, types)?);
                 Call::described(
                     Statement::new(action, types.to_vec(), Ok(None)),
-                    outer.arguments.clone(),
+                    outer.arguments.to_vec(),
                 )
             }
         };

@@ -23,11 +23,12 @@ use foldhash::HashMap;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
 use crate::engine::{Shared, wall_clock};
+use crate::errors::is_transient;
 use crate::job::Job;
 use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
 use crate::transaction::{Added, Order, Work};
-use crate::witness::Event;
+use crate::witness::Refused;
 use crate::{Call, CancelKey, Outcome, Reply, RowStream, Statement};
 
 /// What the client has asked for after a call.
@@ -57,6 +58,8 @@ pub struct Session {
     began: Option<Timestamp>,
     /// The `40003` of a commit that the client's pipeline is about to ask for a second time.
     doubt: Option<SqlError>,
+    /// What the next error is about, unless that is a statement whose result is held.
+    at_fault: Option<Refused>,
     released: Vec<Outcome>,
     scopes: Scopes,
     /// What RESET returns to.
@@ -80,6 +83,7 @@ impl Session {
             work: None,
             began: None,
             doubt: None,
+            at_fault: None,
             released: Vec::new(),
             baseline: scopes.baseline(),
             scopes,
@@ -135,6 +139,7 @@ impl Session {
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.forget_cancel();
+        self.at_fault = None;
         match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await,
             _ => self.run(call, then).await,
@@ -153,6 +158,14 @@ impl Session {
 
     /// Runs a statement that reads or writes.
     async fn run(&mut self, call: Call, then: Then) -> Result<Reply> {
+        let reply = self.dispatch(call.clone(), then).await;
+        if matches!(reply, Err(_) | Ok(Reply::Streaming(_))) {
+            self.at_fault = Some(Refused::Call(call));
+        }
+        reply
+    }
+
+    async fn dispatch(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.resume()?;
         let point = self.read_point(&call)?;
         let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
@@ -209,6 +222,7 @@ impl Session {
 
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
+        self.at_fault = None;
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
             (TransactionStatus::Idle, None) => self.end(Scopes::commit),
@@ -242,9 +256,14 @@ impl Session {
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
         let mut is_in_block = self.status != TransactionStatus::Idle;
+        let (mut refused, terms) =
+            (self.at_fault.take(), (self.context(), self.settings().wait_limit));
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             (error, is_in_block) = (aborted.error, aborted.was_in_block.unwrap_or(is_in_block));
+            if refused.is_none() || !is_transient(&error) {
+                refused = aborted.call.map(Refused::Call).or(refused);
+            }
             self.take_position();
         }
         if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN || !is_in_block {
@@ -256,8 +275,7 @@ impl Session {
                 self.doubt = Some(error.clone());
             }
         }
-        self.caller().witness(Event::Refusal(&error));
-        error
+        Box::pin(self.caller().witness_refusal(error, refused, terms)).await
     }
 
     async fn commit(&mut self) -> Result<()> {

@@ -12,6 +12,7 @@ use crate::job::Long;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
 use crate::statement::Action;
 use crate::syntax::{self, Command, Operand, SettingUse};
+use crate::witness::Refused;
 use crate::{Call, Column, Statement};
 
 const MAX_PREPARED_STATEMENTS: usize = 10_000;
@@ -38,6 +39,16 @@ impl Session {
         freshness: Freshness,
     ) -> Result<Statement> {
         self.forget_cancel();
+        let statement = self.statement_of(sql, declared, freshness).await;
+        statement.inspect_err(|_| self.at_fault = Some(Refused::text(sql)))
+    }
+
+    async fn statement_of(
+        &mut self,
+        sql: &str,
+        declared: &[Type],
+        freshness: Freshness,
+    ) -> Result<Statement> {
         let mut statements = syntax::split(sql);
         let (sql, None) = (statements.next().unwrap_or(""), statements.next()) else {
             return Err(SqlError::syntax(
@@ -154,6 +165,7 @@ impl Session {
             syntax::split(script).map(|sql| unprepared(shared, sql)).collect()
         })
         .await
+        .inspect_err(|_| self.at_fault = Some(Refused::text(script)))
     }
 
     /// The columns that a call would give now.

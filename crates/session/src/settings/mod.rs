@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use daybook_catalog::ReadLogMode;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -104,6 +105,14 @@ impl Settings {
         let Some((place, known)) = find(name) else { return self.set_custom(name, value) };
         self.texts[place] = known.apply(self, value)?;
         Ok(())
+    }
+
+    /// As [`Settings::set`], with the setting that only `ALTER ROLE` may give.
+    pub fn set_for_role(&mut self, name: &str, value: &str) -> Result<()> {
+        if name != ReadLogMode::SETTING {
+            return self.set(name, value);
+        }
+        ReadLogMode::parse(value).map(|_| self.fix(name, &value.to_ascii_lowercase()))
     }
 
     /// Gives a setting the value that it has in `initial`.

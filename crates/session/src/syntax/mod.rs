@@ -6,6 +6,8 @@ mod lexer;
 mod lift;
 mod words;
 
+use std::borrow::Cow;
+
 pub use command::{Command, Operand, SettingCall, SettingUse};
 pub use lexer::split;
 pub use lift::{Lifted, lift};
@@ -15,6 +17,36 @@ pub use lift::{Lifted, lift};
 pub fn is_shareable(sql: &str) -> bool {
     let verbs = ["select", "insert", "update", "delete", "with", "values", "table", "("];
     lexer::Lexer::new(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is(verb)))
+}
+
+/// Whether a write has a query in it, or joins another table. It errs toward yes.
+pub fn draws_on_tables(sql: &str) -> bool {
+    let mut tokens = lexer::Lexer::new(sql).skip(2);
+    tokens.any(|token| ["select", "from", "using", "table"].iter().any(|word| token.is(word)))
+}
+
+/// Text that may be recorded. Anything but one query or change of rows may hold a password,
+/// however it is misspelt, so it loses its comments, its strings and what follows `PASSWORD`.
+pub fn without_secrets(sql: &str) -> Cow<'_, str> {
+    use lexer::Kind::{FancyString, String as Plain, Unterminated};
+    let mut tokens = lexer::Lexer::new(sql);
+    let is_one = split(sql).nth(1).is_none();
+    if is_one && is_shareable(sql) && !tokens.clone().any(|token| token.is("password")) {
+        return sql.into();
+    }
+    let (mut kept, mut end) = (String::new(), 0);
+    for token in &mut tokens {
+        if token.start > end && end > 0 {
+            kept.push(' ');
+        }
+        end = token.end();
+        let is_string = matches!(token.kind, Plain | FancyString | Unterminated);
+        kept.push_str(if is_string { "'...'" } else { token.text });
+        if token.is("password") {
+            return (kept + " ...").into();
+        }
+    }
+    kept.into()
 }
 
 /// The highest `$n` in a statement.

@@ -3,11 +3,10 @@
 //! The log gives the changes in order, and the store gives the rows that they replaced. Each row
 //! is read with the schema of its own day.
 
-use std::ops::RangeInclusive;
-
 use daybook_catalog::{Catalog, Privileges, Table};
 use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
+use daybook_query::Bounds;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Function, Json, Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
@@ -38,7 +37,7 @@ pub(super) const OF_ONE: SystemTable =
 fn changes(
     system: &System<'_>,
     args: &[Value],
-    bounds: RangeInclusive<i64>,
+    bounds: &Bounds,
     emit: &mut Emit<'_>,
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
@@ -49,7 +48,7 @@ fn changes(
             && only.is_none_or(|only| only == space)
             && system.today.allows(role, space, Privileges::SELECT)
     };
-    system.for_each_entry(after, bounds, |entry, _, _| {
+    system.for_each_entry(after, bounds.of(0), |entry, _, _| {
         for write in entry.body.writes() {
             if Space::of(write.key).is_some_and(is_shown)
                 && let Some(row) = change(system, entry, write)?

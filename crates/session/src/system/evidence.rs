@@ -11,7 +11,7 @@ use daybook_write::read_error;
 use pollster::block_on;
 
 use super::{Emit, System, SystemFunction, SystemTable};
-use crate::witness::Event;
+use crate::witness::Asked;
 
 pub(super) const CHECKPOINT: SystemFunction = SystemFunction {
     schema: "daybook",
@@ -143,8 +143,9 @@ fn receipt(system: &System<'_>, args: &[Value]) -> Result<Value> {
 
     let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?)?;
     prepared.bound.check(&today, caller.role)?;
-    let (arguments, relations) = (&prepared.arguments[..], &prepared.bound.relations[..]);
-    caller.witness(Event::Read { sql: &question.statement, arguments, relations, at });
+    let types = &vec![Type::Text; parameters.len()];
+    let asked = Asked { sql: &question.statement, types, arguments: parameters };
+    system.job.witness_read(asked, (at, &today), true)?;
     let answer = system.job.within(&snapshot, &today, |context| prepared.answer(context))?;
 
     let (tip, checkpoint) = (system.fetch(at, at)?.after, signed_checkpoint(system, at)?);

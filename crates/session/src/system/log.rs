@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use daybook_catalog::{Privileges, spaces};
 use daybook_format::protocol::{Answer, Query, Stretch};
 use daybook_format::{Entry, Position, Tip};
+use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
@@ -34,14 +35,9 @@ pub(super) const APPLIED: SystemTable = SystemTable {
     rows: applied,
 };
 
-fn log(
-    system: &System<'_>,
-    _: &[Value],
-    bounds: RangeInclusive<i64>,
-    emit: &mut Emit<'_>,
-) -> Result<()> {
+fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
     system.today.check(system.job.caller.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
-    system.for_each_entry(Position::ORIGIN, bounds, |entry, bytes, tip| {
+    system.for_each_entry(Position::ORIGIN, bounds.of(0), |entry, bytes, tip| {
         let label = entry.body.label;
         emit(&[
             position_value(tip.position),
@@ -55,12 +51,7 @@ fn log(
 }
 
 /// The position read, with its hash.
-fn applied(
-    system: &System<'_>,
-    _: &[Value],
-    _: RangeInclusive<i64>,
-    emit: &mut Emit<'_>,
-) -> Result<()> {
+fn applied(system: &System<'_>, _: &[Value], _: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
     let (position, mut tip) = (system.snapshot.position(), system.snapshot.view().tip());
     if position != tip.position {
         tip = system.fetch(position, position)?.after;

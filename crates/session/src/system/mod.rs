@@ -5,13 +5,13 @@ mod changes;
 mod evidence;
 mod functions;
 mod log;
+mod reads;
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use daybook_catalog::Catalog;
-use daybook_query::{Extensions, Host, HostFunction, VirtualTable};
+use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
 use daybook_value::{Result, Type, Value};
 
@@ -30,12 +30,13 @@ struct SystemTable {
     /// If the first is named `position`, it never falls from row to row.
     columns: &'static [(&'static str, Type)],
     /// Runs on a thread that may block. It checks privileges itself.
-    rows: fn(&System<'_>, &[Value], RangeInclusive<i64>, &mut Emit<'_>) -> Result<()>,
+    rows: fn(&System<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
 static TABLES: &[SystemTable] = &[
     log::LOG,
     log::APPLIED,
+    reads::READS,
     changes::OF_ALL,
     changes::OF_ONE,
     evidence::CHECKPOINT_ROW,
@@ -116,13 +117,7 @@ impl Host for System<'_> {
         (FUNCTIONS[id as usize].call)(self, args)
     }
 
-    fn rows(
-        &self,
-        id: u32,
-        args: &[Value],
-        bounds: RangeInclusive<i64>,
-        emit: &mut Emit<'_>,
-    ) -> Result<()> {
+    fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }
 }

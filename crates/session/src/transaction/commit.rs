@@ -11,11 +11,11 @@ use daybook_write::{Stamp, commit_error, write_error};
 use tokio::runtime::Handle;
 
 use super::{LARGE_BYTES, Step, Work};
-use crate::Outcome;
 use crate::errors::{conflict, is_transient};
 use crate::request::{self, Record, StoredEffect};
 use crate::settings::Settings;
 use crate::witness::Event;
+use crate::{Call, Outcome};
 
 /// An error, once the transaction has been brought in line with it.
 pub struct Aborted {
@@ -23,6 +23,8 @@ pub struct Aborted {
     /// If the error stands in for the result of a statement that had been added, whether that
     /// statement came after BEGIN.
     pub was_in_block: Option<bool>,
+    /// That statement.
+    pub call: Option<Call>,
 }
 
 impl Work {
@@ -222,13 +224,14 @@ impl Work {
             self.hand_over(released);
         }
         let was_in_block = self.steps.get(self.seen).map(|step| step.order.is_in_block);
+        let call = self.steps.get(self.seen).map(|step| step.order.job.call.clone());
         if self.failure.take() == Some(self.seen) && !is_transient(&error) {
             self.seen += 1;
         } else if self.seen < self.steps.len() {
             self.run = None;
         }
         self.steps.truncate(self.seen);
-        Aborted { error, was_in_block }
+        Aborted { error, was_in_block, call }
     }
 }
 

@@ -117,7 +117,18 @@ impl Run {
                 let Some(planned) = job.plan(source, &self.catalog, pace)? else { return Ok(None) };
                 match &planned.plan {
                     Plan::Write(plan) if pace == Pace::Brief && !plan.is_direct() => Ok(None),
-                    Plan::Write(plan) => self.write(order, &planned, plan).map(Some),
+                    Plan::Write(plan) => {
+                        let shows_rows = plan.columns().len() > plan.stamps().len();
+                        if (shows_rows || source.copies_rows) && source.is_shared {
+                            let today = self.sight().today;
+                            if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
+                                return Ok(None);
+                            }
+                            let (asked, at) = (job.call.asking(source), (self.position(), today));
+                            job.witness_read(asked, at, pace == Pace::Patient)?;
+                        }
+                        self.write(order, &planned, plan).map(Some)
+                    }
                     Plan::Read(plan) => {
                         let mut rows = Rows::default();
                         let query = (&**source, &*planned, &**plan);

@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod limits;
+mod read_log;
 mod stories;
 
 use daybook_catalog::{ClusterKey, genesis};

@@ -120,6 +120,7 @@ impl Editor<'_, '_> {
         use ast::{ResetConfig, SetConfigValue};
         self.require_superuser("change a role's settings")?;
         let mut role = self.role(name)?.clone();
+        let recorded = role.read_log_mode();
         let spelt = |name: &ast::ObjectName| name.to_string().replace('"', "").to_ascii_lowercase();
         match operation {
             Set { config_name, config_value: SetConfigValue::Value(value), in_database: None } => {
@@ -133,6 +134,13 @@ impl Editor<'_, '_> {
             }
             Reset { config_name: ResetConfig::ALL, in_database: None } => role.settings.clear(),
             _ => return Err(SqlError::unsupported("this form of ALTER ROLE")),
+        }
+        if role.read_log_mode() < recorded && role.id == self.run.role {
+            return Err(denied("a role cannot weaken the recording of its own reads")
+                .with_hint("Another superuser can."));
+        }
+        if role.read_log_mode() > recorded {
+            self.follow_up().everywhere = true;
         }
         self.catalog.put_role(role);
         Ok(())

@@ -1,0 +1,52 @@
+//! The record of reads, through stops, kills and a log that is away.
+
+use daybook_client::Client;
+use rustix::process::kill_process;
+
+use crate::harness::{Cluster, Signal, until};
+
+const SCHEMA: &str = "CREATE TABLE t (k INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)";
+
+async fn look(client: &Client, sql: &str, times: usize) {
+    for _ in 0..times {
+        assert_eq!(daybook_client::run(client, sql).await.unwrap()[0].rows.len(), 1);
+    }
+}
+
+/// How many reads of `t` the log holds, as proj2 tells it.
+async fn recorded(cluster: &Cluster) -> usize {
+    let sql = "SELECT 1 FROM daybook.reads \
+               WHERE kind = 'read' AND projection = 'proj1' AND statement LIKE 'SELECT k FROM t%'";
+    cluster.sql("proj2", sql).await.rows.len()
+}
+
+#[tokio::test]
+async fn a_clean_stop_loses_no_record_and_a_kill_loses_none_of_a_strict_role() {
+    let mut cluster = Cluster::up(3, 2).await;
+    cluster.sql("proj1", SCHEMA).await;
+    look(&cluster.connect("proj1").await, "SELECT k FROM t WHERE k = 1", 50).await;
+    cluster.signal("proj1", Signal::TERM).await;
+    assert_eq!(recorded(&cluster).await, 50);
+
+    cluster.start("proj1");
+    cluster.await_whole().await;
+    cluster.sql("proj1", "ALTER ROLE CURRENT_USER SET daybook.read_log = 'strict'").await;
+    let pid = cluster.pid("proj1").await;
+    look(&cluster.connect("proj1").await, "SELECT k FROM t WHERE k = 1", 50).await;
+    kill_process(pid, Signal::KILL).unwrap();
+    assert_eq!(recorded(&cluster).await, 100);
+}
+
+#[tokio::test]
+async fn the_past_is_answered_while_the_log_is_away_and_recorded_when_it_returns() {
+    let cluster = Cluster::up(1, 2).await;
+    let client = cluster.connect("proj1").await;
+    daybook_client::run(&client, SCHEMA).await.unwrap();
+    let position = daybook_client::position(&client).await.unwrap().unwrap();
+    let log = cluster.pid("log1").await;
+    kill_process(log, Signal::STOP).unwrap();
+    look(&client, &format!("SELECT k FROM t AS OF POSITION {position}"), 20).await;
+    kill_process(log, Signal::CONT).unwrap();
+    let all = async || Some(recorded(&cluster).await).filter(|&count| count >= 20);
+    assert_eq!(until("the records to commit", all).await, 20);
+}

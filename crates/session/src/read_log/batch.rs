@@ -1,0 +1,238 @@
+//! Many records in one key's value. `docs/read-log.md` specifies the bytes.
+//!
+//! A batch's key starts with its first record's time, and its value with the range of positions
+//! that its records read, so a query can pass over most batches without unpacking them.
+
+use std::ops::RangeInclusive;
+
+use daybook_catalog::spaces;
+use daybook_format::codec::{Decoder, put_bytes, put_varint};
+use daybook_format::{DecodeError, KeyRange, Position, Space, Timestamp};
+use foldhash::HashMap;
+
+const VERSION: u8 = 1;
+/// Invariant: a record's time is not before its batch's, and less than this after it.
+const SPAN_MICROS: i64 = 10_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Read = 0,
+    Refusal = 1,
+    Login = 2,
+    FailedLogin = 3,
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Refusal => "refusal",
+            Self::Login => "login",
+            Self::FailedLogin => "failed login",
+        }
+    }
+}
+
+/// An empty text stands for NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub kind: Kind,
+    pub role: &'a str,
+    pub address: &'a str,
+    pub session: u32,
+    pub statement: &'a str,
+    /// Made by [`put_parameter`].
+    pub parameters: &'a [u8],
+    pub position: Option<Position>,
+    pub sqlstate: &'a str,
+}
+
+pub fn put_parameter(out: &mut Vec<u8>, text: Option<&[u8]>) {
+    put_varint(out, text.map_or(0, |text| text.len() as u64 + 1));
+    out.extend_from_slice(text.unwrap_or_default());
+}
+
+impl<'a> Record<'a> {
+    pub fn parameters(&self) -> Result<Vec<Option<&'a str>>, DecodeError> {
+        let (mut input, mut texts) = (Decoder(self.parameters), Vec::new());
+        while !input.is_empty() {
+            let bytes = input.varint()?.checked_sub(1).map(|length| input.take(length as usize));
+            let text = bytes.transpose()?.map(str::from_utf8).transpose();
+            texts.push(text.map_err(|_| DecodeError::Invalid("recorded parameter"))?);
+        }
+        Ok(texts)
+    }
+}
+
+/// A batch that is being filled.
+pub struct Packer {
+    first: Timestamp,
+    /// The least and the greatest position read.
+    positions: (u64, u64),
+    /// Each text that has been written, and its number.
+    texts: HashMap<Box<str>, u64>,
+    records: Vec<u8>,
+}
+
+impl Packer {
+    pub fn new(first: Timestamp) -> Self {
+        Self { first, positions: (u64::MAX, 0), texts: HashMap::default(), records: Vec::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn covers(&self, time: Timestamp) -> bool {
+        (0..SPAN_MICROS).contains(&(time.0 - self.first.0))
+    }
+
+    pub fn push(&mut self, time: Timestamp, record: &Record<'_>) {
+        assert!(self.covers(time), "{time:?} is outside the batch of {:?}", self.first);
+        let position = record.position.map(Position::get);
+        if let Some(position) = position {
+            self.positions = (self.positions.0.min(position), self.positions.1.max(position));
+        }
+        self.records.push(record.kind as u8);
+        put_varint(&mut self.records, (time.0 - self.first.0) as u64);
+        put_varint(&mut self.records, position.map_or(0, |position| position + 1));
+        self.records.extend_from_slice(&record.session.to_be_bytes());
+        for text in [record.role, record.address, record.statement, record.sqlstate] {
+            self.put_text(text);
+        }
+        put_bytes(&mut self.records, record.parameters);
+    }
+
+    fn put_text(&mut self, text: &str) {
+        if let Some(&number) = self.texts.get(text) {
+            return put_varint(&mut self.records, number);
+        }
+        let number = self.texts.len() as u64;
+        self.texts.insert(text.into(), number);
+        put_varint(&mut self.records, number);
+        put_bytes(&mut self.records, text.as_bytes());
+    }
+
+    /// The key and the value. `process` and `sequence` together name no other batch.
+    pub fn finish(&self, projection: &str, process: u64, sequence: u64) -> (Vec<u8>, Vec<u8>) {
+        let mut key = key_at(self.first.0);
+        key.extend([process, sequence].map(u64::to_be_bytes).as_flattened());
+        let mut value = vec![VERSION];
+        put_varint(&mut value, self.positions.0);
+        put_varint(&mut value, self.positions.1);
+        put_bytes(&mut value, projection.as_bytes());
+        value.extend_from_slice(&self.records);
+        (key, value)
+    }
+}
+
+fn key_at(micros: i64) -> Vec<u8> {
+    [&spaces::READ_LOG.prefix()[..], &micros.max(0).to_be_bytes()].concat()
+}
+
+/// The batches that may have a record from these microseconds since 1970.
+pub fn keys_during(micros: &RangeInclusive<i64>) -> KeyRange {
+    let start = key_at(micros.start().saturating_sub(SPAN_MICROS));
+    KeyRange { start, end: key_at(micros.end().saturating_add(1)) }
+}
+
+/// A stored batch.
+pub struct Unpacker<'a> {
+    pub projection: &'a str,
+    /// Covers every position that its records read. Empty if they read none.
+    pub positions: RangeInclusive<u64>,
+    first: Timestamp,
+    texts: Vec<&'a str>,
+    input: Decoder<'a>,
+}
+
+impl<'a> Unpacker<'a> {
+    pub fn new(key: &[u8], value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (mut key, mut input) = (Decoder(key), Decoder(value));
+        key.take(Space::PREFIX_BYTES)?;
+        let first = Timestamp(i64::from_be_bytes(key.array()?));
+        match input.byte()? {
+            VERSION => {}
+            version => return Err(DecodeError::UnknownVersion(version)),
+        }
+        let positions = input.varint()?..=input.varint()?;
+        Ok(Self { positions, projection: input.text()?, first, texts: Vec::new(), input })
+    }
+
+    pub fn next(&mut self) -> Result<Option<(Timestamp, Record<'a>)>, DecodeError> {
+        if self.input.is_empty() {
+            return Ok(None);
+        }
+        let kind = Kind::ALL.get(usize::from(self.input.byte()?));
+        let time = Timestamp(self.first.0.saturating_add_unsigned(self.input.varint()?));
+        let record = Record {
+            kind: *kind.ok_or(DecodeError::Invalid("kind of record"))?,
+            position: self.input.varint()?.checked_sub(1).map(Position::new),
+            session: u32::from_be_bytes(self.input.array()?),
+            role: self.text()?,
+            address: self.text()?,
+            statement: self.text()?,
+            sqlstate: self.text()?,
+            parameters: self.input.bytes()?,
+        };
+        Ok(Some((time, record)))
+    }
+
+    fn text(&mut self) -> Result<&'a str, DecodeError> {
+        let number = self.input.varint()? as usize;
+        if number == self.texts.len() {
+            self.texts.push(self.input.text()?);
+        }
+        self.texts.get(number).copied().ok_or(DecodeError::Invalid("number of a text"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOOKUP: Record<'_> = Record {
+        kind: Kind::Read,
+        role: "ann",
+        address: "",
+        session: 7,
+        statement: "SELECT $1, $2",
+        parameters: b"\x02x\0",
+        position: Some(Position::ORIGIN),
+        sqlstate: "",
+    };
+
+    #[test]
+    fn a_batch_has_the_specified_bytes_and_each_text_once() {
+        let mut packer = Packer::new(Timestamp(256));
+        let later = Record { position: Some(Position::new(9)), ..LOOKUP };
+        packer.push(Timestamp(256), &LOOKUP);
+        packer.push(Timestamp(259), &later);
+        let (key, value) = packer.finish("p", 1, 2);
+        assert_eq!(key, b"\0\0\0\x04\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x02");
+        let expected: [&[u8]; 3] = [
+            b"\x01\0\x09\x01p",
+            b"\0\0\x01\0\0\0\x07\0\x03ann\x01\0\x02\x0dSELECT $1, $2\x01\x03\x02x\0",
+            b"\0\x03\x0a\0\0\0\x07\0\x01\x02\x01\x03\x02x\0",
+        ];
+        assert_eq!(value, expected.concat());
+
+        let mut batch = Unpacker::new(&key, &value).unwrap();
+        assert_eq!(batch.next(), Ok(Some((Timestamp(256), LOOKUP))));
+        assert_eq!(batch.next(), Ok(Some((Timestamp(259), later))));
+        assert_eq!(batch.next(), Ok(None));
+        assert_eq!(LOOKUP.parameters(), Ok(vec![Some("x"), None]));
+    }
+
+    #[test]
+    fn a_search_by_time_finds_the_batch_of_its_first_and_last_possible_record() {
+        let packer = Packer::new(Timestamp(SPAN_MICROS * 3));
+        let (key, _) = packer.finish("", u64::MAX, u64::MAX);
+        let finds = |micros: i64| keys_during(&(micros..=micros)).contains(&key);
+        assert!(finds(SPAN_MICROS * 3) && finds(SPAN_MICROS * 4 - 1));
+        assert!(!finds(SPAN_MICROS * 3 - 1) && !finds(SPAN_MICROS * 5));
+        assert!(!packer.covers(Timestamp(SPAN_MICROS * 4)));
+    }
+}

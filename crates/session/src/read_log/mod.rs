@@ -1,0 +1,160 @@
+//! The record of reads, refusals and logins, on its way from sessions to the log.
+//!
+//! Sessions add records to a queue of batches in memory, and one task commits the batches in
+//! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
+
+mod batch;
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use daybook_format::{Label, Position};
+use daybook_projection::{Finish, Projection};
+use daybook_store::Reader;
+use daybook_value::Result;
+use daybook_write::{commit_error, read_error, write_error};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use self::batch::Packer;
+pub use self::batch::{Kind, Record, Unpacker, keys_during, put_parameter};
+use crate::engine::wall_clock;
+
+/// How long a record waits for company. Every projection applies every batch, so few is cheap.
+const LINGER: Duration = Duration::from_millis(200);
+/// A batch of this size is sent without waiting.
+const BATCH_BYTES: usize = 256 << 10;
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Names a batch, and so the records up to its last. Batches count from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// How full the queue may be for a record to be added.
+#[derive(Clone, Copy)]
+pub enum Room {
+    Usual = 1,
+    /// For refusals, since a read that found no room becomes one.
+    Reserve = 2,
+}
+
+pub struct ReadLog {
+    queue: Mutex<Queue>,
+    /// Of the batches in `queue` and the one being committed.
+    waiting_bytes: AtomicUsize,
+    limit_bytes: usize,
+    /// Invariant: every batch up to this one has committed.
+    committed: watch::Sender<Ticket>,
+    has_records: Notify,
+    is_urgent: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Oldest first. Records are added to the last.
+    batches: VecDeque<Packer>,
+    newest: Ticket,
+}
+
+impl ReadLog {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self {
+            queue: Mutex::default(),
+            waiting_bytes: AtomicUsize::new(0),
+            limit_bytes,
+            committed: watch::Sender::default(),
+            has_records: Notify::new(),
+            is_urgent: Notify::new(),
+        }
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes.load(Relaxed)
+    }
+
+    pub fn has(&self, room: Room) -> bool {
+        self.waiting_bytes() < self.limit_bytes * room as usize
+    }
+
+    pub fn add(&self, record: &Record<'_>) -> Ticket {
+        let mut queue = self.queue.lock();
+        let now = wall_clock();
+        if !queue.batches.back().is_some_and(|last| last.covers(now) && last.bytes() < BATCH_BYTES)
+        {
+            queue.batches.push_back(Packer::new(now));
+            queue.newest.0 += 1;
+            if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
+        }
+        let batch = queue.batches.back_mut().expect("there is a batch to add to");
+        let before = batch.bytes();
+        batch.push(now, record);
+        self.waiting_bytes.fetch_add(batch.bytes() - before, Relaxed);
+        queue.newest
+    }
+
+    pub async fn wait_for(&self, room: Room) {
+        self.hurry_until(|_| self.has(room)).await;
+    }
+
+    pub async fn wait_for_commit(&self, ticket: Ticket) {
+        self.hurry_until(|committed| *committed >= ticket).await;
+    }
+
+    /// Returns once every record that has been added has committed.
+    pub async fn flush(&self) {
+        let newest = self.queue.lock().newest;
+        self.wait_for_commit(newest).await;
+    }
+
+    async fn hurry_until(&self, is_done: impl Fn(&Ticket) -> bool) {
+        let mut committed = self.committed.subscribe();
+        while !is_done(&committed.borrow_and_update()) {
+            self.is_urgent.notify_one();
+            committed.changed().await.expect("the sender is a field of this");
+        }
+    }
+
+    /// Commits batches for ever. Run it once.
+    pub async fn deliver(&self, projection: &Projection, name: &str) {
+        let process = rand::random();
+        for sequence in 1.. {
+            let batch = self.next_batch().await;
+            let (key, value) = batch.finish(name, process, sequence);
+            while !commit(projection, &key, &value).await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "a batch of the read log must be sent again");
+                false
+            }) {
+                sleep(RETRY_PAUSE).await;
+            }
+            self.waiting_bytes.fetch_sub(batch.bytes(), Relaxed);
+            self.committed.send_replace(Ticket(sequence));
+        }
+    }
+
+    async fn next_batch(&self) -> Packer {
+        while self.queue.lock().batches.is_empty() {
+            self.has_records.notified().await;
+        }
+        if self.queue.lock().batches.len() == 1 {
+            _ = timeout(LINGER, self.is_urgent.notified()).await;
+        }
+        self.queue.lock().batches.pop_front().expect("only this task takes batches")
+    }
+}
+
+/// Whether the batch is now in the log. It reads no key but its own, so it conflicts with no
+/// other batch, and one whose fate was unknown is not written twice.
+async fn commit(projection: &Projection, key: &[u8], value: &[u8]) -> Result<bool> {
+    let mut attempts = projection.attempts(ATTEMPT_LIMIT);
+    let mut txn = attempts.begin(Position::ORIGIN).await.map_err(read_error)?;
+    if txn.get(key)?.is_some() {
+        return Ok(true);
+    }
+    txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
+    let label = Label { reason: "read log", ..Label::default() };
+    Ok(attempts.finish(&txn, label).await.map_err(commit_error)? != Finish::RunAgain)
+}

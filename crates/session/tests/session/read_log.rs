@@ -1,0 +1,203 @@
+//! Who looked. Until a test starts an engine's housekeeping, its records stay in memory, as they
+//! do while the log is away.
+
+use daybook_session::{Options, Session};
+
+use crate::{Cluster, say};
+
+const SCHEMA: &str = "CREATE TABLE rx (id TEXT PRIMARY KEY, drug TEXT);
+    INSERT INTO rx VALUES ('a', 'warfarin'), ('b', 'insulin');
+    CREATE ROLE ann LOGIN PASSWORD 'hunter2'; GRANT ALL ON rx TO ann";
+const LOOKUP: &str = "SELECT drug FROM rx WHERE id = $1";
+
+/// The administrator on one projection, and `ann` on the other.
+async fn start(options: Options) -> (Cluster, Session, Session) {
+    let cluster = Cluster::with(options);
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(SCHEMA).await.unwrap();
+    let ann = cluster.session(1, "ann").await;
+    (cluster, admin, ann)
+}
+
+impl Cluster {
+    fn deliver(&self) {
+        self.engines.iter().for_each(|engine| drop(tokio::spawn(engine.clone().housekeep())));
+    }
+
+    async fn flush(&self) {
+        for engine in &self.engines {
+            engine.flush_read_log().await;
+        }
+    }
+}
+
+async fn of_ann(admin: &mut Session, columns: &str, condition: &str) -> Vec<String> {
+    say(admin, &format!("SELECT {columns} FROM daybook.reads WHERE role = 'ann' AND {condition}"))
+        .await
+}
+
+#[tokio::test]
+async fn logins_reads_and_refusals_are_recorded_once_each() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    ann.query_with(LOOKUP, &[Some("a")]).await.unwrap();
+    let position = ann.position().unwrap();
+    ann.query_with("SELECT count(*) FROM rx WHERE drug <> $1", &[None]).await.unwrap();
+    say(&mut ann, "SELECT * FROM daybook.reads").await;
+    say(&mut ann, "SELECT * FROM rx AS OF POSITION 999 WHERE id = 'b'").await;
+    ann.query_with("SELECT * FROM nowhere", &[]).await.unwrap_err();
+    cluster.engines[1].begin_login("ann", None).await.unwrap().refuse();
+    cluster.flush().await;
+    assert_eq!(
+        of_ann(&mut admin, "kind, statement, parameters, sqlstate", "true").await,
+        [
+            "| login | NULL | {} | NULL",
+            "| read | SELECT drug FROM rx WHERE id = $1 | {a} | NULL",
+            "| read | SELECT count(*) FROM rx WHERE drug <> $1 | {NULL} | NULL",
+            "| read | SELECT * FROM daybook.reads | {} | NULL",
+            "| refusal | SELECT * FROM daybook.reads | {} | 42501",
+            "| refusal | SELECT * FROM rx AS OF POSITION  $1  WHERE id =  $2  | {999,b} | YD001",
+            "| refusal | SELECT * FROM nowhere | {} | 42P01",
+            "| failed login | NULL | {} | 28P01",
+        ]
+    );
+    let first = of_ann(&mut admin, "position, entry > position", "parameters = '{a}'").await;
+    assert_eq!(first, [format!("| {position} | t")]);
+
+    say(&mut admin, "GRANT SELECT ON daybook.reads TO ann").await;
+    assert_eq!(of_ann(&mut ann, "count(*)", "kind = 'login'").await, ["| 1"]);
+}
+
+#[tokio::test]
+async fn a_write_that_shows_or_copies_rows_is_a_read_even_if_rolled_back() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    for script in [
+        "UPDATE rx SET drug = 'x' WHERE id = 'a' RETURNING _position",
+        "DELETE FROM rx WHERE id = 'none'",
+        "BEGIN; DELETE FROM rx RETURNING drug; ROLLBACK",
+        "INSERT INTO rx SELECT id || id, drug FROM rx",
+    ] {
+        ann.query(script).await.unwrap();
+    }
+    cluster.flush().await;
+    assert_eq!(
+        of_ann(&mut admin, "DISTINCT statement", "kind = 'read' ORDER BY 1").await,
+        ["| DELETE FROM rx RETURNING drug", "| INSERT INTO rx SELECT id || id, drug FROM rx"]
+    );
+}
+
+#[tokio::test]
+async fn no_password_reaches_the_log() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    for refused in [
+        "ALTER ROLE admin PASSWORD 'hunter2'",
+        "ALTER ROLE ann PASWORD $$hunter2$$ -- hunter2",
+        "ALTER ROLE ann PASSWORD hunter2",
+        "ALTER ROLE ann PASSWORD 'hunter2",
+        "SELECT 1; CRATE ROLE bob PASWORD E'hunter2'",
+        "SELECT 1 CREATE ROLE bob PASSWORD 'hunter2'",
+    ] {
+        ann.query(refused).await.unwrap_err();
+        ann.query_with(refused, &[]).await.unwrap_err();
+    }
+    ann.query_with("ALTER ROLE admin PASSWORD $1", &[Some("hunter2")]).await.unwrap_err();
+    cluster.engines[0].begin_login("hunter2", None).await.unwrap().refuse();
+    cluster.flush().await;
+    let refusals = of_ann(&mut admin, "statement", "kind = 'refusal'").await;
+    assert_eq!((refusals.len(), &*refusals[0]), (13, "| ALTER ROLE admin PASSWORD ..."));
+    let entries = admin.query("SELECT bytes FROM daybook.log").await.unwrap();
+    for entry in entries[0].table.as_ref().unwrap().rows.iter() {
+        assert!(!entry[0].as_bytes().unwrap().windows(7).any(|text| text == b"hunter2"));
+    }
+}
+
+#[tokio::test]
+async fn filters_on_time_and_position_lose_no_record() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    for _ in 0..3 {
+        ann.query("SELECT * FROM rx AS OF POSITION 0").await.unwrap_err();
+        ann.query("SELECT 1; SELECT 2").await.unwrap();
+        cluster.flush().await;
+    }
+    for column in ["time", "position"] {
+        let value = of_ann(&mut admin, column, "kind = 'read'").await[2][2..].to_owned();
+        for operator in ["<", "<=", "=", ">=", ">"] {
+            let condition = format!("{column} {operator} '{value}'");
+            let expected = of_ann(&mut admin, "*", &format!("({condition}) IS TRUE")).await;
+            assert!(!expected.is_empty() && expected[0].starts_with('|'), "{expected:?}");
+            assert_eq!(of_ann(&mut admin, "*", &condition).await, expected, "{condition}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_full_queue_stops_readers_and_loses_nothing() {
+    let (cluster, mut admin, mut ann) =
+        start(Options { read_log_bytes: 2000, ..Options::default() }).await;
+    let mut answered = 0;
+    while cluster.engines[1].stats().read_log_bytes < 2000 {
+        ann.query_with(LOOKUP, &[Some("a")]).await.unwrap();
+        answered += 1;
+    }
+    let refused = say(&mut ann, "SET daybook.wait_limit = '50ms'; SELECT 1").await;
+    assert_eq!(refused, ["error YD003"]);
+    let login = cluster.engines[1].begin_login("ann", None).await;
+    assert_eq!(login.err().unwrap().code.as_str(), "57P03");
+
+    cluster.deliver();
+    for _ in 0..500 {
+        ann.query_with(LOOKUP, &[Some("a")]).await.unwrap();
+    }
+    cluster.flush().await;
+    let counts = of_ann(&mut admin, "kind, count(*)", "true GROUP BY 1 ORDER BY 1").await;
+    assert_eq!(counts, ["| login | 1", &format!("| read | {}", answered + 500), "| refusal | 1"]);
+}
+
+#[tokio::test]
+async fn a_strict_role_gets_no_answer_until_its_record_has_committed() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    admin.query("ALTER ROLE ann SET daybook.read_log = 'strict'").await.unwrap();
+    ann.query("SET daybook.wait_limit = '50ms'").await.unwrap();
+    for script in [
+        "SELECT drug FROM rx WHERE id = 'a'",
+        "SELECT * FROM history('rx')",
+        "UPDATE rx SET drug = drug WHERE id = 'a' RETURNING drug",
+        "UPDATE rx SET drug = drug::int WHERE id = 'a'",
+        "BEGIN; SELECT drug FROM rx WHERE id = 'a'",
+    ] {
+        assert_eq!(say(&mut ann, script).await, ["error YD003"], "{script}");
+    }
+
+    cluster.deliver();
+    let mut ann = cluster.session(1, "ann").await;
+    for count in 1..=20 {
+        ann.query_with(LOOKUP, &[Some("b")]).await.unwrap();
+        let recorded = of_ann(&mut admin, "count(*)", "parameters = '{b}'").await;
+        assert_eq!(recorded, [format!("| {count}")]);
+    }
+}
+
+#[tokio::test]
+async fn no_role_weakens_its_own_mode() {
+    let (cluster, mut admin, _) = start(Options::default()).await;
+    cluster.deliver();
+    admin.query("ALTER ROLE ann SET daybook.read_log = strict").await.unwrap();
+    let mut ann = cluster.session(1, "ann").await;
+    assert_eq!(say(&mut ann, "RESET ALL; SHOW daybook.read_log").await, ["RESET", "| strict"]);
+    assert_eq!(say(&mut ann, "SET daybook.read_log = off").await, ["error 55P02"]);
+    assert_eq!(say(&mut ann, "ALTER ROLE ann RESET ALL").await, ["error 42501"]);
+    let login = cluster.engines[1].begin_login("ann", None).await.unwrap();
+    assert!(login.accept(&[("daybook.read_log".into(), "off".into())]).is_err());
+    for (mode, code) in [("off", "error 42501"), ("sometimes", "error 22023")] {
+        let script = format!("ALTER ROLE admin SET daybook.read_log = '{mode}'");
+        assert_eq!(say(&mut admin, &script).await, [code]);
+    }
+
+    admin.query("ALTER ROLE ann SET daybook.read_log = 'off'").await.unwrap();
+    ann.query_with(LOOKUP, &[Some("a")]).await.unwrap();
+    cluster.flush().await;
+    assert_eq!(of_ann(&mut admin, "count(*)", "kind = 'read'").await, ["| 0"]);
+}
