@@ -9,3 +9,4 @@ mod harness;
 mod members;
 mod monitoring;
 mod questions;
+mod read_log;
