@@ -125,8 +125,9 @@ fn resume(parts: &Parts, source: &dyn Source) -> Result<Audit, BackupError> {
 }
 
 fn check_history(source: &dyn Source, tip: Tip) -> Result<(), BackupError> {
-    let is_same = tip == Tip::ORIGIN || Walk::from_position(source, tip.position)?.tip() == tip;
-    is_same.then_some(()).ok_or(BackupError::OtherHistory(tip.position))
+    let mut walk = Walk::from_position(source, tip.position.previous());
+    walk.next(tip.position)?;
+    (walk.tip() == tip).then_some(()).ok_or(BackupError::OtherHistory(tip.position))
 }
 
 /// The header and the entries of the part that follows `end`.

@@ -29,7 +29,7 @@ fn every_range_reads_back() {
     let (site, log) = Site::filled();
     let backup = site.checked().unwrap();
     for (after, last) in (0..=50).flat_map(|after| (after..=50).map(move |last| (after, last))) {
-        let mut walk = Walk::from_position(&backup, Position::new(after)).unwrap();
+        let mut walk = Walk::from_position(&backup, Position::new(after));
         while walk.next(Position::new(last)).unwrap().is_some() {}
         assert_eq!(walk.tip(), log.tips[last as usize]);
     }
