@@ -3,6 +3,7 @@
 use daybook_format::{Op, Position};
 
 use crate::source::{Heap, Held, Source, Window};
+use crate::table::Trail;
 use crate::{Cursor, Result, VersionRef, View};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub struct Latest {
     window: Window,
     /// The key last returned. Empty at first, which no key is.
     done: Vec<u8>,
+    /// The position of that key's first version in the source that it came from.
+    first: Position,
     limit: Vec<u8>,
 }
 
@@ -31,6 +34,7 @@ impl Latest {
             end: end.to_vec(),
             window,
             done: Vec::new(),
+            first: Position::ORIGIN,
             limit: Vec::new(),
         }
     }
@@ -43,6 +47,7 @@ impl Latest {
                 return Ok(None);
             };
             if top.position() <= at && top.key() != self.done {
+                self.first = top.position();
                 top.settle(at)?;
                 top.key().clone_into(&mut self.done);
                 if top.op() == Op::Delete && deletes == Deletes::Skip {
@@ -53,7 +58,12 @@ impl Latest {
                     return Ok(self.heap.top());
                 }
             }
-            self.heap.move_top(Source::skip_key)?;
+            let window = self.window;
+            if window.after == Position::ORIGIN {
+                self.heap.move_top(Source::skip_key)?;
+            } else {
+                self.heap.move_top(|top| top.skip_into(window))?;
+            }
         }
     }
 
@@ -75,27 +85,47 @@ impl Cursor for Live {
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         self.0.next(Deletes::Skip)?.map(Source::version).transpose()
     }
+
+    fn skip_to(&mut self, key: &[u8]) -> Result<()> {
+        self.0.heap.skip_to(key).map(drop)
+    }
+}
+
+/// Which keys an insert may have been written to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Inserts {
+    Anywhere,
+    OnlyNew,
 }
 
 pub struct Diff {
     /// The keys written after the earlier position, up to the later one.
     changes: Latest,
     view: View,
+    inserts: Inserts,
+    trail: Trail,
     found: Held,
 }
 
 impl Diff {
-    pub fn new(changes: Latest, view: View) -> Self {
-        Self { changes, view, found: Held::default() }
+    pub fn new(changes: Latest, view: View, inserts: Inserts) -> Self {
+        Self { changes, view, inserts, trail: Trail::default(), found: Held::default() }
     }
 }
 
 impl Cursor for Diff {
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         let from = self.changes.window.after;
-        while let Some(source) = self.changes.next(Deletes::Keep)? {
-            let new = source.version()?;
-            let old = self.view.live(new.key, from)?;
+        while self.changes.next(Deletes::Keep)?.is_some() {
+            let (first, is_tied) = (self.changes.first, self.changes.heap.is_tied());
+            let new = self.changes.heap.top().expect("it stands on a change").version()?;
+            // An insert that is the key's only change had no row before it.
+            let is_new = self.inserts == Inserts::OnlyNew
+                && new.op == Op::Insert
+                && new.position == first
+                && !is_tied;
+            let old =
+                if is_new { None } else { self.view.live(new.key, from, Some(&mut self.trail))? };
             let (op, value) = match (&old, new.op) {
                 (None, Op::Delete) => continue,
                 (None, _) => (Op::Insert, new.value),
@@ -145,6 +175,10 @@ impl History {
 }
 
 impl Cursor for History {
+    fn skip_to(&mut self, key: &[u8]) -> Result<()> {
+        self.heap.skip_to(key).map(|moved| self.top_is_spent &= !moved)
+    }
+
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         if std::mem::take(&mut self.top_is_spent) {
             self.heap.move_top(Source::advance)?;

@@ -334,17 +334,22 @@ impl StoredFile {
 
     /// Reads bytes that the caller must check.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.read_through(&*self.handle()?, offset, buffer)
+    }
+
+    pub fn handle(&self) -> Result<Arc<dyn File>> {
         let (folder, id) = (&*self.folder, self.file.id);
-        let handle = match folder.handles.get(&id) {
-            Some(handle) => handle,
-            None => {
-                let handle =
-                    folder.disk.open(&id.to_string()).map_err(|cause| self.failed(cause))?;
-                folder.handles.insert(id, handle.clone());
-                handle
-            }
-        };
-        folder.reads.fetch_add(1, Ordering::Relaxed);
+        if let Some(handle) = folder.handles.get(&id) {
+            return Ok(handle);
+        }
+        let handle = folder.disk.open(&id.to_string()).map_err(|cause| self.failed(cause))?;
+        folder.handles.insert(id, handle.clone());
+        Ok(handle)
+    }
+
+    /// [`Self::read_at`], for a caller that has kept the handle.
+    pub fn read_through(&self, handle: &dyn File, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.folder.reads.fetch_add(1, Ordering::Relaxed);
         handle.read_at(offset, buffer).map_err(|cause| self.failed(cause))
     }
 

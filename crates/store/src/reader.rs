@@ -40,7 +40,15 @@ pub struct Stamp {
 pub trait Cursor: Send {
     /// The next version, or `None` at the end. Do not call it again after an error.
     fn next(&mut self) -> Result<Option<VersionRef<'_>>>;
+
+    /// Says that the versions of keys below `key` are not wanted. Some may still come.
+    fn skip_to(&mut self, _key: &[u8]) -> Result<()> {
+        Ok(())
+    }
 }
+
+/// See [`Reader::getter`].
+pub type Getter<'a> = dyn FnMut(&[u8]) -> Result<Option<Version>> + 'a;
 
 /// The state after one position, and the retained history up to it.
 pub trait Reader: Send + Sync {
@@ -50,6 +58,11 @@ pub trait Reader: Send + Sync {
 
     /// A key's live row. Never a delete.
     fn get(&self, key: &[u8]) -> Result<Option<Version>>;
+
+    /// The same, for many keys in a row. It is quickest when they rise.
+    fn getter(&self) -> Box<Getter<'_>> {
+        Box::new(|key| self.get(key))
+    }
 
     /// The live rows, in key order.
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>>;
@@ -64,6 +77,17 @@ pub trait Reader: Send + Sync {
     /// row at `to`; a delete has the row at `from`. Refused unless
     /// `horizon <= from <= to <= position`.
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>>;
+
+    /// [`Reader::diff`] for a range, such as a table's rows, where an insert is only ever written
+    /// to a key that has no live row. It need not look up what such an insert replaced.
+    fn diff_of_rows(
+        &self,
+        range: &KeyRange,
+        from: Position,
+        to: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        self.diff(range, from, to)
+    }
 
     /// The stamp of any entry up to the position read, even one below the horizon.
     /// The origin has the default stamp.

@@ -12,6 +12,9 @@ use crate::{Result, VersionRef, keys};
 /// A cursor that keeps going reads ever more blocks at once, up to this.
 const MAX_READ_BYTES: usize = 32 << 10;
 
+/// Stepping over this many versions costs about as much as finding a block by the index.
+const STEPS_BEFORE_SEEK: usize = 128;
+
 pub struct RunCursor {
     run: Arc<Run>,
     /// Tables with nothing in this window may be passed over.
@@ -153,6 +156,18 @@ impl Source for RunCursor {
             return self.advance();
         }
         self.seek(&[self.key(), &[0]].concat())
+    }
+
+    fn skip_towards(&mut self, key: &[u8]) -> Result<bool> {
+        for _ in 0..STEPS_BEFORE_SEEK {
+            if !self.advance()? {
+                return Ok(false);
+            }
+            if self.key() >= key {
+                return Ok(true);
+            }
+        }
+        self.seek(key)
     }
 
     fn is_among_dead(&self, at: Position) -> bool {

@@ -2,10 +2,11 @@
 
 use daybook_format::{KeyRange, Position, Timestamp};
 
-use crate::cursors::{Diff, History, Latest, Live};
+use crate::cursors::{Diff, History, Inserts, Latest, Live};
 use crate::source::Window;
+use crate::table::Trail;
 use crate::view::end_of;
-use crate::{Cursor, Reader, Result, Stamp, StoreError, Version, View};
+use crate::{Cursor, Getter, Reader, Result, Stamp, StoreError, Version, View};
 
 #[derive(Clone, Debug)]
 pub struct Snapshot {
@@ -31,6 +32,15 @@ impl Snapshot {
         Ok(Latest::new(self.view.sources(range, window)?, end_of(range), window))
     }
 
+    fn changes(&self, range: &KeyRange, from: Position, to: Position) -> Result<Latest> {
+        self.view.check(from, self.position)?;
+        self.view.check(to, self.position)?;
+        if from > to {
+            return Err(StoreError::Backward { from, to });
+        }
+        self.latest(range, Window { after: from, through: to })
+    }
+
     fn tail_sample(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> {
         self.view.segments(self.window()).flat_map(|segment| segment.sample(range, self.position))
     }
@@ -46,7 +56,12 @@ impl Reader for Snapshot {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Version>> {
-        self.view.live(key, self.position)
+        self.view.live(key, self.position, None)
+    }
+
+    fn getter(&self) -> Box<Getter<'_>> {
+        let mut trail = Trail::default();
+        Box::new(move |key| self.view.live(key, self.position, Some(&mut trail)))
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
@@ -60,13 +75,20 @@ impl Reader for Snapshot {
     }
 
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {
-        self.view.check(from, self.position)?;
-        self.view.check(to, self.position)?;
-        if from > to {
-            return Err(StoreError::Backward { from, to });
-        }
-        let changes = self.latest(range, Window { after: from, through: to })?;
-        Ok(Box::new(Diff::new(changes, self.view.clone())))
+        Ok(Box::new(Diff::new(
+            self.changes(range, from, to)?,
+            self.view.clone(),
+            Inserts::Anywhere,
+        )))
+    }
+
+    fn diff_of_rows(
+        &self,
+        range: &KeyRange,
+        from: Position,
+        to: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        Ok(Box::new(Diff::new(self.changes(range, from, to)?, self.view.clone(), Inserts::OnlyNew)))
     }
 
     fn stamp(&self, position: Position) -> Result<Stamp> {

@@ -45,6 +45,25 @@ pub trait Source: Keyed + Send {
     /// Moves to this key's last version up to `at`. It must stand at or before that one.
     fn settle(&mut self, at: Position) -> Result<()>;
 
+    /// Moves to the next key, and on past a few versions if they are outside `window`.
+    fn skip_into(&mut self, window: Window) -> Result<bool> {
+        /// It does not know where the range ends, so it must not go far.
+        const MOST_STEPS: usize = 32;
+        let mut more = self.skip_key()?;
+        for _ in 0..MOST_STEPS {
+            if !more || window.meets(self.position(), self.position()) {
+                break;
+            }
+            more = self.advance()?;
+        }
+        Ok(more)
+    }
+
+    /// Moves on towards `key`, which is above this one: at least to the next key, and not past it.
+    fn skip_towards(&mut self, _key: &[u8]) -> Result<bool> {
+        self.skip_key()
+    }
+
     /// Whether it knows that this key and its neighbours all read as deleted at `at`.
     fn is_among_dead(&self, _at: Position) -> bool {
         false
@@ -74,6 +93,12 @@ impl<S: Keyed + ?Sized> Heap<S> {
     #[inline]
     pub fn top(&mut self) -> Option<&mut S> {
         self.order.first().map(|&(_, index)| &mut *self.sources[index])
+    }
+
+    /// Whether another source stands on the top one's key.
+    pub fn is_tied(&self) -> bool {
+        let key = |&(lead, index): &(u128, usize)| (lead, self.sources[index].key());
+        self.order.iter().skip(1).take(2).any(|child| key(child) == key(&self.order[0]))
     }
 
     /// The least key of the sources listed after the top one.
@@ -117,6 +142,19 @@ impl<S: Keyed + ?Sized> Heap<S> {
             self.order.swap(place, child);
             place = child;
         }
+    }
+}
+
+impl Heap<dyn Source> {
+    /// Passes every key below `key`, without decoding values. Returns whether there was one.
+    #[inline]
+    pub fn skip_to(&mut self, key: &[u8]) -> Result<bool> {
+        let mut moved = false;
+        while self.top().is_some_and(|top| top.key() < key) {
+            self.move_top(|top| top.skip_towards(key))?;
+            moved = true;
+        }
+        Ok(moved)
     }
 }
 

@@ -34,6 +34,11 @@ pub fn key(position: Position) -> [u8; 12] {
     key
 }
 
+/// The first position that may share a pack with `position`.
+pub fn pack_start(position: Position) -> Position {
+    Position::new(position.get() & !(PACK_ENTRIES - 1))
+}
+
 /// The last position that may share a pack with `position`.
 pub fn pack_end(position: Position) -> Position {
     Position::new(position.get() | (PACK_ENTRIES - 1))

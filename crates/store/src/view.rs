@@ -12,7 +12,7 @@ use crate::run::Run;
 use crate::run_cursor::RunCursor;
 use crate::source::{Keyed, Source, Window};
 use crate::stamps::{self, StampRef};
-use crate::table::Table;
+use crate::table::{Table, Trail};
 use crate::tail::Segment;
 use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
@@ -98,14 +98,34 @@ impl View {
 
     /// The last position whose time is at most `time`, or the origin. It may be below the horizon.
     pub fn position_at(&self, time: Timestamp) -> Result<Position> {
+        // The answer is from `low` to `high`. The times are those seen last on either side.
         let (mut low, mut high) = (0, self.head.tip.position.get());
+        let (mut early, mut late, mut may_guess) = (None, self.time(), true);
         while low < high {
-            let middle = high - (high - low) / 2;
-            if self.with_stamps(Position::new(middle), |stamps| stamps[0].time)? <= time {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+            // Entries come at a fairly even rate. Halving every other turn bounds the bad cases.
+            let share = match early {
+                None => 0.0,
+                Some(Timestamp(early)) if may_guess => {
+                    (time.0 as f64 - early as f64) / (late.0 as f64 - early as f64)
+                }
+                Some(_) => 0.5,
+            };
+            let guess = low.saturating_add(((high - low) as f64 * share) as u64).min(high);
+            let on_disk = guess <= self.parts.layout.head.tip.position.get();
+            let first =
+                if on_disk { stamps::pack_start(Position::new(guess)).get() } else { guess }
+                    .max(low + 1);
+            self.with_stamps(Position::new(first), |stamps| {
+                let stamps = &stamps[..stamps.len().min((high - first + 1) as usize)];
+                let count = stamps.partition_point(|stamp| stamp.time <= time);
+                if let Some(after) = stamps.get(count) {
+                    (high, late) = (first + count as u64 - 1, after.time);
+                }
+                if let Some(before) = stamps[..count].last() {
+                    (low, early) = (first + count as u64 - 1, Some(before.time));
+                }
+            })?;
+            may_guess = !may_guess || first == 1;
         }
         Ok(Position::new(low))
     }
@@ -115,7 +135,7 @@ impl View {
     pub fn written_since(&self, after: Position, key: &[u8]) -> Result<Option<Position>> {
         self.check(after, Position::UNCOMMITTED)?;
         let window = Window { after, through: self.head.tip.position };
-        let found = if is_ordinary(key) { self.find(key, window)? } else { None };
+        let found = if is_ordinary(key) { self.find(key, window, None)? } else { None };
         Ok(found.map(|version| version.position))
     }
 
@@ -172,13 +192,24 @@ impl View {
         segments.filter(move |segment| window.meets(segment.first, segment.last()))
     }
 
-    pub(crate) fn live(&self, key: &[u8], at: Position) -> Result<Option<Version>> {
-        let found = if is_ordinary(key) { self.find(key, Window::through(at))? } else { None };
+    pub(crate) fn live(
+        &self,
+        key: &[u8],
+        at: Position,
+        trail: Option<&mut Trail>,
+    ) -> Result<Option<Version>> {
+        let found =
+            if is_ordinary(key) { self.find(key, Window::through(at), trail)? } else { None };
         Ok(found.filter(|version| version.op != Op::Delete))
     }
 
     /// The key's last version in a window.
-    fn find(&self, key: &[u8], window: Window) -> Result<Option<Version>> {
+    fn find(
+        &self,
+        key: &[u8],
+        window: Window,
+        mut trail: Option<&mut Trail>,
+    ) -> Result<Option<Version>> {
         let (hash, lead, at) = (KeyHash::of(key), keys::lead(key), window.through);
         let in_window = |version: Version| (version.position > window.after).then_some(version);
         // Ask for every cache line first, so that the waits for them overlap.
@@ -195,7 +226,9 @@ impl View {
         }
         for table in tables {
             if table.may_have(key, hash)?
-                && let Some(version) = table.get(key, at)?
+                && let Some(version) = trail
+                    .as_mut()
+                    .map_or_else(|| table.get(key, at), |trail| trail.get(table, key, at))?
             {
                 return Ok(in_window(version));
             }

@@ -150,6 +150,9 @@ fn convert(value: Value, from: Type, to: Type, context: &Context) -> Result<Valu
         _ if to.is_string() || matches!(to, Type::Json | Type::Jsonb) => {
             text::parse_unmodified(to, &text::to_string(from, &value, context), context)
         }
+        (Value::Date(_) | Value::Timestamp(_) | Value::TimestampTz(_), _) => {
+            to_time(&value, to, context)
+        }
         (Value::Array(items), Type::Array(to)) => {
             let from = from.element().unwrap_or(from);
             let items = items.iter().map(|item| convert(item.clone(), from, to.get(), context));

@@ -81,7 +81,7 @@ pub(crate) fn from_integer(ty: Type, number: i64) -> Result<Value> {
 }
 
 /// Reads a cell that `daybook_format::row::cells` gave.
-#[inline]
+#[inline(always)]
 pub fn get(ty: Type, cell: Cell<'_>) -> Result<Value> {
     let Some(bytes) = cell else { return Ok(Value::Null) };
     let text = || str::from_utf8(bytes).map_err(|_| DecodeError::Invalid("text"));
@@ -100,6 +100,23 @@ pub fn get(ty: Type, cell: Cell<'_>) -> Result<Value> {
         Type::Jsonb => text()?.parse::<Json>().map_err(|_| DecodeError::Invalid("jsonb"))?.into(),
         _ => binary::parse(ty, bytes)?,
     })
+}
+
+/// The same, into a place that most often holds the last row's value. Changing just its number
+/// is several times quicker than building a value and moving it in.
+#[inline(always)]
+pub fn get_into(ty: Type, bytes: &[u8], place: &mut Value) -> Result<()> {
+    match (ty, &mut *place) {
+        (Type::Int2 | Type::Int4 | Type::Int8, Value::Int(number)) => {
+            *number = row::integer(bytes)?
+        }
+        (Type::Date, Value::Date(date)) if bytes.len() <= size_of::<i32>() => {
+            date.0 = row::integer(bytes)? as i32
+        }
+        (Type::Text | Type::Varchar(_), Value::Text(text)) if text.as_bytes() == bytes => {}
+        _ => *place = get(ty, Some(bytes))?,
+    }
+    Ok(())
 }
 
 /// Whether every cell and key of type `from` is, unchanged, the same value of type `to`.

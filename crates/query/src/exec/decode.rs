@@ -4,12 +4,62 @@ use daybook_format::{DecodeError, Op, Position, Space, row};
 use daybook_store::VersionRef;
 use daybook_value::{Result, Text, Value, cell, key};
 
+use super::Row;
 use crate::tree::Scan;
 use crate::{Env, Slots};
 
+/// A copy of a version, kept after its cursor has moved or may move.
+#[derive(Clone)]
+pub(super) struct Held {
+    key_bytes: usize,
+    /// The key, then the value.
+    bytes: Vec<u8>,
+    position: Position,
+    op: Op,
+    pub until: Option<Position>,
+}
+
+impl Held {
+    pub const EMPTY: Self = Self {
+        key_bytes: 0,
+        bytes: Vec::new(),
+        position: Position::ORIGIN,
+        op: Op::Delete,
+        until: None,
+    };
+
+    #[inline]
+    pub fn set(&mut self, version: &VersionRef) {
+        self.bytes.clear();
+        self.bytes.extend_from_slice(version.key);
+        self.bytes.extend_from_slice(version.value);
+        (self.key_bytes, self.position, self.op) =
+            (version.key.len(), version.position, version.op);
+    }
+
+    #[inline]
+    pub fn get(&self) -> VersionRef<'_> {
+        let (key, value) = self.bytes.split_at(self.key_bytes);
+        VersionRef { key, position: self.position, op: self.op, value }
+    }
+}
+
+impl Row {
+    /// Keeps a scan's version for [`Decoder::read_held`].
+    #[inline]
+    pub(super) fn hold(&mut self, scan: &Scan, version: &VersionRef, until: Option<Position>) {
+        let (_, held) = match self.held.iter().position(|(first, _)| *first == scan.slots.first) {
+            Some(place) => &mut self.held[place],
+            None => self.held.push_mut((scan.slots.first, Held::EMPTY)),
+        };
+        held.set(version);
+        held.until = until;
+    }
+}
+
 /// Reads some of a table's columns, and steps over the others.
 #[derive(Debug, Default)]
-pub(super) struct Decoder {
+pub(crate) struct Decoder {
     /// The places to read from cells, in rising order.
     cells: Vec<usize>,
     /// Whether to read each part of the key, up to the last one wanted.
@@ -51,8 +101,15 @@ impl Decoder {
         }
     }
 
-    pub fn wants_until(&self) -> bool {
-        self.until
+    /// Reads the version that the scan below left in the row.
+    #[inline]
+    pub fn read_held(&self, scan: &Scan, row: &mut Row, env: &Env) -> Result<()> {
+        let (_, held) = row
+            .held
+            .iter()
+            .find(|(first, _)| *first == scan.slots.first)
+            .expect("the scan holds its versions");
+        self.read(scan, &held.get(), held.until, &mut row.values, env)
     }
 
     /// `until` is the position of the key's next version, if that is known and wanted.
@@ -93,11 +150,13 @@ impl Decoder {
                 cells.next().transpose()?;
             }
             next_cell = column.cell + 1;
-            own[place] = match cells.next().transpose()? {
-                Some(cell @ Some(_)) if column.earlier.is_empty() => cell::get(column.ty, cell)?,
-                Some(None) if !column.not_null => Value::Null,
-                _ => read_slowly(scan, version, place)?,
-            };
+            match cells.next().transpose()? {
+                Some(Some(bytes)) if column.earlier.is_empty() => {
+                    cell::get_into(column.ty, bytes, &mut own[place])?
+                }
+                Some(None) if !column.not_null => own[place] = Value::Null,
+                _ => own[place] = read_slowly(scan, version, place)?,
+            }
         }
         Ok(())
     }
@@ -110,33 +169,51 @@ impl Decoder {
         row: &mut [Value],
         env: &Env,
     ) -> Result<()> {
-        let number = |position: Position| Value::from(i64::try_from(position.get()).ok());
-        let (slots, is_committed) = (scan.slots, version.position != Position::UNCOMMITTED);
+        let slots = scan.slots;
         if self.position {
-            row[slots.position().0] = number(version.position);
+            set_position(&mut row[slots.position().0], Some(version.position));
         }
         if self.until {
-            row[slots.until().0] = until.map_or(Value::Null, number);
+            set_position(&mut row[slots.until().0], until);
         }
         if self.op {
-            row[slots.op().0] = Value::Text(Text::new_static(match version.op {
+            let name = match version.op {
                 Op::Insert => "insert",
                 Op::Update => "update",
                 Op::Delete => "delete",
-            }));
+            };
+            if row[slots.op().0].as_str() != Some(name) {
+                row[slots.op().0] = Value::Text(Text::new_static(name));
+            }
         }
         if self.key {
             row[slots.key().0] = Value::bytes(version.key);
         }
-        if self.time || self.label {
-            let stamp = is_committed.then(|| env.stamps.get(version.position, self.label, env));
-            let (time, label) = stamp.transpose()?.unzip();
-            row[slots.time().0] = time.into();
-            if self.label {
-                [row[slots.actor().0], row[slots.reason().0]] = label.flatten().unwrap_or_default();
+        let is_committed = version.position != Position::UNCOMMITTED;
+        if self.time {
+            match (
+                is_committed.then(|| env.stamps.time(version.position, env)).transpose()?,
+                &mut row[slots.time().0],
+            ) {
+                (Some(time), Value::TimestampTz(place)) => *place = time.into(),
+                (time, place) => *place = time.into(),
             }
         }
+        if self.label {
+            let label =
+                is_committed.then(|| env.stamps.label(version.position, env)).transpose()?;
+            [row[slots.actor().0], row[slots.reason().0]] = label.unwrap_or_default();
+        }
         Ok(())
+    }
+}
+
+/// A transaction's own writes have no position yet.
+#[inline]
+fn set_position(place: &mut Value, position: Option<Position>) {
+    match (position.and_then(|position| i64::try_from(position.get()).ok()), place) {
+        (Some(new), Value::Int(number)) => *number = new,
+        (new, place) => *place = new.into(),
     }
 }
 

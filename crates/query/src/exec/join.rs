@@ -10,7 +10,7 @@ use super::merge::Merge;
 use super::records::{Entry, Records, values_in};
 use super::sort::Pile;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
-use crate::env::Reservation;
+use crate::env::{Mode, Reservation};
 use crate::expr::all_true;
 use crate::plan::{JoinStep, Method};
 use crate::tree::JoinKind;
@@ -60,6 +60,19 @@ pub(super) fn open<'a>(
                 pair(join, row, env, out, |row, found| merge.matches(row, env, found))
             })
         }),
+        (Method::Loop, Some(scan)) if scan.is_point && env.mode != Mode::Analyze => {
+            Stream::new(outer.parts, move |part, row, out| {
+                let (mut get, mut key) = (env.reader.getter(), Vec::new());
+                (outer.run)(part, row, &mut |row| {
+                    key.clear();
+                    let version =
+                        if scan.put_prefix(&mut key, row, env)? { get(&key)? } else { None };
+                    pair(join, row, env, out, |row, found| {
+                        scan.offer_found(&key, version, row, env, found)
+                    })
+                })
+            })
+        }
         _ => outer.each(move |row, out| {
             pair(join, row, env, out, |row, found| match join.inner.as_small_scan(env) {
                 Some(scan) => scan.run(row, env, found),

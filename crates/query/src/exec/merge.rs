@@ -147,6 +147,9 @@ impl<'a> Merge<'a> {
             }
             self.ahead.clear();
         }
+        if self.group.versions.is_empty() && !self.is_spent {
+            cursor.skip_to(prefix)?;
+        }
         let mut steps = 0;
         while !(self.is_spent || self.scan.is_point && self.group.versions.len() == 1) {
             let Some(version) = cursor.next()? else {

@@ -23,10 +23,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_value::{Result, SqlError, Value};
 
+pub(crate) use decode::Decoder;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;
 
+use self::decode::Held;
 use crate::env::{Mode, ROWS_PER_CHECK};
 use crate::plan::{Op, Step, cost};
 use crate::{Env, Expr, with_stack};
@@ -35,13 +37,19 @@ use crate::{Env, Expr, with_stack};
 #[derive(Clone)]
 pub(crate) struct Row {
     values: Vec<Value>,
+    /// Versions that are not yet fully decoded, by their table's first slot.
+    held: Vec<(usize, Held)>,
     ticks: u32,
 }
 
 impl Row {
     #[inline]
     pub fn new(width: usize) -> Self {
-        Self { values: std::iter::repeat_with(|| Value::Null).take(width).collect(), ticks: 0 }
+        Self {
+            values: std::iter::repeat_with(|| Value::Null).take(width).collect(),
+            held: Vec::new(),
+            ticks: 0,
+        }
     }
 
     /// Every loop that makes rows calls this, so that a statement can be stopped.
@@ -144,6 +152,12 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
         }
         Op::Compute { input, assignments } => {
             Ok(simple::compute(open_for(input, work, row, env)?, assignments, env))
+        }
+        Op::Decode { input, scan, decoder } => {
+            Ok(open_for(input, work, row, env)?.each(move |row, out| {
+                decoder.read_held(scan, row, env)?;
+                out(row)
+            }))
         }
         Op::Mark { input, slot } => Ok(simple::mark(open_for(input, work, row, env)?, *slot)),
         Op::Number { input, slot, carried } => {

@@ -1,15 +1,16 @@
 //! Running a stream's parts on several threads.
 //!
-//! Threads are started for one stage and end with it. A stage that waits for a slow client
-//! would otherwise hold threads of a pool that other statements need.
+//! A stage may wait for a slow client, so its work never queues behind another's: it takes
+//! permits for threads of the pool that are free now, and without any it runs on its caller's.
 
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::thread::{self, Scope, ScopedJoinHandle};
 
 use daybook_value::{Result, Value};
 use parking_lot::Mutex;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use smallvec::SmallVec;
 
 use super::{Flow, Halt, Out, Row, Stream};
@@ -25,30 +26,36 @@ const BATCH_BYTES: usize = 64 << 10;
 /// How far one part may run ahead of the consumer, in batches.
 const BATCHES_AHEAD: usize = 16;
 
-const STACK_BYTES: usize = 8 << 20;
+const STACK_BYTES: usize = 4 << 20;
+
+/// `None` if the system would not start its threads.
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+    let pool = ThreadPoolBuilder::new().num_threads((2 * *MACHINE_CORES).max(8));
+    pool.thread_name(|_| "query".to_owned()).stack_size(STACK_BYTES).build().ok()
+});
 
 static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
 
-/// Leave to start threads. A process has only so many, and without any a stage runs on its own.
 struct Permits(usize);
 
 impl Permits {
     fn take(wanted: usize) -> Self {
-        let most = (2 * *MACHINE_CORES).max(8);
+        // A thread of the pool that waited for others would pick up unrelated work meanwhile.
+        let pool = POOL.as_ref().filter(|pool| pool.current_thread_index().is_none());
+        let most = pool.map_or(0, ThreadPool::current_num_threads);
         let granted = |in_use: usize| wanted.min(most.saturating_sub(in_use));
         let before =
             THREADS_IN_USE.fetch_update(Relaxed, Relaxed, |in_use| Some(in_use + granted(in_use)));
         Self(before.map_or(0, granted))
     }
 
-    /// Starts as many of the threads as the system allows.
-    fn spawn<'s, T: Send + 's>(
-        &self,
-        scope: &'s Scope<'s, '_>,
-        work: impl Fn() -> T + Send + Clone + 's,
-    ) -> Vec<ScopedJoinHandle<'s, T>> {
-        let builder = || thread::Builder::new().name("query".to_owned()).stack_size(STACK_BYTES);
-        (0..self.0).map_while(|_| builder().spawn_scoped(scope, work.clone()).ok()).collect()
+    /// Runs `theirs` on each permitted thread and `ours` on this one, and waits for them all.
+    fn run<T>(self, theirs: impl Fn() + Sync, ours: impl FnOnce() -> T) -> T {
+        let Some(pool) = POOL.as_ref().filter(|_| self.0 > 0) else { return ours() };
+        pool.in_place_scope(|scope| {
+            (0..self.0).for_each(|_| scope.spawn(|_| theirs()));
+            ours()
+        })
     }
 }
 
@@ -83,14 +90,13 @@ pub(super) fn share<S: Send>(
     if helpers == 0 {
         return worker().map(|state| vec![state]).map_err(|(_, error)| error);
     }
-    let permits = Permits::take(helpers);
-    let mut outcomes: Vec<_> = thread::scope(|scope| {
-        let threads = permits.spawn(scope, &worker);
-        let theirs = threads
-            .into_iter()
-            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-        [worker()].into_iter().chain(theirs).collect()
-    });
+    let outcomes = Mutex::new(Vec::new());
+    let report = || {
+        let outcome = worker();
+        outcomes.lock().push(outcome);
+    };
+    Permits::take(helpers).run(report, report);
+    let mut outcomes = outcomes.into_inner();
     outcomes.sort_by_key(|outcome| outcome.as_ref().err().map(|(job, _)| *job));
     outcomes.into_iter().map(|outcome| outcome.map_err(|(_, error)| error)).collect()
 }
@@ -200,6 +206,10 @@ impl Stream<'_> {
         consume: &mut Consume,
     ) -> Flow {
         let permits = Permits::take(env.cores().min(self.parts - first));
+        if permits.0 == 0 {
+            let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
+            return (first..self.parts).try_for_each(|part| (self.run)(part, &mut row, &mut out));
+        }
         let (queue, channels) = sync_channel::<Receiver<Result<Batch>>>(2 * permits.0);
         let dispenser = Mutex::new((first..self.parts, queue));
         let worker = || {
@@ -214,14 +224,8 @@ impl Stream<'_> {
                 self.produce(part, outputs, &mut row, env, &sender);
             }
         };
-        thread::scope(|scope| {
-            // Dropping the receivers, however this ends, is what stops the threads.
-            let channels = channels;
-            if permits.spawn(scope, &worker).is_empty() {
-                let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
-                return (first..self.parts)
-                    .try_for_each(|part| (self.run)(part, &mut row, &mut out));
-            }
+        // Dropping the receivers, however this ends, is what stops the threads.
+        permits.run(worker, move || {
             for batch in channels.iter().take(self.parts - first).flatten() {
                 let Batch { mut values, rows, .. } = batch?;
                 env.check()?;

@@ -12,10 +12,13 @@ use crate::{Env, Slot};
 /// One thread's records. Each is two lengths (of the key, and of its part that names a group),
 /// the key, and then values.
 pub(super) struct Records<'a> {
+    /// The chunk being filled, and the full ones. Growing one buffer would copy it again and again.
     bytes: Vec<u8>,
+    chunks: Vec<Vec<u8>>,
     /// The values that have no packed form. A record holds their index.
     others: Vec<Value>,
-    others_bytes: usize,
+    /// Of `chunks` and `others`.
+    settled_bytes: usize,
     pub entries: Vec<Entry>,
     memory: Reservation<'a>,
 }
@@ -25,13 +28,14 @@ pub(super) struct Records<'a> {
 pub(super) struct Entry {
     /// The key's first bytes, or its hash, so that most comparisons need not read the record.
     pub head: [u64; 2],
-    /// Where the record starts. Within one part, this is the order of arrival.
-    pub at: usize,
+    /// The record's chunk, and where it starts there. Within one part, the order of arrival.
+    pub at: (u32, u32),
     pub part: u32,
     /// Which thread's records it is in.
     pub owner: u32,
 }
 
+const CHUNK_BYTES: usize = 56 << 10;
 const LENGTHS_BYTES: usize = 8;
 
 mod tag {
@@ -87,8 +91,9 @@ impl<'a> Records<'a> {
     pub fn new(env: &'a Env) -> Self {
         Self {
             bytes: Vec::new(),
+            chunks: Vec::new(),
             others: Vec::new(),
-            others_bytes: 0,
+            settled_bytes: 0,
             entries: Vec::new(),
             memory: env.reservation(),
         }
@@ -104,12 +109,20 @@ impl<'a> Records<'a> {
         group: usize,
         values: impl IntoIterator<Item = &'v Value>,
     ) -> Result<()> {
-        self.entries.push(Entry { head, at: self.bytes.len(), part: part as u32, owner: 0 });
+        if self.bytes.len() >= CHUNK_BYTES {
+            self.settled_bytes += self.bytes.len();
+            self.chunks.push(std::mem::replace(
+                &mut self.bytes,
+                Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 16),
+            ));
+        }
+        let at = (self.chunks.len() as u32, self.bytes.len() as u32);
+        self.entries.push(Entry { head, at, part: part as u32, owner: 0 });
         self.bytes.extend_from_slice(&((key.len() as u64) << 32 | group as u64).to_le_bytes());
         self.bytes.extend_from_slice(key);
         values.into_iter().for_each(|value| self.pack(value));
         self.memory
-            .cover(self.bytes.len() + self.others_bytes + size_of_val(self.entries.as_slice()))
+            .cover(self.bytes.len() + self.settled_bytes + size_of_val(self.entries.as_slice()))
     }
 
     #[inline]
@@ -140,7 +153,7 @@ impl<'a> Records<'a> {
             }
             other => {
                 put(tag::OTHER, &self.others.len().to_le_bytes());
-                self.others_bytes += size_of::<Value>() + other.heap_bytes();
+                self.settled_bytes += size_of::<Value>() + other.heap_bytes();
                 self.others.push(other.clone());
             }
         }
@@ -148,7 +161,8 @@ impl<'a> Records<'a> {
 
     #[inline]
     pub fn record(&self, entry: &Entry) -> Record<'_> {
-        let (lengths, rest) = self.bytes[entry.at..]
+        let chunk = self.chunks.get(entry.at.0 as usize).unwrap_or(&self.bytes);
+        let (lengths, rest) = chunk[entry.at.1 as usize..]
             .split_first_chunk::<LENGTHS_BYTES>()
             .expect("a record starts with its lengths");
         let lengths = u64::from_le_bytes(*lengths);
@@ -202,7 +216,18 @@ impl Record<'_> {
 
     #[inline]
     pub fn unpack(&mut self, slots: &[Slot], row: &mut [Value]) {
-        slots.iter().for_each(|slot| row[slot.0] = self.next_value());
+        for slot in slots {
+            // As when reading a table, changing a value in place is quicker than replacing it.
+            match (self.packed, &mut row[slot.0]) {
+                (&[tag::SMALL_INT, a, b, c, d, ref rest @ ..], Value::Int(number)) => {
+                    (*number, self.packed) = (i32::from_le_bytes([a, b, c, d]).into(), rest)
+                }
+                (&[tag::DATE, a, b, c, d, ref rest @ ..], Value::Date(date)) => {
+                    (date.0, self.packed) = (i32::from_le_bytes([a, b, c, d]), rest)
+                }
+                (_, place) => *place = self.next_value(),
+            }
+        }
     }
 }
 

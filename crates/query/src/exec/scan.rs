@@ -2,10 +2,10 @@
 
 use daybook_catalog::Index;
 use daybook_format::{KeyRange, Position};
-use daybook_store::{Cursor, VersionRef};
+use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-use super::decode::Decoder;
+use super::decode::{Decoder, Held};
 use super::{Flow, Out, Row, Stream};
 use crate::env::Reservation;
 use crate::expr::{all_true, slots_of};
@@ -27,6 +27,9 @@ pub(crate) struct ScanPlan {
     /// Each stage reads more columns, then tests `filter` up to this place. Most rows are thus
     /// dropped before their other columns, or their entry's time and actor, are read.
     stages: Vec<(Decoder, usize)>,
+    /// Whether later steps decode more of each version.
+    holds: bool,
+    wants_until: bool,
 }
 
 impl ScanPlan {
@@ -44,7 +47,23 @@ impl ScanPlan {
         }
         stages.push((Decoder::new(&scan, &(wanted - &read)), tested));
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
-        Self { scan, path, filter, is_point, stages }
+        let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
+        Self { scan, path, filter, is_point, stages, holds: false, wants_until }
+    }
+
+    /// Leaves `later` out of what is `wanted`, and keeps each version for later steps to decode.
+    pub fn defer(&mut self, wanted: &Slots, later: &Slots) {
+        let now = Self::new(
+            self.scan.clone(),
+            self.path.clone(),
+            std::mem::take(&mut self.filter),
+            &(wanted - later),
+        );
+        *self = Self {
+            holds: true,
+            wants_until: now.wants_until || later.contains(&self.scan.slots.until()),
+            ..now
+        };
     }
 
     pub fn is_lookup(&self) -> bool {
@@ -86,13 +105,31 @@ impl ScanPlan {
         out: &mut Out,
     ) -> Flow {
         row.tick(env)?;
-        if self.load(version, until, row, env)? { out(row) } else { Ok(()) }
+        if !self.load(version, until, row, env)? {
+            return Ok(());
+        }
+        if self.holds {
+            row.hold(&self.scan, version, until);
+        }
+        out(row)
     }
 
     /// Gives `out` the live row with this key, if there is one and it passes.
     #[inline]
     pub fn fetch(&self, key: &[u8], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
-        let Some(found) = env.reader.get(key)? else { return Ok(row.tick(env)?) };
+        self.offer_found(key, env.reader.get(key)?, row, env, out)
+    }
+
+    #[inline]
+    pub(super) fn offer_found(
+        &self,
+        key: &[u8],
+        found: Option<Version>,
+        row: &mut Row,
+        env: &Env,
+        out: &mut Out,
+    ) -> Flow {
+        let Some(found) = found else { return Ok(row.tick(env)?) };
         self.offer(
             &VersionRef { key, position: found.position, op: found.op, value: &found.value },
             None,
@@ -137,9 +174,11 @@ impl ScanPlan {
             let keys = self.row_keys(index, &ranges, row, env)?;
             let (count, each) = (keys.ends.len(), keys.ends.len().div_ceil(parts).max(1));
             return Ok(Stream::new(count.div_ceil(each), move |part, row, out| {
-                keys.ends[part * each..count.min((part + 1) * each)]
+                let mut get = env.reader.getter();
+                let mut keys = keys.ends[part * each..count.min((part + 1) * each)]
                     .iter()
-                    .try_for_each(|&span| self.fetch(keys.key(span), row, env, out))
+                    .map(|&span| keys.key(span));
+                keys.try_for_each(|key| self.offer_found(key, get(key)?, row, env, out))
             }));
         }
         let cuts = parts / ranges.len().max(1);
@@ -202,7 +241,7 @@ impl ScanPlan {
         Ok(match &self.scan.versions {
             Versions::Live => env.reader.scan(range)?,
             Versions::History => env.reader.history(range)?,
-            Versions::Diff(ends) => env.reader.diff(
+            Versions::Diff(ends) => env.reader.diff_of_rows(
                 range,
                 position(&ends[0], row, env)?,
                 position(&ends[1], row, env)?,
@@ -218,31 +257,27 @@ impl ScanPlan {
             return self.fetch(&range.start, row, env, out);
         }
         let mut cursor = self.cursor(range, row, env)?;
-        if !self.stages.iter().any(|(decoder, _)| decoder.wants_until()) {
+        if !self.wants_until {
             while let Some(version) = cursor.next()? {
                 self.offer(&version, None, row, env, out)?;
             }
             return Ok(());
         }
         // A version's end is known only from the one after it.
-        let (mut held, mut key, mut value) = (None, Vec::new(), Vec::new());
-        loop {
-            let next = cursor.next()?;
-            if let Some((position, op)) = held {
-                let until = next.filter(|next| next.key == key).map(|next| next.position);
-                self.offer(
-                    &VersionRef { key: &key, position, op, value: &value },
-                    until,
-                    row,
-                    env,
-                    out,
-                )?;
-            }
-            let Some(next) = next else { return Ok(()) };
-            held = Some((next.position, next.op));
-            next.key.clone_into(&mut key);
-            next.value.clone_into(&mut value);
+        let (mut held, Some(first)) = (Held::EMPTY, cursor.next()?) else { return Ok(()) };
+        held.set(&first);
+        while let Some(next) = cursor.next()? {
+            let version = held.get();
+            self.offer(
+                &version,
+                (next.key == version.key).then_some(next.position),
+                row,
+                env,
+                out,
+            )?;
+            held.set(&next);
         }
+        self.offer(&held.get(), None, row, env, out)
     }
 
     /// Estimates the scan's rows by trying its filter on some. `None` if that cannot be done.

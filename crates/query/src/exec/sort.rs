@@ -80,6 +80,10 @@ impl<'a> Pile<'a> {
         let buckets: Vec<_> = buckets.into_iter().map(Mutex::new).collect();
         Ok(Stream::new(buckets.len(), move |part, row, out| {
             let mut entries = std::mem::take(&mut *buckets[part].lock()).concat();
+            // Touching each record first lets the cache misses overlap.
+            std::hint::black_box(
+                entries.iter().fold(0, |sum, entry| sum ^ self.record(entry).key.len()),
+            );
             self.sort(&mut entries);
             give(&self, &entries, row, out)
         }))

@@ -23,7 +23,8 @@ const MEMORY_SHARE: usize = 4;
 /// An actor and a reason. Each is NULL if none was given.
 type Label = [Value; 2];
 
-type Blocks = Box<[OnceLock<Option<Box<Block>>>]>;
+/// Each block is beside its number.
+type Blocks = Box<[OnceLock<Option<(u64, Box<Block>)>>]>;
 
 #[derive(Default)]
 pub(crate) struct StampCache {
@@ -34,7 +35,6 @@ pub(crate) struct StampCache {
 }
 
 struct Block {
-    number: u64,
     times: [Timestamp; BLOCK_ENTRIES as usize],
     label_of: [u8; BLOCK_ENTRIES as usize],
     labels: Vec<Label>,
@@ -45,24 +45,24 @@ fn label(actor: &str, reason: &str) -> Label {
 }
 
 impl StampCache {
-    /// The time of a committed entry, and its label if that is wanted.
+    /// The time of a committed entry.
     #[inline]
-    pub(super) fn get(
-        &self,
-        position: Position,
-        labelled: bool,
-        env: &Env,
-    ) -> Result<(Timestamp, Option<Label>)> {
-        let (number, index) =
-            (position.get() / BLOCK_ENTRIES, (position.get() % BLOCK_ENTRIES) as usize);
-        if let Some(block) = self.block(number, labelled, env) {
-            return Ok((
-                block.times[index],
-                labelled.then(|| block.labels[usize::from(block.label_of[index])].clone()),
-            ));
+    pub(super) fn time(&self, position: Position, env: &Env) -> Result<Timestamp> {
+        match self.block(position.get() / BLOCK_ENTRIES, false, env) {
+            Some(block) => Ok(block.times[(position.get() % BLOCK_ENTRIES) as usize]),
+            None => Ok(env.reader.stamp(position)?.time),
         }
-        let stamp = env.reader.stamp(position)?;
-        Ok((stamp.time, labelled.then(|| label(&stamp.actor, &stamp.reason))))
+    }
+
+    pub(super) fn label(&self, position: Position, env: &Env) -> Result<Label> {
+        let Some(block) = self.block(position.get() / BLOCK_ENTRIES, true, env) else {
+            return Ok(env
+                .reader
+                .stamp(position)
+                .map(|stamp| label(&stamp.actor, &stamp.reason))?);
+        };
+        Ok(block.labels[usize::from(block.label_of[(position.get() % BLOCK_ENTRIES) as usize])]
+            .clone())
     }
 
     #[inline]
@@ -78,7 +78,9 @@ impl StampCache {
                 .take(all.min(budget / size_of::<Block>()) + 1)
                 .collect()
         });
-        let block = blocks[number as usize % blocks.len()].get_or_init(|| {
+        let slot =
+            blocks.get(number as usize).unwrap_or_else(|| &blocks[number as usize % blocks.len()]);
+        let block = slot.get_or_init(|| {
             // After an error the stamp is read alone, which reports it if it matters.
             let block = (self.bytes.load(Relaxed) < budget)
                 .then(|| Block::read(number, labelled, env).ok())??;
@@ -88,9 +90,9 @@ impl StampCache {
                 .iter()
                 .map(|text| size_of::<Value>() + text.heap_bytes());
             self.bytes.fetch_add(size_of::<Block>() + texts.sum::<usize>(), Relaxed);
-            Some(block)
+            Some((number, block))
         });
-        block.as_deref().filter(|block| block.number == number)
+        block.as_ref().filter(|(held, _)| *held == number).map(|(_, block)| &**block)
     }
 }
 
@@ -98,12 +100,8 @@ impl Block {
     fn read(number: u64, labelled: bool, env: &Env) -> Result<Box<Self>> {
         let first = (number * BLOCK_ENTRIES).max(1);
         let last = Position::new((number + 1) * BLOCK_ENTRIES - 1).min(env.reader.position());
-        let mut block = Box::new(Self {
-            number,
-            times: [Timestamp(0); _],
-            label_of: [0; _],
-            labels: Vec::new(),
-        });
+        let mut block =
+            Box::new(Self { times: [Timestamp(0); _], label_of: [0; _], labels: Vec::new() });
         let mut index = (first % BLOCK_ENTRIES) as usize;
         env.reader.stamps(Position::new(first), last, &mut |time, actor, reason| {
             block.times[index] = time;

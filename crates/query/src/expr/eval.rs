@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use daybook_value::{Function, Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
-use super::{Constant, Expr, Test};
+use super::{Comparison, Constant, Expr, Test};
 use crate::Env;
 
 /// Whether a row passes every condition. They are tried in order, until one does not hold.
@@ -59,6 +59,10 @@ impl Expr {
             Self::Compare { op, left, right } => {
                 let compare = |left: &Value, right: &Value| match (left, right) {
                     (Value::Int(left), Value::Int(right)) => Some(op.holds(left.cmp(right))),
+                    (Value::Date(left), Value::Date(right)) => Some(op.holds(left.cmp(right))),
+                    (Value::Text(left), Value::Text(right)) if *op == Comparison::Eq => {
+                        Some(left == right)
+                    }
                     (Value::Null, _) | (_, Value::Null) => None,
                     _ => Some(op.holds(left.cmp(right))),
                 };

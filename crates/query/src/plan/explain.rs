@@ -59,6 +59,9 @@ impl Printer<'_> {
         let (title, details, inputs): (&str, _, Vec<&Step>) = match op {
             Op::Scan(scan) => return self.scan(scan),
             Op::Join(join) => return self.join(join),
+            Op::Decode { input, scan, .. } => {
+                return (format!("Decode {}", scan.table.name), vec![], vec![input]);
+            }
             Op::OneRow => ("One Row", vec![], vec![]),
             Op::Generate { generator, .. } => match &generator.source {
                 Source::Values => ("Values", vec![], vec![]),

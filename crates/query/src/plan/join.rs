@@ -5,9 +5,11 @@
 
 use daybook_value::Result;
 
+use super::defer::deferred;
 use super::join_order::{Access, Choice, Graph, Link, Relation};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
+use crate::exec::Decoder;
 use crate::expr::slots_of;
 use crate::tree::{Join, JoinKind, Member, Node, SortKey, Versions};
 use crate::{Comparison, Expr, Slot, Slots};
@@ -39,13 +41,17 @@ impl Planner<'_> {
         let (links, last) = sorter.sort_out(filter);
         let graph = self.graph(members, links, &sorter, &slots, wanted.ordered)?;
         let (choices, in_order) = graph.choose(wanted.ordered);
+        let first = &graph.relations[0];
+        let written_order =
+            (wanted.ordered && first.kind == JoinKind::Inner).then(|| first.alone.order.clone());
         let (step, identities) = self.build(graph, choices, slots, !in_order)?;
-        let step = step.filtered(last);
-        if in_order {
-            return Ok(step);
+        let mut step = step.filtered(last);
+        if !in_order {
+            let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();
+            step = step.sorted(keys, None, carried, wanted.first);
         }
-        let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();
-        Ok(step.sorted(keys, None, carried, wanted.first))
+        step.order = written_order.filter(|order| !order.is_empty()).unwrap_or(step.order);
+        Ok(step)
     }
 
     fn graph(
@@ -150,9 +156,12 @@ impl Planner<'_> {
             identities[choice.member] = identity(&graph.relations[choice.member]);
         }
         slots.extend(identities.iter().flatten());
+        let (later, mut first_scan) = (deferred(&graph, &choices, &slots), None);
+        let all_later: Slots = later.iter().flatten().copied().collect();
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
         let mut outer: Option<Step> = None;
-        for Choice { member, access, mut conditions, afterwards, rows, cost, .. } in choices {
+        for (choice, later) in choices.into_iter().zip(later) {
+            let Choice { member, access, mut conditions, afterwards, rows, cost, .. } = choice;
             let relation = relations[member].take().expect("each member is chosen once");
             let (kind, ordinal) = (relation.kind, relation.ordinal);
             let mut carried = Vec::from_iter(&slots & &relation.filled);
@@ -162,7 +171,11 @@ impl Planner<'_> {
                 inner = inner.then(cost::ROW, |input| Op::Mark { input, slot: ordinal });
                 carried.push(ordinal);
             }
-            let step = match outer {
+            if let (None, Op::Scan(plan), false) = (&outer, &mut inner.op, all_later.is_empty()) {
+                plan.defer(&slots, &all_later);
+                first_scan = Some(plan.scan.clone());
+            }
+            let mut step = match outer {
                 None if kind == JoinKind::Inner && matches!(method, Method::Loop) => {
                     inner.filtered(conditions)
                 }
@@ -172,8 +185,13 @@ impl Planner<'_> {
                     let join = JoinStep { outer, inner, kind, method, conditions, carried };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
-            };
-            outer = Some(step.filtered(afterwards));
+            }
+            .filtered(afterwards);
+            if let Some(scan) = first_scan.clone().filter(|_| !later.is_empty()) {
+                let decoder = Decoder::new(&scan, &later);
+                step = step.then(cost::ROW, |input| Op::Decode { input, scan, decoder });
+            }
+            outer = Some(step);
         }
         Ok((outer.expect("the join has members"), identities.concat()))
     }

@@ -116,11 +116,7 @@ impl Graph {
             .chain(firsts.into_iter().map(|first| (first, CONTENDERS)));
         let weighed = tries.map(|(first, contenders)| {
             let Progress { choices, rows, .. } = self.grow(first, contenders);
-            let in_order = !ordered
-                || choices
-                    .iter()
-                    .filter(|c| !c.follows_from_earlier)
-                    .is_sorted_by_key(|c| c.member);
+            let in_order = !ordered || self.keeps_order(&choices);
             // A sort also holds back the first row, and holds all of them in memory.
             let sorting = if in_order { 0.0 } else { 3.0 * rows * cost::SORT + cost::GET };
             (choices.iter().map(|choice| choice.cost).sum::<f64>() + sorting, choices, in_order)
@@ -128,6 +124,41 @@ impl Graph {
         let (_, choices, in_order) =
             weighed.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is always a try");
         (choices, in_order)
+    }
+
+    /// Whether these turns give the rows in the order written.
+    fn keeps_order(&self, choices: &[Choice]) -> bool {
+        let deciding: Vec<_> = choices
+            .iter()
+            .filter(|choice| !choice.follows_from_earlier)
+            .map(|choice| choice.member)
+            .collect();
+        match deciding.as_slice() {
+            &[parent, child, ..] if child < parent && self.is_parent(parent, child) => {
+                deciding[1..].is_sorted()
+            }
+            all => all.is_sorted(),
+        }
+    }
+
+    /// Whether the child's key starts with the parent's whole key. Each parent's children in turn
+    /// are then the child's rows in its own order.
+    fn is_parent(&self, parent: usize, child: usize) -> bool {
+        let (parent, child) = (&self.relations[parent], &self.relations[child]);
+        let (Node::Scan(above), Node::Scan(below)) = (&parent.node, &child.node) else {
+            return false;
+        };
+        let are_equal = |(&upper, &lower): (&usize, &usize)| {
+            let pair = Slots::from([above.slots.column(upper), below.slots.column(lower)]);
+            self.links.iter().any(|link| {
+                matches!(&link.condition, Expr::Compare { op: Comparison::Eq, left, right }
+                    if left.as_slot().zip(right.as_slot()).is_some_and(|sides| Slots::from(<[_; 2]>::from(sides)) == pair))
+            })
+        };
+        [parent.kind, child.kind] == [JoinKind::Inner; 2]
+            && above.versions != Versions::History
+            && (1..=below.table.key.len()).contains(&above.table.key.len())
+            && above.table.key.iter().zip(&below.table.key).all(are_equal)
     }
 
     fn grow(&self, first: usize, contenders: usize) -> Progress {
@@ -295,8 +326,11 @@ fn access(
                 && matches!(path.tail, Tail::Any)
                 && versions < LARGEST_MERGED_GROUP
                 && first_varying.is_some_and(|slot| progress.leading.contains(&slot));
-            let merging = relation.versions * cost::SCAN * 0.7
-                + outer_rows * (cost::ROW + versions * cost::SCAN * 0.3);
+            // The versions between matches are stepped over, and not decoded.
+            let merging = relation.versions * cost::SCAN * 0.3
+                + outer_rows * (0.7 + versions * 0.5) * cost::SCAN;
+            // Over long gaps a merge seeks, which is never worse than opening a cursor.
+            let merging = merging.min(outer_rows * 0.7 * cost::SEEK);
             let merges = can_merge && merging < outer_rows * each;
             let total = if merges { merging } else { outer_rows * each };
             options.push((

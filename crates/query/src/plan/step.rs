@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicU64;
 
-use crate::exec::ScanPlan;
-use crate::tree::{Generator, Grouping, JoinKind, SortKey, Source, Window};
+use crate::exec::{Decoder, ScanPlan};
+use crate::tree::{Generator, Grouping, JoinKind, Scan, SortKey, Source, Window};
 use crate::{Comparison, Env, Expr, Slot};
 
 /// Rough nanoseconds of one core, for each row. Only their ratios choose a plan; their sum
@@ -15,13 +15,13 @@ pub(crate) mod cost {
     pub const SCAN: f64 = 100.0;
     /// One key.
     pub const GET: f64 = 2_000.0;
-    /// Opening a cursor.
-    pub const SEEK: f64 = 6_000.0;
+    /// Opening a cursor, in each of the store's runs.
+    pub const SEEK: f64 = 20_000.0;
     pub const HASH_BUILD: f64 = 150.0;
     pub const HASH_PROBE: f64 = 60.0;
     pub const SORT: f64 = 300.0;
     /// The least work that is worth handing to another thread.
-    pub const PART: f64 = 300_000.0;
+    pub const PART: f64 = 200_000.0;
 
     pub fn of(expr: &Expr) -> f64 {
         if expr.has_correlated_subquery() { SEEK } else { ROW }
@@ -65,6 +65,12 @@ pub(crate) enum Op {
         assignments: Vec<(Slot, Expr)>,
     },
     Join(Box<JoinStep>),
+    /// Decodes more columns of a scan below it.
+    Decode {
+        input: Box<Step>,
+        scan: Scan,
+        decoder: Decoder,
+    },
     Group {
         input: Box<Step>,
         grouping: Grouping,

@@ -130,7 +130,9 @@ impl Generator {
             0 => "pairs".to_owned(),
             1 | 2 if depth > 0 => format!("({})", self.query_within(depth - 1)),
             3 | 4 if self.daybook_only => format!("history('{table}')"),
-            5 if self.daybook_only => format!("diff('{table}', 1, 7)"),
+            5 if self.daybook_only => {
+                format!("diff('{table}', {})", self.pick(&["1, 7", "4, 9", "0, 9", "6, 9"]))
+            }
             _ => table.to_owned(),
         };
         (alias.clone(), format!("{source} {alias}"))

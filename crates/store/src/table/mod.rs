@@ -7,6 +7,7 @@ mod block;
 mod dictionary;
 mod filter;
 mod index;
+mod trail;
 mod value;
 mod writer;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use block::BlockReader;
 pub use dictionary::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, Trained, Trainer};
 pub use index::Index;
+pub use trail::Trail;
 pub use writer::RunWriter;
 
 use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
@@ -240,13 +242,24 @@ impl Table {
 
     /// The key's last version up to `at`.
     pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>> {
+        let extent = self.find_block(key, at)?.extent();
+        self.get_in(extent, key, at, |buffer| self.stored.read_at(extent.start.into(), buffer))
+    }
+
+    /// The same in one block, whose bytes `fill` supplies.
+    fn get_in(
+        &self,
+        extent: Extent,
+        key: &[u8],
+        at: Position,
+        fill: impl FnOnce(&mut [u8]) -> Result<()>,
+    ) -> Result<Option<Version>> {
         /// Larger buffers are not kept for the thread's next lookup.
         const KEPT_BYTES: usize = 64 << 10;
         thread_local!(static READER: RefCell<BlockReader> = RefCell::default());
 
-        let extent = self.find_block(key, at)?.extent();
         READER.with_borrow_mut(|reader| {
-            self.read_block(extent, reader)?;
+            self.open_block(extent, reader, fill)?;
             let found = reader.find(key, at).map_err(|cause| self.undecodable(cause))?;
             let version = found.then(|| self.version(reader).map(VersionRef::to_version));
             if reader.memory_bytes() > KEPT_BYTES {

@@ -123,6 +123,21 @@ pub fn check_some(view: &View, model: &mut Model) -> Result<()> {
     );
     assert_eq!(drain(view.latest().diff(&range, from, at))?, model.diff(&range, from, at), "diff");
 
+    let mut get = snapshot.getter();
+    for key in [&key, &range.start, &range.end, &key] {
+        assert_eq!(get(key)?, snapshot.get(key)?, "getter at {at}");
+    }
+    let cursors = [
+        (snapshot.scan(&range)?, model.scan(&range, at)),
+        (snapshot.history(&range)?, model.history(&range, horizon, at)),
+    ];
+    for (mut cursor, rows) in cursors {
+        let given = usize::from(cursor.next()?.is_some());
+        cursor.skip_to(&key)?;
+        let rest: Vec<_> = rows.into_iter().skip(given).filter(|row| row.0 >= key).collect();
+        assert_eq!(drain(Ok(cursor))?, rest, "skip at {at}");
+    }
+
     assert_eq!(
         view.written_since(at, &key)?,
         model.writes(&single, at, tip).pop().map(|row| row.1)
@@ -139,6 +154,10 @@ pub fn check_some(view: &View, model: &mut Model) -> Result<()> {
 
     let stamped = model.any_position(Position::ORIGIN, at);
     assert_eq!(snapshot.stamp(stamped)?, model.entry(stamped).stamp);
+    let mut times = Vec::new();
+    snapshot.stamps(stamped.next(), at, &mut |time, _, _| times.push(time))?;
+    let later = &model.entries[stamped.get() as usize..=at.get() as usize][1..];
+    assert!(times.iter().eq(later.iter().map(|entry| &entry.stamp.time)), "stamps to {at}");
     let time = Timestamp(model.entry(stamped).stamp.time.0 - 1);
     let earlier =
         model.entries[1..=tip.get() as usize].iter().filter(|entry| entry.stamp.time <= time);
