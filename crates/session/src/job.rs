@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
 use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
@@ -53,6 +55,19 @@ impl Job {
         Context { zone: self.settings.zone.clone(), now: self.now, names: None }
     }
 
+    /// [`Job::context`], with the names in the catalog if the statement asks about it.
+    fn context_with(&self, catalog: Option<&Arc<Catalog>>) -> Context {
+        let names = catalog.and_then(|catalog| {
+            let (shared, role) = (self.shared(), self.caller.role);
+            let today = match catalog.version() {
+                Position::UNCOMMITTED => Arc::clone(catalog),
+                _ => shared.catalogs.of(&shared.projection.view().latest()).ok()?,
+            };
+            Some(Arc::new(Names { catalog: Arc::clone(catalog), today, role }) as _)
+        });
+        Context { names, ..self.context() }
+    }
+
     /// `None` if planning is too long for this pace.
     pub fn plan(
         &self,
@@ -83,7 +98,8 @@ impl Job {
     }
 
     pub fn layout(&self, planned: &Planned) -> Layout {
-        Layout { columns: planned.columns.clone().unwrap_or_default(), context: self.context() }
+        let context = self.context_with(planned.catalog.as_ref());
+        Layout { columns: planned.columns.clone().unwrap_or_default(), context }
     }
 
     /// The call's arguments, in the types that this plan wants.
@@ -110,14 +126,26 @@ impl Job {
         today: &Catalog,
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.within_catalog(snapshot, today, None, work)
+    }
+
+    /// [`Job::within`], for a plan that kept its catalog.
+    fn within_catalog<T>(
+        &self,
+        snapshot: &Snapshot,
+        today: &Catalog,
+        kept: Option<&Arc<Catalog>>,
+        work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let catalog = kept.map_or(today, Arc::as_ref);
         let timeout = self.settings.statement_timeout;
         let deadline = (!timeout.is_zero()).then(|| std::time::Instant::now() + timeout);
         work(&daybook_query::Context {
-            settings: &self.context(),
+            settings: &self.context_with(kept),
             limits: self.shared().options.limits,
             cancel: &self.caller.is_canceled,
             deadline,
-            host: &System { job: self, snapshot, today, deadline },
+            host: &System { job: self, snapshot, today, catalog, deadline },
         })
     }
 
@@ -135,7 +163,7 @@ impl Job {
         }
         check_role(&self.caller, sight.today)?;
         plan.bound.check(sight.today, self.caller.role)?;
-        self.within(sight.snapshot, sight.today, |context| {
+        self.within_catalog(sight.snapshot, sight.today, planned.catalog.as_ref(), |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);
             let (asked, at) = (self.call.asking(source), (sight.reader.position(), sight.today));

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::system::SystemNames;
+use crate::system::WatchedNames;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// About what a byte of SQL takes once it is a tree and a plan.
@@ -37,6 +37,8 @@ pub struct Source {
 /// A statement bound against one catalog. It depends on no role or setting.
 pub struct Planned {
     catalog_version: Position,
+    /// That catalog, kept only if the statement asks about it.
+    pub catalog: Option<Arc<Catalog>>,
     pub plan: Plan,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
@@ -169,18 +171,20 @@ impl Source {
     fn bind(&self, catalog: &Arc<Catalog>) -> Result<Planned> {
         let (statement, declared) = (&self.parsed.statement, self.declared.clone());
         let (plan, parameters, columns);
+        let (names, mut uses_names) = (WatchedNames::default(), syntax::mentions_names(&self.sql));
         if self.is_write {
-            let write = daybook_write::Plan::new(statement, catalog, &SystemNames, declared)?;
+            let write = daybook_write::Plan::new(statement, catalog, &names, declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
             plan = Plan::Write(write);
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
-            let mut binder = Binder::new(catalog, &SystemNames, declared);
+            let mut binder = Binder::new(catalog, &names, declared);
             let query = binder.query(query)?;
             let bound = binder.finish()?;
             let views =
                 bound.relations.iter().filter_map(|r| catalog.relation_by_id(r.id)?.as_view());
+            uses_names |= views.clone().any(|view| syntax::mentions_names(&view.sql));
             let uses_clock =
                 views.map(|view| &*view.sql).chain([&*self.sql]).any(syntax::mentions_clock);
             parameters = bound.parameters.clone();
@@ -190,7 +194,8 @@ impl Source {
             });
             plan = Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock }));
         }
-        Ok(Planned { catalog_version: catalog.version(), plan, parameters, columns })
+        let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
+        Ok(Planned { catalog_version: catalog.version(), catalog: kept, plan, parameters, columns })
     }
 }
 

@@ -27,6 +27,7 @@ pub fn put(row: &mut Vec<u8>, ty: Type, value: &Value) -> Result<()> {
         (Type::Text | Type::Varchar(_), Value::Text(text)) => {
             row::put_cell(row, Some(text.as_bytes()))
         }
+        (Type::Bpchar(_), Value::Padded(text)) => row::put_cell(row, Some(text.as_bytes())),
         (Type::Int2 | Type::Int4 | Type::Int8, Value::Int(n)) => row::put_integer(row, *n),
         (Type::Bool, Value::Bool(value)) => row::put_integer(row, (*value).into()),
         (Type::Date, Value::Date(date)) => row::put_integer(row, date.0.into()),

@@ -148,6 +148,7 @@ pub fn take(key: &mut &[u8], ty: Type) -> Result<Value> {
     let value = match ty {
         _ if key.first() == Some(&NULL) => input.byte().map(|_| Value::Null)?,
         Type::Text | Type::Varchar(_) | Type::Name | Type::Char => take_text(&mut input)?.into(),
+        Type::Bpchar(_) => Value::Padded(take_text(&mut input)?.as_str().into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => take_integer(&mut input, 0)?.into(),
         Type::Bool | Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => {
             cell::from_integer(ty, take_integer(&mut input, 0)?)?
@@ -258,7 +259,7 @@ fn take_json(input: &mut Decoder<'_>, depth: usize) -> Result<Json> {
 }
 
 /// Whether [`take`] gives back the identical value. If not (unconstrained `numeric` and `jsonb`
-/// lose trailing zeros), it gives an equal one, and the row must hold the column too.
+/// lose trailing zeros, and `char` its padding), it gives an equal one, and the row must hold the column too.
 pub fn round_trips(ty: Type) -> bool {
-    ty.is_storable() && !matches!(ty, Type::Numeric(None) | Type::Jsonb)
+    ty.is_storable() && !matches!(ty, Type::Numeric(None) | Type::Jsonb | Type::Bpchar(_))
 }

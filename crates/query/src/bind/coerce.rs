@@ -50,7 +50,13 @@ impl Binder<'_> {
             return Ok(self.settle(Typed { expr, ty: from })?.expr);
         }
         if let (Expr::Param(index), Type::Unknown) = (&expr, from) {
-            from = *self.parameters[*index].get_or_insert(to.base());
+            // A name is looked up when the statement runs, in the catalog that it reads.
+            let is_name = matches!(to, Type::RegClass | Type::RegNamespace);
+            from = *self.parameters[*index].get_or_insert(if is_name {
+                Type::Text
+            } else {
+                to.base()
+            });
         }
         if from == to {
             return Ok(expr);

@@ -354,8 +354,12 @@ impl Binder<'_> {
             let ast::AccessExpr::Subscript(ast::Subscript::Index { index }) = step else {
                 return Err(unsupported(step));
             };
-            let args = vec![value, self.bind_expr(index)?];
-            value = self.operator("[]", args)?;
+            let mut index = self.bind_expr(index)?;
+            if value.ty == Type::INT2VECTOR {
+                let one = Typed { expr: Expr::constant(1), ty: Type::Int4 };
+                index = self.operator("+", vec![index, one])?;
+            }
+            value = self.operator("[]", vec![value, index])?;
         }
         Ok(value)
     }

@@ -219,6 +219,8 @@ fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
 fn pattern_on<'e>(slot: Slot, condition: &'e Expr, own: &Slots) -> Option<&'e Expr> {
     let Expr::Call { function, args } = condition else { return None };
     let [input, pattern] = args.as_slice() else { return None };
-    let is_like = function.name == "~~" && function.args[0].is_string();
+    let is_like = function.name == "~~" && function.args[0].is_string()
+ // A pattern can match padding, which is not in the key.
+ && function.args[0].base() != daybook_value::Type::BPCHAR;
     (is_like && input.as_slot() == Some(slot) && is_fixed(pattern, own)).then_some(pattern)
 }

@@ -142,6 +142,8 @@ impl Command {
             b"fetch" => fetch(words, false)?,
             b"move" => fetch(words, true)?,
             b"close" => Self::Close(name_or_all(words)?),
+            b"vacuum" => upkeep(words, "VACUUM")?,
+            b"analyze" => upkeep(words, "ANALYZE")?,
             b"unlisten" if words.eat("*") => Self::Vacuous("UNLISTEN"),
             b"listen" | b"unlisten" | b"notify" => {
                 return Err(SqlError::unsupported("LISTEN or NOTIFY")
@@ -364,4 +366,18 @@ fn fetch(words: &mut Words<'_>, is_move: bool) -> Result<Command> {
     count.inspect(|_| _ = words.advance());
     words.eat_any(&["from", "in"]);
     Ok(Command::Fetch { name: words.name()?, count: count.unwrap_or(1), is_move })
+}
+
+/// `VACUUM` or `ANALYZE`. No row is ever dead, and the planner keeps no statistics to go stale.
+fn upkeep(words: &mut Words<'_>, tag: &'static str) -> Result<Command> {
+    words.eat("analyze");
+    while let Some(token) = words.advance() {
+        if ["(", "full", "freeze", "verbose"]
+            .iter()
+            .any(|option| token.text.eq_ignore_ascii_case(option))
+        {
+            return Err(SqlError::unsupported(format_args!("{tag} with options or columns")));
+        }
+    }
+    Ok(Command::Vacuous(tag))
 }

@@ -60,6 +60,14 @@ pub fn mentions_clock(sql: &str) -> bool {
     lexer::Lexer::new(sql).any(|token| token.is_about_clock())
 }
 
+/// Whether a statement may read or write an object's name as a `regclass` or its like.
+pub fn mentions_names(sql: &str) -> bool {
+    lexer::Lexer::new(sql).any(|token| {
+        let word = token.text.trim_matches('"');
+        ["regclass", "regnamespace", "regproc"].iter().any(|ty| word.eq_ignore_ascii_case(ty))
+    })
+}
+
 /// Enough of a statement to name its kind in an error, such as `CREATE FUNCTION`.
 pub fn opening_words(sql: &str) -> String {
     let words = lexer::Lexer::new(sql).take(2).filter(|token| token.kind == lexer::Kind::Word);

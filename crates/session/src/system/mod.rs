@@ -7,10 +7,12 @@ mod functions;
 mod log;
 mod reads;
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use daybook_catalog::Catalog;
+use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
 use daybook_value::{Result, Type, Value};
@@ -63,6 +65,49 @@ fn is_named(schema: &str, asked: Option<&str>) -> bool {
 
 impl Extensions for SystemNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        OwnNames.table(schema, name, args).or_else(|| PgCatalog.table(schema, name, args))
+    }
+
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
+        OwnNames.function(schema, name, args).or_else(|| PgCatalog.function(schema, name, args))
+    }
+
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
+        PgCatalog.view(schema, name)
+    }
+}
+
+/// [`SystemNames`], noting whether a statement reads `pg_catalog`.
+#[derive(Default)]
+pub struct WatchedNames {
+    pub reads_catalog: Cell<bool>,
+}
+
+impl WatchedNames {
+    fn note(&self, id: u32) {
+        self.reads_catalog.update(|reads| reads || id >= FIRST_ID);
+    }
+}
+
+impl Extensions for WatchedNames {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        SystemNames.table(schema, name, args).inspect(|table| self.note(table.id))
+    }
+
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
+        SystemNames.function(schema, name, args).inspect(|function| self.note(function.id))
+    }
+
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
+        SystemNames.view(schema, name)
+    }
+}
+
+/// What `TABLES` and `FUNCTIONS` declare.
+struct OwnNames;
+
+impl Extensions for OwnNames {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
         let (id, table) = TABLES.iter().enumerate().find(|(_, table)| {
             is_named(table.schema, schema)
                 && table.name == name
@@ -96,10 +141,16 @@ pub struct System<'a> {
     pub job: &'a Job,
     pub snapshot: &'a Snapshot,
     pub today: &'a Catalog,
+    /// The catalog at the position read, if the statement reads `pg_catalog`.
+    pub catalog: &'a Catalog,
     pub deadline: Option<Instant>,
 }
 
 impl System<'_> {
+    fn schema(&self) -> Schema<'_> {
+        Schema { catalog: self.catalog, today: self.today, role: self.job.caller.role }
+    }
+
     /// For loops that may give no row for a long time.
     fn check(&self) -> Result<()> {
         if self.job.caller.is_canceled.load(Relaxed) {
@@ -114,10 +165,16 @@ impl System<'_> {
 
 impl Host for System<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        if id >= FIRST_ID {
+            return self.schema().call(id, args);
+        }
         (FUNCTIONS[id as usize].call)(self, args)
     }
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
+        if id >= FIRST_ID {
+            return self.schema().rows(id, args, bounds, emit);
+        }
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }
 }

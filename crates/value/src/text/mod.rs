@@ -45,6 +45,10 @@ pub(crate) fn parse_unmodified(ty: Type, text: &str, context: &Context) -> Resul
         Type::Bytea => bytea::parse(text)?.into(),
         Type::Json => text.parse::<Json>().map(|_| Value::Json(text.into()))?,
         Type::Jsonb => text.parse::<Json>()?.into(),
+        Type::INT2VECTOR => {
+            let items = text.split_whitespace().map(|item| parse(Type::Int2, item, context));
+            Value::Array(items.collect::<Result<_>>()?)
+        }
         Type::Array(element) => array::parse(element.get(), text, context)?.into(),
     })
 }
@@ -135,6 +139,10 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value, context: &Context) {
                 (_, oid) => context.names.as_ref().and_then(|names| names.name_of(ty, oid)),
             };
             display(out, name.unwrap_or_else(|| oid.to_string()));
+        }
+        (Type::INT2VECTOR, Value::Array(items)) => {
+            let items: Vec<_> = items.iter().map(|item| untyped(item, &context.zone)).collect();
+            display(out, items.join(" "));
         }
         (Type::Array(element), Value::Array(items)) => {
             array::write(out, items, |out, item| write(out, element.get(), item, context));

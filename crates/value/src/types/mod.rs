@@ -53,13 +53,15 @@ pub struct Precision {
     pub scale: u16,
 }
 
-/// An array's element type, which has no modifier. Invariant: an index into `TYPES`.
+/// An array's element type, which has no modifier. Invariant: an index into `TYPES`, or `VECTOR`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Element(u8);
 
 impl Element {
+    const VECTOR: Self = Self(u8::MAX);
+
     pub fn get(self) -> Type {
-        TYPES[usize::from(self.0)].ty
+        if self == Self::VECTOR { Type::Int2 } else { TYPES[usize::from(self.0)].ty }
     }
 }
 
@@ -127,6 +129,9 @@ impl Type {
     pub const TIMESTAMP: Self = Self::Timestamp(None);
     pub const TIMESTAMPTZ: Self = Self::TimestampTz(None);
     pub const TEXT_ARRAY: Self = Self::Array(Element(0));
+    /// The type of `pg_index.indkey`: an array of `smallint` that is written `1 2` and
+    /// subscripted from 0. Only the catalog's columns have it.
+    pub const INT2VECTOR: Self = Self::Array(Element::VECTOR);
 
     /// Every type, without modifiers: the rows of `pg_type`.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -168,12 +173,16 @@ impl Type {
     }
 
     pub fn oid(self) -> u32 {
-        if self.is_array() { self.info().array_oid } else { self.info().oid }
+        match self {
+            Self::INT2VECTOR => 22,
+            Self::Array(_) => self.info().array_oid,
+            _ => self.info().oid,
+        }
     }
 
     /// `None` for 0 and for types that Daybook lacks.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        Self::all().find(|ty| ty.oid() == oid)
+        Self::all().chain([Self::INT2VECTOR]).find(|ty| ty.oid() == oid)
     }
 
     /// `pg_type.typlen`, as RowDescription reports it.
@@ -224,7 +233,7 @@ impl Type {
         use Type::*;
         self.is_integer()
             || matches!(self, Bool | Numeric(_) | Text | Varchar(_) | Uuid | Bytea | Jsonb)
-            || matches!(self, Date | Timestamp(_) | TimestampTz(_))
+            || matches!(self, Bpchar(_) | Date | Timestamp(_) | TimestampTz(_))
     }
 
     /// Whether values may be sorted, grouped and compared.

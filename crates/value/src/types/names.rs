@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Precision, TYPES, Type};
+use super::{Precision, Type};
 use crate::{Result, SqlError, SqlState};
 
 const MAX_NUMERIC_DIGITS: i64 = 1000;
@@ -93,6 +93,9 @@ impl Type {
 
     /// `pg_type.typname`, such as `int4` or `_text`. Also the column name that a cast gives.
     pub fn catalog_name(self) -> String {
+        if self == Self::INT2VECTOR {
+            return self.to_string();
+        }
         format!("{}{}", if self.is_array() { "_" } else { "" }, self.info().name)
     }
 }
@@ -102,7 +105,8 @@ impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.info().sql_name;
         match *self {
-            Self::Array(element) => write!(f, "{}[]", TYPES[usize::from(element.0)].sql_name),
+            Self::INT2VECTOR => f.write_str("int2vector"),
+            Self::Array(_) => write!(f, "{name}[]"),
             Self::Numeric(Some(Precision { digits, scale })) => {
                 write!(f, "{name}({digits},{scale})")
             }

@@ -305,7 +305,7 @@ fn storable_type(written: &ast::DataType) -> Result<Type> {
     let ty = type_from(written)?;
     if !ty.is_storable() {
         return Err(SqlError::unsupported(format_args!("a column of type {ty}")).with_hint(
-            "Use text, varchar, smallint, integer, bigint, boolean, numeric, date, timestamp, \
+            "Use text, varchar, char, smallint, integer, bigint, boolean, numeric, date, timestamp, \
              timestamptz, uuid, bytea or jsonb.",
         ));
     }

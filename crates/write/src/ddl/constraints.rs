@@ -235,7 +235,8 @@ fn pair_up(
 
 /// Whether equal values of the two types have equal key bytes.
 fn same_keys(a: Type, b: Type) -> bool {
-    a.base() == b.base() || (a.is_integer() && b.is_integer()) || (a.is_string() && b.is_string())
+    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar(_));
+    a.base() == b.base() || (a.is_integer() && b.is_integer()) || (is_text(a) && is_text(b))
 }
 
 fn action(written: Option<ast::ReferentialAction>) -> Result<Action> {

@@ -1,0 +1,46 @@
+//! A safe retry and a token read with `tokio-postgres`. [`Target`] only adds TLS.
+//!
+//! Usage: `dispense WRITER READER REQUEST_ID RX_ID`. Prints the write's position and the fills.
+
+use std::time::Duration;
+
+use daybook_client::{Client, ClientError, Target};
+
+const RETRY: [&str; 5] = ["40001", "40003", "YD003", "57P01", "57P03"];
+
+async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64, ClientError> {
+    loop {
+        let attempt: Result<i64, ClientError> = async {
+            let db = target.connect().await?;
+            db.execute("SELECT set_config('daybook.request_id', $1, false)", &[&request_id])
+                .await?;
+            let update = "UPDATE rx SET fills = fills + 1 WHERE rx_id = $1 RETURNING _position";
+            Ok(db.query_one(update, &[&rx_id]).await?.get(0))
+        }
+        .await;
+        match attempt {
+            // An error without a code is a lost connection.
+            Err(error) if error.code().is_none_or(|code| RETRY.contains(&code)) => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn fills(db: &Client, token: i64, rx_id: &str) -> Result<i32, ClientError> {
+    let query = "SELECT fills FROM rx AT LEAST POSITION $1 WHERE rx_id = $2";
+    Ok(db.query_one(query, &[&token, &rx_id]).await?.get(0))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [writer, reader, request_id, rx_id] = arguments.as_slice() else {
+        return Err("usage: dispense WRITER READER REQUEST_ID RX_ID".into());
+    };
+    let position = dispense(&writer.parse()?, request_id, rx_id).await?;
+    let reader = reader.parse::<Target>()?.connect().await?;
+    println!("{position}|{}", fills(&reader, position, rx_id).await?);
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! `pg_catalog` and `information_schema`, as far as drivers and tools read them.
+//!
+//! Nothing here is stored. Rows are made from the [`Catalog`] at the position read, and today's
+//! catalog decides which of them a role sees. Each table has the columns that tools ask for,
+//! which are not all of PostgreSQL's. `docs/clients.md` lists the differences.
+
+mod definitions;
+mod functions;
+mod names;
+mod objects;
+mod tables;
+
+use daybook_catalog::{Catalog, RoleId};
+use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
+use daybook_value::{Result, Value};
+
+use crate::functions::FUNCTIONS;
+pub use crate::names::Names;
+use crate::tables::TABLES;
+
+/// The ids of this crate's tables and functions start here, clear of any other host's.
+pub const FIRST_ID: u32 = 1 << 16;
+
+/// The declarations, for binding.
+pub struct PgCatalog;
+
+fn is_pg_catalog(schema: Option<&str>) -> bool {
+    matches!(schema, None | Some("pg_catalog"))
+}
+
+impl Extensions for PgCatalog {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        if !is_pg_catalog(schema) || args.is_some() {
+            return None;
+        }
+        let (table, id) = TABLES.iter().zip(FIRST_ID..).find(|(table, _)| table.name == name)?;
+        let columns = table.columns.iter().map(|column| (column.name.to_owned(), column.ty));
+        Some(VirtualTable {
+            id,
+            parameters: Vec::new(),
+            columns: columns.collect(),
+            ordered_by: None,
+        })
+    }
+
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
+        let (function, id) = FUNCTIONS.iter().zip(FIRST_ID..).find(|(function, _)| {
+            function.names.split(' ').any(|known| known == name)
+                && (function.required..=function.parameters.len()).contains(&args)
+        })?;
+        is_pg_catalog(schema).then(|| HostFunction {
+            id,
+            parameters: function.parameters[..args].to_vec(),
+            result: function.result,
+            volatile: false,
+        })
+    }
+
+    fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
+        let wanted = (schema.unwrap_or("pg_catalog"), name);
+        views().find(|(name, _)| *name == wanted).map(|(_, query)| query)
+    }
+}
+
+/// The schema, name and query of each view.
+fn views() -> impl Iterator<Item = ((&'static str, &'static str), &'static str)> {
+    include_str!("views.sql").split("\nCREATE VIEW ").skip(1).filter_map(|statement| {
+        let (name, query) = statement.split_once(" AS\n")?;
+        Some((name.split_once('.')?, query))
+    })
+}
+
+/// What one role may see of the catalog at one position.
+#[derive(Clone, Copy)]
+pub struct Schema<'a> {
+    /// The catalog at the position read.
+    pub catalog: &'a Catalog,
+    /// The catalog whose privileges apply.
+    pub today: &'a Catalog,
+    pub role: RoleId,
+}
+
+impl Host for Schema<'_> {
+    fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        if args.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (FUNCTIONS[(id - FIRST_ID) as usize].call)(*self, args)
+    }
+
+    fn rows(
+        &self,
+        id: u32,
+        _: &[Value],
+        _: &Bounds,
+        emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()> {
+        for row in TABLES[(id - FIRST_ID) as usize].rows(*self) {
+            if !emit(&row)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_query::{Binder, parse_query};
+
+    use super::*;
+
+    #[test]
+    fn every_view_binds() {
+        assert_eq!(views().count(), include_str!("views.sql").matches("CREATE VIEW").count());
+        for (name, query) in views() {
+            let catalog = Catalog::default();
+            let mut binder = Binder::new(&catalog, &PgCatalog, Vec::new());
+            let bound = binder.query(&parse_query(query).unwrap());
+            assert_eq!(bound.err().map(|error| error.to_string()), None, "{name:?}");
+        }
+    }
+}

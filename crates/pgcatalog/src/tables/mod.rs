@@ -1,0 +1,92 @@
+//! The tables of `pg_catalog`.
+//!
+//! A table's columns are declared as `name type`, or as `name type = text` if every row has the
+//! same value. Its function gives the other columns, in order.
+
+mod absent;
+mod relations;
+mod roles;
+mod types;
+
+use std::sync::LazyLock;
+
+use daybook_value::{Context, Type, Value, text};
+
+use crate::Schema;
+use crate::objects::Oid;
+
+type Row = Vec<Value>;
+type Rows<'a> = Box<dyn Iterator<Item = Row> + 'a>;
+
+macro_rules! row {
+    ($($value:expr),* $(,)?) => { vec![$(daybook_value::Value::from($value)),*] };
+}
+use row;
+
+struct Declaration {
+    name: &'static str,
+    /// The one that it has in PostgreSQL.
+    oid: Oid,
+    columns: &'static str,
+    rows: fn(Schema<'_>) -> Rows<'_>,
+}
+
+pub struct Table {
+    pub name: &'static str,
+    pub oid: Oid,
+    pub columns: Vec<Column>,
+    rows: fn(Schema<'_>) -> Rows<'_>,
+}
+
+pub struct Column {
+    pub name: &'static str,
+    pub ty: Type,
+    constant: Option<Value>,
+}
+
+pub static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
+    let all = [relations::TABLES, roles::TABLES, types::TABLES, absent::TABLES];
+    let table = |&Declaration { name, oid, columns, rows }| {
+        let columns = columns.split(',').map(|column| Column::parse(column.trim())).collect();
+        Table { name, oid, columns, rows }
+    };
+    all.into_iter().flatten().map(table).collect()
+});
+
+impl Column {
+    fn parse(declared: &'static str) -> Self {
+        let mut words = declared.split_whitespace();
+        let name = words.next().expect("a column has a name");
+        let ty = match words.next().expect("a column has a type") {
+            "char" => Type::Char,
+            "int2vector" => Type::INT2VECTOR,
+            ty => Type::parse(ty).expect("a column's type exists"),
+        };
+        let constant = words.next().map(|_equals| match words.next().unwrap_or_default() {
+            "null" => Value::Null,
+            value => text::parse(ty, value, &Context::default()).expect("a constant fits its type"),
+        });
+        Self { name, ty, constant }
+    }
+}
+
+impl Table {
+    pub fn rows<'a>(&'a self, schema: Schema<'a>) -> impl Iterator<Item = Row> {
+        (self.rows)(schema).map(|given| {
+            let mut given = given.into_iter();
+            let value = |column: &Column| column.constant.clone().or_else(|| given.next());
+            let row: Option<Row> = self.columns.iter().map(value).collect();
+            let row = row.filter(|_| given.next().is_none());
+            row.unwrap_or_else(|| panic!("a row of {} has the wrong length", self.name))
+        })
+    }
+}
+
+fn array<T: Into<Value>>(items: impl IntoIterator<Item = T>) -> Value {
+    items.into_iter().map(Into::into).collect::<Vec<_>>().into()
+}
+
+/// One row, all of constants.
+fn single(_: Schema<'_>) -> Rows<'_> {
+    Box::new(std::iter::once(Vec::new()))
+}

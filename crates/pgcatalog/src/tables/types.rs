@@ -1,0 +1,87 @@
+//! What is the same in every cluster: types, schemas and the one database.
+
+use daybook_value::Type;
+
+use super::{Declaration, Row, row, single};
+use crate::objects::{ARRAY_IN, Oid};
+
+pub(super) const TABLES: &[Declaration] = &[
+    Declaration {
+        name: "pg_type",
+        oid: 1247,
+        columns: "oid oid, typname name, typnamespace oid = 11, typowner oid = 10, typlen int2,
+            typbyval bool, typtype char, typcategory char, typispreferred bool,
+            typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
+            typinput regproc, typstorage char, typnotnull bool = f, typbasetype oid = 0, typtypmod int4 = -1,
+            typndims int4 = 0, typcollation oid, typdefault text = null, typacl text[] = null",
+        rows: |_| Box::new(Type::all().chain([Type::INT2VECTOR]).map(type_row)),
+    },
+    Declaration {
+        name: "pg_database",
+        oid: 1262,
+        columns: "oid oid = 16384, datname name = daybook, datdba oid = 10, encoding int4 = 6,
+            datlocprovider char = c, datistemplate bool = f, datallowconn bool = t,
+            datconnlimit int4 = -1, dattablespace oid = 1663, datcollate text = C,
+            datctype text = C.UTF-8, daticulocale text = null, datacl text[] = null",
+        rows: single,
+    },
+    Declaration {
+        name: "pg_tablespace",
+        oid: 1213,
+        columns: "oid oid = 1663, spcname name = pg_default, spcowner oid = 10",
+        rows: single,
+    },
+    Declaration {
+        name: "pg_collation",
+        oid: 3456,
+        columns: "oid oid = 100, collname name = default, collnamespace oid = 11",
+        rows: single,
+    },
+    Declaration {
+        name: "pg_am",
+        oid: 2601,
+        columns: "oid oid = 403, amname name = btree, amtype char = i",
+        rows: single,
+    },
+    // Every column of every index is ordered in its type's default way.
+    Declaration {
+        name: "pg_opclass",
+        oid: 2616,
+        columns: "oid oid = 10000, opcmethod oid = 403, opcname name = default_ops,
+            opcnamespace oid = 11, opcdefault bool = t",
+        rows: single,
+    },
+];
+
+pub(super) const DEFAULT_OPCLASS: Oid = 10000;
+
+pub(super) fn collation(ty: Type) -> Oid {
+    if ty.element().unwrap_or(ty).is_string() { 100 } else { 0 }
+}
+
+/// PostgreSQL's letter for a type of fixed size, or of any.
+pub(super) fn storage(ty: Type) -> &'static str {
+    match ty {
+        Type::Numeric(_) => "m",
+        _ if ty.size() == -1 => "x",
+        _ => "p",
+    }
+}
+
+fn type_row(ty: Type) -> Row {
+    row![
+        ty.oid(),
+        ty.catalog_name(),
+        ty.size(),
+        (1..=8).contains(&ty.size()),
+        if matches!(ty, Type::Unknown | Type::Void) { "p" } else { "b" },
+        ty.category().to_string(),
+        ty.is_preferred(),
+        ",",
+        ty.element().map_or(0, Type::oid),
+        ty.array().map_or(0, Type::oid),
+        if ty.is_array() { ARRAY_IN } else { 0 },
+        storage(ty),
+        collation(ty),
+    ]
+}

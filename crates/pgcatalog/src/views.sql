@@ -1,0 +1,130 @@
+-- The views over the tables in tables/. Each starts on a line of its own, which ends in AS.
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT 'public'::name AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+       NULL::name AS tablespace, relhasindex AS hasindexes, false AS hasrules,
+       false AS hastriggers, false AS rowsecurity
+FROM pg_class WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public'::name AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+       pg_get_viewdef(oid) AS definition
+FROM pg_class WHERE relkind = 'v';
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT 'public'::name AS schemaname, t.relname AS tablename, i.relname AS indexname,
+       NULL::name AS tablespace, pg_get_indexdef(i.oid) AS indexdef
+FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+       rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
+       rolvaliduntil AS valuntil, rolconfig AS useconfig
+FROM pg_roles WHERE rolcanlogin;
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'daybook'::name AS catalog_name, nspname AS schema_name,
+       pg_get_userbyid(nspowner) AS schema_owner
+FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+       CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+       CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+FROM pg_class WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.views AS
+SELECT 'daybook'::name AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+       definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
+       'NO' AS is_insertable_into
+FROM pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+       attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
+       CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
+       CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
+       CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4
+       END AS character_maximum_length,
+       CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64
+                    WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+                    WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536
+       END AS numeric_precision,
+       CASE WHEN typname = 'numeric' THEN 10
+            WHEN typname IN ('int2', 'int4', 'int8', 'float4', 'float8') THEN 2
+       END AS numeric_precision_radix,
+       CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536
+            WHEN typname IN ('int2', 'int4', 'int8') THEN 0
+       END AS numeric_scale,
+       CASE WHEN typname = 'date' THEN 0
+            WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
+       END AS datetime_precision,
+       NULL::name AS collation_name, NULL::name AS domain_name, 'daybook'::name AS udt_catalog,
+       'pg_catalog'::name AS udt_schema, typname AS udt_name,
+       CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
+       CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
+       END AS identity_generation,
+       'NEVER' AS is_generated, NULL::text AS generation_expression,
+       CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
+FROM pg_class c
+JOIN pg_attribute ON attrelid = c.oid
+JOIN pg_type t ON t.oid = atttypid
+LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+       conname AS constraint_name, 'daybook'::name AS table_catalog, 'public'::name AS table_schema,
+       relname AS table_name,
+       CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'c' THEN 'CHECK'
+                    ELSE 'FOREIGN KEY'
+       END AS constraint_type,
+       'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
+
+CREATE VIEW information_schema.check_constraints AS
+SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+       conname AS constraint_name, '(' || conbin || ')' AS check_clause
+FROM pg_constraint WHERE contype = 'c';
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+       conname AS constraint_name, 'daybook'::name AS table_catalog, 'public'::name AS table_schema,
+       relname AS table_name, attname AS column_name,
+       array_position(conkey, attnum) AS ordinal_position,
+       CASE contype WHEN 'f' THEN array_position(conkey, attnum)
+       END AS position_in_unique_constraint
+FROM pg_constraint
+JOIN pg_class c ON c.oid = conrelid
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+       attname AS column_name, 'daybook'::name AS constraint_catalog,
+       'public'::name AS constraint_schema, conname AS constraint_name
+FROM pg_constraint
+JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
+JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey));
+
+CREATE VIEW information_schema.referential_constraints AS
+WITH actions (letter, words) AS
+  (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL'))
+SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schema,
+       conname AS constraint_name, 'daybook'::name AS unique_constraint_catalog,
+       'public'::name AS unique_constraint_schema, relname AS unique_constraint_name,
+       'NONE' AS match_option, u.words AS update_rule, d.words AS delete_rule
+FROM pg_constraint
+JOIN pg_class i ON i.oid = conindid
+JOIN actions u ON u.letter = confupdtype::text
+JOIN actions d ON d.letter = confdeltype::text;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT pg_get_userbyid(relowner) AS grantor,
+       g.grantee,
+       'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+       privilege AS privilege_type,
+       CASE WHEN g.grantee = pg_get_userbyid(relowner) THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM pg_table_grants g JOIN pg_class c ON c.oid = relid;
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
