@@ -134,6 +134,11 @@ impl Binder<'_> {
             _ => {}
         }
         let args = arguments.plain(&name)?;
+        if let (Some("information_schema"), "_pg_expandarray", [array]) =
+            (schema.as_deref(), name.as_str(), args.as_slice())
+        {
+            return self.expand_array(array);
+        }
         if builtin && SetFunction::exists(&name) {
             return self.set_call(&name, &args);
         }
@@ -263,7 +268,7 @@ impl Binder<'_> {
     }
 
     /// A function in a select list that gives several rows.
-    fn set_call(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Typed> {
+    pub(super) fn set_call(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Typed> {
         let clause = self.level().clause;
         if !clause.sets {
             return Err(SqlError::unsupported(format_args!(

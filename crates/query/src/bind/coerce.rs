@@ -42,6 +42,14 @@ pub(super) fn check_ordered(ty: Type) -> Result<()> {
     Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
 }
 
+/// Whether the result may depend on which characters are letters, and of which case.
+fn classifies_letters(function: &Function) -> bool {
+    let is_pattern = matches!(function.name.trim_start_matches('!'), "~" | "~*" | "~~*");
+    (is_pattern && function.args.len() == 2)
+        || matches!(function.name, "upper" | "lower" | "initcap")
+        || function.name.starts_with("regexp_")
+}
+
 impl Binder<'_> {
     /// A parameter that has no type yet takes this one.
     pub(super) fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> Result<Expr> {
@@ -145,6 +153,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply(&mut self, function: Function, args: Vec<Typed>) -> Result<Typed> {
+        if self.has_ascii_collation && classifies_letters(&function) {
+            return Err(SqlError::unsupported(format_args!(
+                "{} after COLLATE \"C\"",
+                function.name
+            ))
+            .with_hint("Text sorts by its bytes without COLLATE."));
+        }
         let args = self.coerce_all(args, function.args.iter().copied())?;
         Ok(Typed { ty: function.result, expr: Expr::Call { function, args } })
     }

@@ -4,6 +4,7 @@ use daybook_value::{Coercion, Interval, Result, SqlError, SqlState, Type, Value}
 use sqlparser::ast;
 
 use super::compare::{array_of, fields, symbol};
+use super::operators::comparison_of;
 use super::{Binder, Typed, qualified_name, refuse, type_from, unsupported};
 use crate::expr::SubqueryKind;
 use crate::parse::parameter_index;
@@ -89,8 +90,11 @@ impl Binder<'_> {
             E::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             E::Value(literal) => self.literal(&literal.value),
             E::Nested(inner) => self.bind_expr(inner),
-            E::BinaryOp { left, op, right } => self.binary(left, &symbol(op)?, right),
-            E::UnaryOp { op, expr } => self.unary(op, expr),
+            E::BinaryOp { left, op, right } => match comparison_of(op) {
+                Some(op) => self.comparison(op, left, right).map(Typed::boolean),
+                None => self.operators(expr),
+            },
+            E::UnaryOp { .. } => self.operators(expr),
             E::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
@@ -107,11 +111,7 @@ impl Binder<'_> {
             E::Function(call) => self.call(call),
             E::Subquery(query) => self.subquery(SubqueryKind::Scalar, query),
             E::Array(ast::Array { elem, named: true }) => self.array(elem),
-            E::Collate { expr, collation } => match qualified_name(collation)?.1.as_str() {
-                // All of these sort by bytes, as Daybook does.
-                "default" | "C" | "POSIX" | "ucs_basic" => self.bind_expr(expr),
-                other => Err(SqlError::unsupported(format_args!("collation \"{other}\""))),
-            },
+            E::Collate { expr, collation } => self.collate(expr, collation),
             _ => self.call_with_keywords(expr),
         }
     }
@@ -214,32 +214,19 @@ impl Binder<'_> {
         Ok(self.operator(symbol, vec![input, pattern])?.expr)
     }
 
-    fn binary(&mut self, left: &ast::Expr, symbol: &str, right: &ast::Expr) -> Result<Typed> {
-        if let Some(op) = Comparison::from_symbol(symbol) {
-            return self.comparison(op, left, right).map(Typed::boolean);
+    /// Every collation that is accepted sorts by bytes, as Daybook does.
+    fn collate(&mut self, input: &ast::Expr, collation: &ast::ObjectName) -> Result<Typed> {
+        let value = self.bind_expr(input)?;
+        if !(value.ty == Type::Unknown || value.ty.element().unwrap_or(value.ty).is_string()) {
+            let message = format!("collations are not supported by type {}", value.ty);
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let args = self.bind_exprs([left, right])?;
-        self.operator(symbol, args)
-    }
-
-    fn unary(&mut self, op: &ast::UnaryOperator, input: &ast::Expr) -> Result<Typed> {
-        match (op, input) {
-            // So that the least integer of each width has that width.
-            (
-                ast::UnaryOperator::Minus,
-                ast::Expr::Value(ast::ValueWithSpan {
-                    value: ast::Value::Number(digits, false),
-                    ..
-                }),
-            ) => number(&format!("-{digits}")),
-            (ast::UnaryOperator::PGPostfixFactorial | ast::UnaryOperator::BangNot, _) => {
-                Err(unsupported(op))
-            }
-            _ => {
-                let args = vec![self.bind_expr(input)?];
-                self.operator(&op.to_string(), args)
-            }
+        match qualified_name(collation)?.1.as_str() {
+            "default" => {}
+            "C" | "POSIX" | "ucs_basic" => self.has_ascii_collation = true,
+            other => return Err(SqlError::unsupported(format_args!("collation \"{other}\""))),
         }
+        Ok(value)
     }
 
     fn literal(&mut self, literal: &ast::Value) -> Result<Typed> {
@@ -351,6 +338,10 @@ impl Binder<'_> {
             _ => self.bind_expr(root)?,
         };
         for step in chain {
+            if let Some(field) = self.expanded_field(&value, step)? {
+                value = field;
+                continue;
+            }
             let ast::AccessExpr::Subscript(ast::Subscript::Index { index }) = step else {
                 return Err(unsupported(step));
             };
@@ -365,7 +356,7 @@ impl Binder<'_> {
     }
 }
 
-fn number(digits: &str) -> Result<Typed> {
+pub(super) fn number(digits: &str) -> Result<Typed> {
     Value::number_literal(digits).map(|(value, ty)| Typed { expr: Expr::constant(value), ty })
 }
 

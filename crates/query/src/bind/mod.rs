@@ -7,9 +7,11 @@ mod call;
 mod coerce;
 mod compare;
 mod cte;
+mod expand_array;
 mod expr;
 mod from;
 mod group;
+mod operators;
 mod query;
 mod scope;
 mod select;
@@ -50,6 +52,8 @@ pub struct Binder<'a> {
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
+    /// Whether a collation has been named under which only ASCII letters have case.
+    has_ascii_collation: bool,
 }
 
 struct OpenView {
@@ -129,6 +133,7 @@ impl<'a> Binder<'a> {
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
+            has_ascii_collation: false,
         }
     }
 

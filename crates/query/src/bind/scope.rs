@@ -259,6 +259,13 @@ impl Binder<'_> {
         let missing = |shown| {
             SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {shown} does not exist"))
         };
+        if let [.., schema, table] = qualifier
+            && !["public", "daybook", "pg_catalog", "information_schema"]
+                .contains(&&*identifier(schema))
+        {
+            let message = format!("missing FROM-clause entry for table \"{schema}.{table}\"");
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+        }
         if !qualifier.is_empty() {
             let table = self.named_table(qualifier)?;
             let place = find(&table.columns, &name)?;

@@ -63,6 +63,8 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
 pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     let (mut tokens, at) = read_clause::extract(tokens)?;
     respell::role_statement(&mut tokens);
+    respell::is_null(&mut tokens);
+    respell::refuse_dropped_words(&tokens)?;
     Ok(Parsed { statement: parse_whole(tokens, Parser::parse_statement)?, at })
 }
 

@@ -108,6 +108,7 @@ pub static KNOWN: &[Known] = &[
     setting("lock_timeout", "0", Rule::Parsed(|_, v| duration(&mut Duration::default(), v))),
     setting("max_connections", "", Rule::Fixed),
     setting("max_identifier_length", "63", Rule::Fixed),
+    setting("max_index_keys", "32", Rule::Fixed),
     setting("password_encryption", "scram-sha-256", Rule::Met(&[])),
     setting("role", "none", Rule::Met(&[])),
     setting("row_security", "on", EITHER),

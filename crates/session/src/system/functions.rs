@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{System, SystemFunction, evidence};
-use crate::settings::{POSITION, SERVER_VERSION};
+use super::{System, SystemFunction, SystemTable, evidence};
+use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
 /// How often a sleeping statement looks for a cancel request.
 const SLEEP_STEP: Duration = Duration::from_millis(10);
@@ -44,6 +44,21 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
     evidence::CHECKPOINT_OF_SIZE,
     evidence::RECEIPT,
 ];
+
+pub(super) const SETTINGS: SystemTable = SystemTable {
+    schema: "pg_catalog",
+    name: "pg_settings",
+    parameters: None,
+    columns: &[("name", Type::Text), ("setting", Type::Text)],
+    rows: |system, _, _, emit| {
+        for name in Settings::names() {
+            if !emit(&[name.into(), current_setting(system, &[name.into()])?])? {
+                break;
+            }
+        }
+        Ok(())
+    },
+};
 
 fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
     Ok(Value::text(&system.job.caller.name))

@@ -36,6 +36,7 @@ struct SystemTable {
 }
 
 static TABLES: &[SystemTable] = &[
+    functions::SETTINGS,
     log::LOG,
     log::APPLIED,
     reads::READS,
