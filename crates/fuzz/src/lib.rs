@@ -1,11 +1,12 @@
 //! Seeded damage for the tests of decoders. Only tests depend on this crate.
 //!
-//! A test that uses it gets an allocator that notes the largest request, from any thread.
+//! A test that uses it gets an allocator that notes huge requests on its thread.
 //! `DAYBOOK_FUZZ_TIMES=100` runs 100 times as many seeds, and `DAYBOOK_FUZZ_SEED=7` only that one.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 
 use daybook_disk::Disk;
 use daybook_format::codec::{Decoder, put_varint};
@@ -22,7 +23,9 @@ const HUGE_BYTES: usize = 300 << 20;
 const EDGES: [u64; 10] =
     [0, 1, 0xff, 0xffff, (1 << 31) - 1, (1 << 32) - 1, 1 << 40, 1 << 63, !1, !0];
 
-static LARGEST_BYTES: AtomicUsize = AtomicUsize::new(0);
+thread_local! {
+    static HUGE_REQUEST_BYTES: Cell<usize> = const { Cell::new(0) };
+}
 
 struct Watchful;
 
@@ -31,7 +34,7 @@ static ALLOCATOR: Watchful = Watchful;
 
 fn note(bytes: usize) {
     if bytes > HUGE_BYTES {
-        LARGEST_BYTES.fetch_max(bytes, Relaxed);
+        HUGE_REQUEST_BYTES.set(bytes);
     }
 }
 
@@ -63,7 +66,7 @@ pub fn with_seeds(count: u64, mut trial: impl FnMut(&mut ChaCha8Rng)) {
     let fails = |&seed: &u64| {
         let attempt = || {
             trial(&mut ChaCha8Rng::seed_from_u64(seed));
-            let largest = LARGEST_BYTES.swap(0, Relaxed);
+            let largest = HUGE_REQUEST_BYTES.take();
             assert!(largest == 0, "{largest} bytes were allocated at once");
         };
         catch_unwind(AssertUnwindSafe(attempt)).is_err()

@@ -4,6 +4,7 @@
 mod client;
 mod cluster;
 mod consensus;
+mod fuzz;
 mod history;
 mod offline;
 mod old_disks;

@@ -4,6 +4,7 @@ mod answers;
 mod cleanup;
 mod crashes;
 mod faults;
+mod fuzz;
 mod harness;
 mod model;
 mod transfer;

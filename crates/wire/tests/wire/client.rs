@@ -141,6 +141,17 @@ impl Client {
         self.until("ready", 1).await
     }
 
+    /// Sends as much as the server takes, ends the stream, and returns the tags of the replies.
+    pub async fn hang_up(&mut self) -> Vec<u8> {
+        _ = self.stream.write_all(&std::mem::take(&mut self.out)).await;
+        _ = self.stream.shutdown().await;
+        let mut tags = Vec::new();
+        while let Some((tag, _)) = self.message().await {
+            tags.push(tag);
+        }
+        tags
+    }
+
     async fn message(&mut self) -> Option<(u8, Vec<u8>)> {
         let tag = self.stream.read_u8().await.ok()?;
         let mut body = vec![0; self.stream.read_u32().await.ok()? as usize - 4];

@@ -2,6 +2,7 @@
 
 mod client;
 mod copy;
+mod fuzz;
 mod login;
 mod pipelines;
 

@@ -1,0 +1,87 @@
+//! Mangled entries, batches and rows.
+
+use daybook_format::{
+    Batch, BatchBuilder, Body, ClusterId, Entry, Header, Incarnation, Kind, Label, LinkName, Op,
+    Position, Rebase, Step, Term, Timestamp, Tip, Write, row,
+};
+use daybook_fuzz::{mangle, mangle_message, with_seeds};
+use rand::seq::IndexedRandom;
+
+fn image() -> Vec<u8> {
+    let mut image = Vec::new();
+    row::put_integer(&mut image, 300);
+    row::put_cell(&mut image, None);
+    row::put_cell(&mut image, Some(b"warfarin"));
+    image
+}
+
+/// One of each kind, from position 1.
+fn entries() -> Vec<Vec<u8>> {
+    let kinds = [
+        Kind::Genesis { cluster: ClusterId([7; 16]), roster: vec![Incarnation(1); 3] },
+        Kind::Roster(vec![None, Some(Incarnation(2))]),
+        Kind::Link(LinkName { process: 9, count: 1 }),
+        Kind::Transaction { link: Position::new(3), sequence: 200 },
+        Kind::Mark,
+    ];
+    let (label, value) = (Label { actor: "zoë", request_id: "r1", reason: "typo" }, &image());
+    let writes = [(Op::Insert, b"\0\0\0\x09a"), (Op::Delete, b"\0\0\0\x09b")];
+    let encode = |(position, kind)| {
+        let (position, mut entry) = (Position::new(position), Vec::new());
+        Header { position, term: Term(1), time: Timestamp(5), kind }.encode(&mut entry);
+        Body::encode(label, writes.map(|(op, key)| Write { op, key, value }), &mut entry);
+        entry
+    };
+    (1..).zip(kinds).map(encode).collect()
+}
+
+#[test]
+fn a_mangled_entry_is_refused_or_is_a_sound_entry() {
+    let (entries, mut refused) = (entries(), 0);
+    with_seeds(50_000, |random| {
+        let sound = entries.choose(random).unwrap();
+        let bytes = mangle(random, sound);
+        let Ok(entry) = Entry::decode(&bytes) else { return refused += 1 };
+        let (writes, mut again) = (entry.body.writes().collect::<Vec<_>>(), Vec::new());
+        assert!(writes.is_sorted_by(|a, b| a.key < b.key));
+        entry.header.encode(&mut again);
+        Body::encode(entry.body.label, writes.clone(), &mut again);
+        let again = Entry::decode(&again).unwrap();
+        assert_eq!((&again.header, again.body.label), (&entry.header, entry.body.label));
+        assert!(again.body.writes().eq(writes));
+    });
+    assert!(refused > 0);
+}
+
+#[test]
+fn a_mangled_batch_has_another_chain_or_the_same_entries() {
+    let (entries, mut builder) = (entries(), BatchBuilder::default());
+    entries.iter().for_each(|entry| builder.push(entry));
+    let sound = builder.finish();
+    let tip = sound.chain(Tip::ORIGIN).unwrap();
+    with_seeds(20_000, |random| {
+        let batch = Batch(mangle(random, &sound.0).into());
+        assert!(batch.chain(Tip::ORIGIN) != Ok(tip) || batch.entries().eq(sound.entries()));
+    });
+}
+
+#[test]
+fn a_mangled_rebase_or_row_gives_a_conflict_or_a_sound_row() {
+    let steps = vec![
+        Step::Add { column: 0, delta: 1, min: 0, max: i64::MAX },
+        Step::Expect { column: 1, cell: None },
+        Step::Set { column: 2 },
+    ];
+    let (rebase, sound) = (Rebase { write: 0, steps }, image());
+    with_seeds(50_000, |random| {
+        let (other, row) = (mangle_message(random, &rebase), mangle(random, &sound));
+        let images = [
+            other.and_then(|other| other.apply(&sound, &sound)),
+            rebase.apply(&row, &sound),
+            rebase.apply(&sound, &row),
+        ];
+        for image in images.into_iter().flatten() {
+            assert_eq!(row::cells(&image).collect::<Result<Vec<_>, _>>().unwrap().len(), 3);
+        }
+    });
+}
