@@ -7,7 +7,6 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-
 use daybook_disk::Disk;
 use daybook_format::codec::{Decoder, put_varint};
 use rand::seq::IndexedRandom;

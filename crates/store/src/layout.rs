@@ -33,6 +33,19 @@ struct Manifest {
     runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
 }
 
+impl Manifest {
+    /// A manifest may come from a peer, and its checksum shows only that it arrived as sent.
+    fn is_possible(&self) -> bool {
+        let mut tables = self.runs.iter().flat_map(|(_, tables)| tables);
+        let counts =
+            tables.clone().flat_map(|it| [it.tally.versions, it.supersedes, it.file.bytes]);
+        counts.map(u128::from).sum::<u128>() < 1 << 60
+            && tables
+                .all(|it| it.blocks > 0 && it.blocks_per_page > 0 && it.root.start <= it.root.end)
+            && self.head.horizon <= self.head.tip.position
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Layout {
     pub head: Head,
@@ -70,6 +83,9 @@ impl Layout {
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
             _ => return Err(damaged("it is not a manifest")),
         };
+        if !manifest.is_possible() {
+            return Err(damaged("its figures are impossible"));
+        }
         let mut dictionaries = BTreeMap::new();
         let mut table = |meta: Arc<TableMeta>| {
             let dictionary = meta.dictionary.map(|file| {

@@ -28,10 +28,14 @@ fn a_second_run_adds_only_what_is_new() {
 fn every_range_reads_back() {
     let (site, log) = Site::filled();
     let backup = site.checked().unwrap();
-    for (after, last) in (0..=50).flat_map(|after| (after..=50).map(move |last| (after, last))) {
+    for (after, last) in (0..=50).flat_map(|after| (after + 1..=50).map(move |last| (after, last)))
+    {
         let mut walk = Walk::from_position(&backup, Position::new(after));
         while walk.next(Position::new(last)).unwrap().is_some() {}
         assert_eq!(walk.tip(), log.tips[last as usize]);
+    }
+    for (position, &tip) in (0..).map(Position::new).zip(&log.tips) {
+        assert_eq!(backup.read(position, position).unwrap().after, tip);
     }
     assert!(backup.read(Position::new(50), Position::new(51)).is_err());
 }

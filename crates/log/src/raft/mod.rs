@@ -25,6 +25,10 @@ use election::Election;
 use follower::Follower;
 use ghosts::Ghosts;
 
+/// No replica misses this many elections. Terms never fall, so one absurd term that was believed
+/// could leave the cluster none to elect a leader in.
+const MAX_TERM_JUMP: u64 = 1 << 32;
+
 #[derive(Debug)]
 pub struct Raft {
     pub leader: Option<Box<Leader>>,
@@ -76,7 +80,8 @@ impl Raft {
         incarnation: Incarnation,
         says: Says,
     ) -> Result<(), LogError> {
-        if !self.is_heeded(core, from, incarnation, &says) {
+        let is_absurd = term.0.saturating_sub(core.term().0) > MAX_TERM_JUMP;
+        if is_absurd || !self.is_heeded(core, from, incarnation, &says) {
             return Ok(());
         }
         if term > core.term() {

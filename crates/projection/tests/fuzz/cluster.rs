@@ -83,7 +83,9 @@ async fn write(projection: Projection, writer: usize) {
                 Ok(None) => run.insert(key, value).is_ok(),
                 Err(_) => false,
             };
-            if !written || !matches!(attempts.finish(&run, Label::default()).await, Ok(Finish::RunAgain)) {
+            if !written
+                || !matches!(attempts.finish(&run, Label::default()).await, Ok(Finish::RunAgain))
+            {
                 break;
             }
         }

@@ -135,7 +135,9 @@ fn a_mangled_login_lets_nobody_in() {
         if let Some(body) = bodies.get_mut(victim) {
             *body = mangle(&mut random, body);
         }
-        let mut bytes = bodies.map(|body| opening(&body)).join(&b'p');
+        // The server pauses after a wrong proof, so few trials go as far as giving one.
+        let sent = if victim == 2 && random.random_ratio(1, 12) { 3 } else { 2 };
+        let mut bytes = bodies.map(|body| opening(&body))[..sent].join(&b'p');
         if victim == 3 {
             bytes = mangle(&mut random, &bytes);
         }

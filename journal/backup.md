@@ -1,0 +1,70 @@
+# Backup: a chain of parts that are created once
+
+## The problem
+
+A backup must be good after a kill at any moment, and with two runs at once (a slow run and the next
+timer), in a folder and in S3. At seven years it holds terabytes, so a run cannot read it all.
+
+## Options
+
+Only the third was built; the others were set aside by argument, not by measurement.
+
+1. **Copy the replicas' sealed segments.** No recompression. But the newest writes are in an open
+   segment, and the backup would be tied to one replica's files and the log's format.
+2. **A manifest that lists parts, replaced by compare-and-swap.** It grows with the backup, losers
+   leave orphans to collect, and `object_store`'s folder backend has no compare-and-swap.
+3. **Name each part for its first position, and create it only if the name is free.** The name is the
+   lock. Two runs that want the same name have both checked the chain, so the loser reads the
+   winner's part, checks it, and goes on from its end. Reading back after a write and losing a race
+   became one code path.
+
+What a manifest would have given came back in three small pieces:
+
+- `head` says how far a finished run got. Otherwise deleting the last parts leaves a good, shorter
+  backup. Racing runs can leave it a little behind, which only weakens that check.
+- Each part carries the total size of those before it. One listing then shows a lost or cut part.
+- Each part carries a signed checkpoint and the tree's edge, so a run checks its new entries against
+  the cluster's signature without the old ones, and a restore refuses a backup that is consistent
+  but was not made from this cluster's log. The price is the edge: a part with one entry took 7,928
+  bytes at position 640,532.
+
+The commit point in `/health` may be a moment old, so "every write acknowledged before the run" would
+not hold by it. The run searches upward from there with queries for a single hash.
+
+`object_store`'s S3 builder asks the instance-metadata address when it has no key, and its folder
+backend does not sync unless told to. Both were found by reading its source.
+
+## Figures
+
+Debug build (`opt-level = 1`), on 32 cores shared with other work at a load of 80 to 110, in a
+folder, one run each. The log came from `daybook bench --rate 10000 --seconds 60`: 640,531 entries
+and 2,185 MB, with its bulk load.
+
+| | Wall | CPU | Result |
+|---|---|---|---|
+| Backup of 3 entries | 0.11 s | 0.04 s | 888 bytes |
+| First backup of the large log | 38.1 s | 26.0 s | 788 MB in 65 parts |
+| Again, with nothing new | 0.07 s | 0.05 s | |
+| Again, with one entry | 0.10 s | 0.05 s | |
+| `verify` | 12.9 s | 9.3 s | |
+| Restore to 5 replicas | 54.2 s | 62.6 s | 929 MiB each |
+| `up` until one projection serves | 30 s | | |
+
+A backup is one thread, at 84 MB of entries for each CPU second. A projection's replay and a restore
+both grow with the whole log, since no projection's files are backed up. That is the weak point at
+seven years.
+
+## Fuzzing
+
+`crates/fuzz` mangles sound bytes by seed, favouring the ends of a file and the integers where sums
+wrap. Random damage almost never passes a checksum, so manifests and backup files are also tried
+under a new one, and messages are mangled below TLS and handed to running nodes. It found:
+
+- One message with a term near 2^64 was believed and saved. The next election overflowed, and terms
+  never fall, so no restart would have helped. A replica now ignores a jump of more than 2^32.
+- A manifest with impossible counts under a good checksum overflowed a sum. Manifests come from
+  peers during a rebuild, so they are now checked.
+
+One failure was the test's. It wanted writes to resume within 3 s of the last mangled request, and 10
+of 400 seeds missed that: a mangled `AskTurn` asks for a long turn, which the leader honours for up
+to 10 s by design. The test keeps its 3 s, and adds only the time that mangled turns asked for.
