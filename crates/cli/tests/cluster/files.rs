@@ -103,7 +103,9 @@ async fn a_large_load_reports_its_first_duplicate() {
     let cluster = Cluster::up(1, 1).await;
     cluster.sql("proj1", "CREATE TABLE t (n INTEGER PRIMARY KEY, note TEXT UNIQUE)").await;
     save(&cluster, "t.csv", &(numbers(5000) + "7,row 4000\n4999,x\n1,y\n"));
-    cluster.expect_refusal("import --table t t.csv", "Key (n)=(7) already exists").await;
+    for words in ["line 5002: duplicate key", "Key (n)=(7) already exists"] {
+        cluster.expect_refusal("import --table t t.csv", words).await;
+    }
     save(&cluster, "t.csv", &numbers(5000));
     cluster.run("import --table t t.csv").await;
     assert_eq!(one(&cluster, "SELECT n FROM t WHERE note = 'row 4000'").await, "4000");

@@ -18,6 +18,7 @@ use self::decoder::Decoder;
 pub(crate) use self::decoder::take_binary_field;
 pub use self::encoder::CopyEncoder;
 pub(crate) use self::options::{CopyOptions, Direction, OptionValue};
+use crate::errors::is_transient;
 use crate::plans::to_columns;
 use crate::statement::Action;
 use crate::system::SystemNames;
@@ -25,6 +26,9 @@ use crate::{Call, RowStream, Statement};
 
 /// The most data that one `COPY ... FROM` takes.
 pub const MAX_COPY_BYTES: usize = 128 << 20;
+
+/// From this much data, sorting its keys first pays.
+const BULK_BYTES: usize = 64 << 10;
 
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
@@ -47,6 +51,25 @@ impl CopyFrom {
 
     /// Inserts every row of `data`, and counts them. An error names the line that caused it.
     pub fn load(&self, data: &[u8], loader: &Loader, run: &mut Run<'_>) -> Result<u64> {
+        // The way back costs a copy of the earlier writes' keys.
+        if data.len() >= BULK_BYTES.max(run.txn.written_bytes()) {
+            let before = run.txn.savepoint();
+            match self.insert(data, loader, run, true) {
+                // Only row by row is the first error found, and its line.
+                Err(error) if !is_transient(&error) => run.txn.roll_back_to(&before),
+                outcome => return outcome,
+            }
+        }
+        self.insert(data, loader, run, false)
+    }
+
+    fn insert(
+        &self,
+        data: &[u8],
+        loader: &Loader,
+        run: &mut Run<'_>,
+        is_bulk: bool,
+    ) -> Result<u64> {
         let columns = to_columns(loader.columns());
         let mut decoder = Decoder::new(data, &self.options, &columns, run.context.settings)?;
         let (mut refusal, mut is_read) = (decoder.read_header().err(), false);
@@ -55,7 +78,7 @@ impl CopyFrom {
             is_read = matches!(row, Ok(None));
             row.map_err(|error| refusal = Some(error)).ok()?
         });
-        let loaded = loader.load(run, rows);
+        let loaded = if is_bulk { loader.load_in_bulk(run, rows) } else { loader.load(run, rows) };
         // Foreign keys are checked at the end, when no line is to blame.
         let is_about_line = refusal.is_some() || !is_read;
         refusal.map_or(loaded, Err).map_err(|error| {

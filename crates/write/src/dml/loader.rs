@@ -56,6 +56,26 @@ impl Loader {
         run: &mut Run<'_>,
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
+        // Row by row, so that the caller knows which one was a duplicate.
+        self.insert(run, rows, |staging, run| staging.write_keys(run))
+    }
+
+    /// As [`Loader::load`], and quicker for many rows. But duplicates are found only at the end,
+    /// so an error need not be the first, nor about the row last taken.
+    pub fn load_in_bulk(
+        &self,
+        run: &mut Run<'_>,
+        rows: impl IntoIterator<Item = Vec<Value>>,
+    ) -> Result<u64> {
+        self.insert(run, rows, |_, _| Ok(()))
+    }
+
+    fn insert(
+        &self,
+        run: &mut Run<'_>,
+        rows: impl IntoIterator<Item = Vec<Value>>,
+        after_row: impl Fn(&mut Staging<'_>, &mut Run<'_>) -> Result<()>,
+    ) -> Result<u64> {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
         let mut staging = Staging::new(&self.catalog, &self.rules, None);
@@ -76,9 +96,9 @@ impl Loader {
             staging.insert(run, &row)?;
             staging.report(run, &env, &mut row)?;
             drop(env);
-            // Row by row, so that the caller knows which one was a duplicate.
-            staging.write_keys(run)?;
+            after_row(&mut staging, run)?;
         }
+        staging.write_new_keys_sorted(run)?;
         staging.write(run)?;
         Ok(staging.into_results().0)
     }

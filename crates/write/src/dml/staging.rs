@@ -241,6 +241,29 @@ impl<'s> Staging<'s> {
         Ok(())
     }
 
+    /// As [`Staging::write_keys`], for inserts only, from the greatest key down. Each then goes at
+    /// the front of the transaction's tree, for one comparison a level and no cache miss.
+    pub fn write_new_keys_sorted(&mut self, run: &mut Run<'_>) -> Result<()> {
+        let mut writes = std::mem::take(&mut self.writes);
+        let start = |key: &[u8]| {
+            let (mut bytes, length) = ([0; 16], key.len().min(16));
+            bytes[..length].copy_from_slice(&key[..length]);
+            u128::from_be_bytes(bytes)
+        };
+        let mut order: Vec<_> = writes.iter().map(|write| start(&write.key)).zip(0..).collect();
+        order.sort_unstable_by(|&(a_start, a), &(b_start, b): &(u128, usize)| {
+            b_start.cmp(&a_start).then_with(|| writes[b].key.cmp(&writes[a].key))
+        });
+        for (_, place) in order {
+            let Staged { kind, key, value } = &mut writes[place];
+            if matches!(kind, Kind::AddUnique) && run.txn.get(key)?.is_some() {
+                return Err(self.duplicate(run, key));
+            }
+            run.txn.insert(std::mem::take(key), std::mem::take(value)).map_err(too_large)?;
+        }
+        Ok(())
+    }
+
     #[cold]
     fn duplicate(&self, run: &Run<'_>, key: &[u8]) -> SqlError {
         let table = self.table();
