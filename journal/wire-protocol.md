@@ -66,7 +66,7 @@ and two projections against PostgreSQL 18 with two synchronous standbys, medians
 | Daybook | 2.8 s | 0.32 s |
 | PostgreSQL | 4.5 s | 0.19 s |
 
-That is 1.6 times, a miss. We had expected parsing to matter, and had planned to do it in parallel;
+That was 1.6 times, a miss ([files.md](files.md#copy) has what came next). We had expected parsing to matter, and had planned to do it in parallel;
 it is under 3% of the projection's samples. About a quarter is the transaction's ordered map of
 writes, and a fifth is copying the 35 MB entry and faulting in fresh pages for it. The entry is then
 copied, hashed and applied whole at each hop, with nothing overlapped. At a load of 140 that took
