@@ -1,0 +1,36 @@
+// Usage: WRITER READER REQUEST_ID RX_ID. Prints the write's position and the fills.
+import { setTimeout } from "node:timers/promises";
+import pg from "pg";
+
+const RETRY = ["40001", "40003", "YD003", "57P01", "57P03"];
+
+/** @type {(pool: pg.Pool, requestId: string, rxId: string) => Promise<string>} */
+async function dispense(pool, requestId, rxId) {
+  for (;;) {
+    let db;
+    try {
+      db = await pool.connect();
+      await db.query("SELECT set_config('daybook.request_id', $1, false)", [requestId]);
+      const update = "UPDATE rx SET fills = fills + 1 WHERE rx_id = $1 RETURNING _position";
+      const { rows } = await db.query(update, [rxId]);
+      db.release();
+      return rows[0]._position;
+    } catch (error) {
+      db?.release(true);
+      if (error instanceof pg.DatabaseError && !RETRY.includes(error.code ?? "")) throw error;
+      await setTimeout(100);
+    }
+  }
+}
+
+/** @type {(pool: pg.Pool, token: string, rxId: string) => Promise<number>} */
+async function fills(pool, token, rxId) {
+  const query = "SELECT fills FROM rx AT LEAST POSITION $1 WHERE rx_id = $2";
+  return (await pool.query(query, [token, rxId])).rows[0].fills;
+}
+
+const [writerUrl, readerUrl, requestId, rxId] = process.argv.slice(2);
+const [writer, reader] = [writerUrl, readerUrl].map((url) => new pg.Pool({ connectionString: url }));
+const position = await dispense(writer, requestId, rxId);
+console.log(`${position}|${await fills(reader, position, rxId)}`);
+await Promise.all([writer.end(), reader.end()]);

@@ -1,0 +1,35 @@
+"""Usage: WRITER READER REQUEST_ID RX_ID. Prints the write's position and the fills."""
+
+import sys
+import time
+
+import psycopg
+
+RETRY = (None, "40001", "40003", "YD003", "57P01")  # None is a lost connection
+
+
+def dispense(url: str, request_id: str, rx_id: str) -> int:
+    while True:
+        try:
+            with psycopg.connect(url) as db:
+                db.execute("SELECT set_config('daybook.request_id', %s, true)", [request_id])
+                db.execute("UPDATE rx SET fills = fills + 1 WHERE rx_id = %s", [rx_id])
+                db.commit()
+                return int(db.info.parameter_status("daybook.position") or "")
+        except psycopg.DatabaseError as error:
+            if error.sqlstate not in RETRY:
+                raise
+            time.sleep(0.1)
+
+
+def fills(url: str, token: int, rx_id: str) -> int:
+    with psycopg.connect(url) as db:
+        query = "SELECT fills FROM rx AT LEAST POSITION %s WHERE rx_id = %s"
+        [(count,)] = db.execute(query, [token, rx_id])
+        return int(count)
+
+
+if __name__ == "__main__":
+    writer, reader, request, rx = sys.argv[1:]
+    position = dispense(writer, request, rx)
+    print(position, fills(reader, position, rx), sep="|")

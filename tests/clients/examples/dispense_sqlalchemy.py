@@ -1,0 +1,47 @@
+"""Usage: WRITER READER REQUEST_ID RX_ID. Prints the write's position and the fills."""
+
+import sys
+import time
+
+from sqlalchemy import Engine, create_engine, func, select, text, update
+from sqlalchemy.exc import DBAPIError
+from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
+
+RETRY = (None, "40001", "40003", "YD003", "57P01")  # None is a lost connection
+
+
+class Base(DeclarativeBase):
+    pass
+
+
+class Rx(Base):
+    __tablename__ = "rx"
+    rx_id: Mapped[str] = mapped_column(primary_key=True)
+    fills: Mapped[int]
+
+
+def dispense(engine: Engine, request_id: str, rx_id: str) -> int:
+    while True:
+        try:
+            with engine.connect() as db:
+                db.execute(select(func.set_config("daybook.request_id", request_id, True)))
+                db.execute(update(Rx).where(Rx.rx_id == rx_id).values(fills=Rx.fills + 1))
+                db.commit()
+                return int(db.execute(text("SHOW daybook.position")).scalar_one())
+        except DBAPIError as error:
+            if getattr(error.orig, "sqlstate", None) not in RETRY:
+                raise
+            time.sleep(0.1)
+
+
+def fills(engine: Engine, token: int, rx_id: str) -> int:
+    with Session(engine) as session:
+        session.execute(select(func.set_config("daybook.min_position", str(token), True)))
+        return session.get_one(Rx, rx_id).fills
+
+
+if __name__ == "__main__":
+    urls = [url.replace("postgresql:", "postgresql+psycopg:") for url in sys.argv[1:3]]
+    request, rx = sys.argv[3:]
+    position = dispense(create_engine(urls[0]), request, rx)
+    print(position, fills(create_engine(urls[1]), position, rx), sep="|")

@@ -1,0 +1,73 @@
+"""Servers on loopback that last as long as a `with` block."""
+
+import os
+import random
+import resource
+import shutil
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+PORTS = random.sample(range(32300, 32490, 5), 38)
+
+
+def is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def free_base() -> int:
+    """A port from which `daybook up` finds room for one log replica and two projections."""
+    return next(base for base in PORTS if all(is_free(base + n) for n in (0, 1, 100, 101)))
+
+
+@contextmanager
+def daybook(folder: Path, projections: int = 1, memory_cap: int | None = None) -> Iterator[str]:
+    """Creates or reopens a cluster, and gives the administrator's URL."""
+
+    def cap() -> None:
+        if memory_cap is not None:
+            resource.setrlimit(resource.RLIMIT_DATA, (memory_cap, memory_cap))
+
+    command = [os.environ["DAYBOOK"], "up", "--dir", str(folder)]
+    if not folder.exists():
+        command += ["--logs=1", f"--projections={projections}", f"--base-port={free_base()}"]
+    env = os.environ | {"DAYBOOK_THREADS": "2"}
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, text=True, env=env, preexec_fn=cap
+    ) as up:
+        try:
+            assert up.stdout and any(line.startswith("ready") for line in up.stdout)
+            yield (folder / "admin.url").read_text().strip()
+        finally:
+            up.terminate()
+
+
+@contextmanager
+def postgres() -> Iterator[str]:
+    """Debian's oldest installed PostgreSQL, which refuses to run as root."""
+    programs = min(Path("/usr/lib/postgresql").glob("*/bin"))
+    user = "postgres" if os.geteuid() == 0 else None
+    with tempfile.TemporaryDirectory() as folder:
+        if user:
+            shutil.chown(folder, user)
+
+        def run(program: str, *arguments: str) -> None:
+            command = [str(programs / program), "-D", f"{folder}/data", *arguments]
+            subprocess.run(command, check=True, user=user, cwd=folder, stdout=subprocess.DEVNULL)
+
+        run("initdb", "--no-sync", "--username=admin", "--auth=trust", "--locale=C.UTF-8")
+        # Only a socket in the private folder, since it asks for no password.
+        options = f"-k {folder} -c listen_addresses= -c fsync=off -c TimeZone=UTC -c jit=off"
+        run("pg_ctl", "start", "--log", f"{folder}/log", "--options", options)
+        try:
+            yield f"host={folder} user=admin dbname=postgres"
+        finally:
+            run("pg_ctl", "stop", "--mode=immediate")

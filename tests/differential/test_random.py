@@ -1,0 +1,31 @@
+"""Random queries, writes and schema changes, with the tables compared as they go."""
+
+import os
+from collections import Counter
+
+import pytest
+from generator import TABLES, Generator
+from pair import Pair
+
+SEEDS = range(*map(int, os.environ.get("DAYBOOK_SEEDS", "0:12").split(":")))
+STEPS = 200
+COLUMNS = """
+    SELECT table_name::text, column_name::text, data_type::text, is_nullable::text,
+           character_maximum_length::int, numeric_precision::int, numeric_scale::int
+    FROM information_schema.columns WHERE table_schema = 'public'"""
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_statements_agree(pair: Pair, seed: int) -> None:
+    generator = Generator(seed)
+    outcomes = Counter(pair.compare(generator.create(table)) for table in TABLES)
+    for step in range(1, STEPS + 1):
+        for sql in generator.step():
+            # Only widening a column is supported.
+            outcomes[pair.compare(sql, may_refuse=" TYPE " in sql)] += 1
+        if step % 10 == 0:
+            for table in TABLES:
+                pair.compare(f"SELECT * FROM {table}")
+    pair.compare(COLUMNS)
+    print(outcomes)
+    assert outcomes["answered"] > outcomes.total() / 2
