@@ -2,7 +2,6 @@
 
 import os
 import random
-import resource
 import shutil
 import socket
 import subprocess
@@ -31,18 +30,13 @@ def free_base() -> int:
 @contextmanager
 def daybook(folder: Path, projections: int = 1, memory_cap: int | None = None) -> Iterator[str]:
     """Creates or reopens a cluster, and gives the administrator's URL."""
-
-    def cap() -> None:
-        if memory_cap is not None:
-            resource.setrlimit(resource.RLIMIT_DATA, (memory_cap, memory_cap))
-
     command = [os.environ["DAYBOOK"], "up", "--dir", str(folder)]
+    if memory_cap:
+        command[:0] = ["prlimit", f"--data={memory_cap}"]
     if not folder.exists():
         command += ["--logs=1", f"--projections={projections}", f"--base-port={free_base()}"]
     env = os.environ | {"DAYBOOK_THREADS": "2"}
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, text=True, env=env, preexec_fn=cap
-    ) as up:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as up:
         try:
             assert up.stdout and any(line.startswith("ready") for line in up.stdout)
             yield (folder / "admin.url").read_text().strip()

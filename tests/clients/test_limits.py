@@ -11,6 +11,7 @@ from psycopg.rows import TupleRow
 
 Db = psycopg.Connection[TupleRow]
 MIB = 1 << 20
+LARGE = f"repeat('x', {60 * MIB})"
 SETTINGS = {"max_connections": 20, "query_memory_mib": 256, "store_memory_mib": 128}
 
 
@@ -76,6 +77,14 @@ STATEMENTS: dict[str, Callable[[], str]] = {
     "group memory": lambda: "SELECT DISTINCT n FROM generate_series(1, 2000000000) n",
     "aggregate memory": lambda: "SELECT array_agg(n) FROM generate_series(1, 2000000000) n",
     "wide result row": lambda: "SELECT " + numbered(f"repeat('x', {60 * MIB} + {{n}})", 100),
+    "one value many times": lambda: f"SELECT {numbered('s', 100)} FROM {LARGE} s",
+    "arguments": lambda: f"SELECT concat({numbered(LARGE, 90)})",
+    "array items": lambda: f"SELECT ARRAY[{numbered(LARGE, 100)}]",
+    "list items": lambda: f"SELECT 'a' IN ({numbered(LARGE, 100)})",
+    "sort keys": lambda: (
+        f"SELECT 1 FROM generate_series(1, 2) n ORDER BY {numbered(LARGE + ' || n + {n}', 100)}"
+    ),
+    "returned row": lambda: f"INSERT INTO t VALUES (1) RETURNING {numbered(LARGE, 100)}",
     "savepoints": lambda: "BEGIN;" + "SAVEPOINT s;" * 101,
     "prepared statements": lambda: numbered("PREPARE p{n} AS SELECT 1", 10_001, ";"),
     "request id": lambda: f"SET daybook.request_id = '{'x' * 257}'",
@@ -105,9 +114,8 @@ def test_too_much_copy_data_is_refused(capped: str) -> None:
 
 
 def test_too_large_a_message_ends_only_its_connection(capped: str) -> None:
-    with psycopg.connect(capped, autocommit=True) as db:
-        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
-            db.execute("SELECT %s", ["x" * 65 * MIB])
+    with psycopg.connect(capped) as db, pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        db.execute("SELECT %s", ["x" * 65 * MIB])
     with psycopg.connect(capped, autocommit=True) as db:
         assert_unharmed(db)
 

@@ -95,6 +95,10 @@ pub static FUNCTIONS: &[Function] = &[
         let is_connect = text(&args[1]).eq_ignore_ascii_case("connect");
         Ok((is_connect || schema.today.is_superuser(schema.role)).into())
     }),
+    function("pg_has_role", &[Name, Text], Bool, |schema, args| {
+        let role = schema.today.role_named(text(&args[0]));
+        Ok(role.is_some_and(|role| schema.acts_as(role.id)).into())
+    }),
     function("obj_description shobj_description", &[Oid, Name], Text, NULL).last_optional(),
     function("col_description", &[Oid, Int4], Text, NULL),
     function("pg_get_triggerdef pg_get_ruledef", &[Oid, Bool], Text, NULL).last_optional(),

@@ -4,6 +4,8 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use daybook_value::{Result, SqlError, Value};
+
 pub const MAX_STATEMENT_BYTES: usize = 16 << 20;
 
 /// Words, signs and spaces in one statement.
@@ -26,6 +28,28 @@ pub const MAX_OUTPUT_COLUMNS: usize = 1_664;
 
 /// Terms in one statement's expressions, once views and shorthands are expanded.
 pub const MAX_TERMS: usize = 1_000_000;
+
+/// The values of one row that is being computed, or the arguments of one call.
+pub const MAX_ROW_BYTES: usize = 128 << 20;
+
+/// Holds one list of values to [`MAX_ROW_BYTES`] as they are computed, one by one.
+#[derive(Default)]
+pub struct RowBytes(usize);
+
+impl RowBytes {
+    #[inline]
+    pub fn add(&mut self, value: Value) -> Result<Value> {
+        self.0 += value.heap_bytes();
+        if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(value) }
+    }
+
+    #[cold]
+    fn exceeded() -> SqlError {
+        SqlError::limit(format!(
+            "one row's values, or one call's arguments, may have at most {MAX_ROW_BYTES} bytes"
+        ))
+    }
+}
 
 /// The limits that an operator or a session may change. None of them changes an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

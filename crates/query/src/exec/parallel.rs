@@ -14,7 +14,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use smallvec::SmallVec;
 
 use super::{Flow, Halt, Out, Row, Stream};
-use crate::limits::MACHINE_CORES;
+use crate::limits::{MACHINE_CORES, RowBytes};
 use crate::{Env, Expr, Slot};
 
 /// Takes the values of one row, and may move them out.
@@ -131,8 +131,9 @@ pub(super) fn evaluating<'a>(
     let mut values = SmallVec::<[Value; 4]>::with_capacity(outputs.len());
     move |row| {
         values.clear();
+        let mut bytes = RowBytes::default();
         for output in outputs {
-            values.push(output.eval(row, env)?);
+            values.push(bytes.add(output.eval(row, env)?)?);
         }
         consume(&mut values)
     }
@@ -248,8 +249,9 @@ impl Stream<'_> {
     ) {
         let mut batch = Batch::default();
         let flow = (self.run)(part, row, &mut |row| {
+            let mut bytes = RowBytes::default();
             for output in outputs {
-                let value = output.eval(row, env)?;
+                let value = bytes.add(output.eval(row, env)?)?;
                 batch.bytes += size_of::<Value>() + value.heap_bytes();
                 batch.values.push(value);
             }

@@ -7,6 +7,7 @@ use daybook_value::{Result, SetFunction, SqlError, SqlState, Value};
 
 use super::{Flow, Halt, Out, Row, Stream, open, project};
 use crate::expr::all_true;
+use crate::limits::RowBytes;
 use crate::plan::Planned;
 use crate::tree::{Generator, Source};
 use crate::{Bounds, Comparison, Env, Expr, Slot};
@@ -26,8 +27,9 @@ pub(super) fn compute<'a>(
     env: &'a Env,
 ) -> Stream<'a> {
     input.each(move |row, out| {
+        let mut bytes = RowBytes::default();
         for (slot, expr) in assignments {
-            row[slot.0] = expr.eval(row, env)?;
+            row[slot.0] = bytes.add(expr.eval(row, env)?)?;
         }
         out(row)
     })
@@ -114,8 +116,9 @@ pub(super) fn append<'a>(
     Ok(Stream::new(parts.len(), move |part, row, out| {
         let (branch, part) = parts[part];
         (streams[branch].run)(part, row, &mut |row| {
+            let mut bytes = RowBytes::default();
             for (slot, output) in slots.iter().zip(&branches[branch].outputs) {
-                row[slot.0] = output.eval(row, env)?;
+                row[slot.0] = bytes.add(output.eval(row, env)?)?;
             }
             out(row)
         })

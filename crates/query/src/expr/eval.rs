@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Comparison, Constant, Expr, Test};
 use crate::Env;
+use crate::limits::RowBytes;
 
 /// Whether a row passes every condition. They are tried in order, until one does not hold.
 #[inline]
@@ -116,7 +117,8 @@ impl Expr {
     }
 
     pub fn eval_all(exprs: &[Self], row: &[Value], env: &Env) -> Result<Vec<Value>> {
-        exprs.iter().map(|expr| expr.eval(row, env)).collect()
+        let mut bytes = RowBytes::default();
+        exprs.iter().map(|expr| bytes.add(expr.eval(row, env)?)).collect()
     }
 }
 
@@ -132,8 +134,9 @@ fn call(function: &Function, args: &[Expr], row: &[Value], env: &Env) -> Result<
 
 #[inline(never)]
 fn call_with_list(function: &Function, args: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
+    let mut bytes = RowBytes::default();
     let values: SmallVec<[Value; 4]> =
-        args.iter().map(|arg| arg.eval(row, env)).collect::<Result<_>>()?;
+        args.iter().map(|arg| bytes.add(arg.eval(row, env)?)).collect::<Result<_>>()?;
     function.apply(&values, env.context.settings)
 }
 

@@ -7,6 +7,9 @@ use daybook_value::Value;
 use super::{Comparison, Expr, Test};
 use crate::Env;
 
+/// A plan keeps every folded value at once, so a call's larger result is computed for each row.
+const MAX_FOLDED_BYTES: usize = 4096;
+
 impl Expr {
     /// Replaces parameters, and terms made only of constants, with their values in this
     /// execution. A term that fails is left to fail if a row ever reaches it.
@@ -17,7 +20,12 @@ impl Expr {
             Self::Host { function, .. } if function.volatile => false,
             other => other.children().all(|child| child.as_const().is_some()),
         };
-        if is_constant && let Ok(value) = self.eval(&[], env) {
+        if is_constant
+            && let Ok(value) = self.eval(&[], env)
+            && (!matches!(self, Self::Call { .. })
+                || value.as_array().is_some()
+                || value.heap_bytes() <= MAX_FOLDED_BYTES)
+        {
             *self = Self::constant(value);
         }
         self.sort_list();

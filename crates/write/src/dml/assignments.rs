@@ -1,6 +1,7 @@
 //! Where a column's new value comes from, and `SET` lists.
 
 use daybook_catalog::{Column, Identity, Table};
+use daybook_query::limits::RowBytes;
 use daybook_query::{Env, Expr, TableSlots};
 use daybook_value::{Result, SqlError, SqlState, Value};
 use sqlparser::ast;
@@ -116,9 +117,10 @@ impl Assignments {
         context: (&Run<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<Vec<Value>> {
-        let mut new = old.to_vec();
+        let (mut new, mut bytes) = (old.to_vec(), RowBytes::default());
         for (&place, fill) in self.places.iter().zip(&self.fills) {
-            new[self.slots.column(place).0] = fill.eval(place, old, context, staging)?;
+            new[self.slots.column(place).0] =
+                bytes.add(fill.eval(place, old, context, staging)?)?;
         }
         Ok(new)
     }

@@ -1,6 +1,7 @@
 //! `INSERT`.
 
 use daybook_catalog::{Privileges, Table};
+use daybook_query::limits::RowBytes;
 use daybook_query::{Env, Plan, TableSlots};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
@@ -56,8 +57,9 @@ impl Layout {
         (run, env): (&Run<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<()> {
+        let mut bytes = RowBytes::default();
         for (place, fill) in &self.defaults {
-            row[*place] = fill.eval(*place, &[], (run, env), staging)?;
+            row[*place] = bytes.add(fill.eval(*place, &[], (run, env), staging)?)?;
         }
         staging.test(run, env, row)
     }
@@ -208,8 +210,10 @@ impl Insert {
         };
         match &self.source {
             Source::Values(rows) => rows.iter().try_for_each(|fills| {
+                let mut bytes = RowBytes::default();
                 for (fill, &place) in fills.iter().zip(&self.layout.given) {
-                    slots[columns.start + place] = fill.eval(place, &[], (run, &env), staging)?;
+                    let value = fill.eval(place, &[], (run, &env), staging)?;
+                    slots[columns.start + place] = bytes.add(value)?;
                 }
                 add(&mut slots, staging)
             }),

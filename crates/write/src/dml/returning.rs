@@ -1,5 +1,6 @@
 //! `RETURNING`. Its hidden columns describe the entry that the statement is in.
 
+use daybook_query::limits::RowBytes;
 use daybook_query::{Binder, Env, Expr, OutputColumn, TableSlots};
 use daybook_value::{Result, Value};
 use sqlparser::ast;
@@ -58,6 +59,7 @@ impl Returning {
         row[self.slots.actor().0] = Value::text(actor);
         let eval =
             |expr: &Option<Expr>| expr.as_ref().map_or(Ok(Value::Null), |e| e.eval(row, env));
-        self.outputs.iter().map(eval).collect()
+        let mut bytes = RowBytes::default();
+        self.outputs.iter().map(|output| bytes.add(eval(output)?)).collect()
     }
 }
