@@ -58,13 +58,9 @@ seven years.
 
 `crates/fuzz` mangles sound bytes by seed, favouring the ends of a file and the integers where sums
 wrap. Random damage almost never passes a checksum, so manifests and backup files are also tried
-under a new one, and messages are mangled below TLS and handed to running nodes. It found:
+under a new one, and messages are mangled below TLS and handed to running nodes. Its three finds are
+in `bugs.md`.
 
-- One message with a term near 2^64 was believed and saved. The next election overflowed, and terms
-  never fall, so no restart would have helped. A replica now ignores a jump of more than 2^32.
-- A manifest with impossible counts under a good checksum overflowed a sum. Manifests come from
-  peers during a rebuild, so they are now checked.
-
-One failure was the test's. It wanted writes to resume within 3 s of the last mangled request, and 10
-of 400 seeds missed that: a mangled `AskTurn` asks for a long turn, which the leader honours for up
-to 10 s by design. The test keeps its 3 s, and adds only the time that mangled turns asked for.
+My wrong guess: writes failed to resume in 10 of 400 seeds, and I blamed the test, because a mangled
+`AskTurn` can hold rows for 10 s by design. Allowing for that changed nothing, so the allowance was
+taken out again. Printing the nodes' states showed the worst of the three bugs at once.

@@ -28,3 +28,13 @@ Seeds are `daybook sim` seeds on the simulator of that hour. None of these gave 
 | Seed 13706 | No write for over 10 s | Both projections were damaged, and each waited 10 s for the other, to save replaying 45 entries | The wait is the time that the replay would take, from 1 to 10 s (b11dba6) |
 | Reading, then a unit test | Every `REVOKE` and `advance_horizon` would take 10 s, until a restart | A projection removed during one roll call stayed in all later ones | It is dropped once nobody waits (a942357) |
 | Reading; no seed has shown it | The durable position could fall, and the projection stop serving | A donor rolled back between its answer and its manifest would be installed although it was behind | Such a manifest is refused (63b1ee6) |
+
+## Fuzzing
+
+Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wrong but well formed.
+
+| Found by | What happened | Cause | Fix |
+|---|---|---|---|
+| Requests to the log, seed 61 | **Every projection stopped for good**, and a rebuild or a restore past that entry would have too | The leader committed a write to the store's reserved key space. Only the store refused it, after the commit. A horizon of the wrong length would have done the same. | `Body::decode` refuses both, so the leader answers `Malformed` |
+| Messages between replicas, seed 23 | The next election overflowed | A term near 2^64 was believed and saved, and terms never fall | A jump of more than 2^32 is ignored (1d0823f) |
+| Manifests, seed 4565 | A sum overflowed in opening the store | Impossible counts under a good checksum | The figures are checked (1d0823f) |

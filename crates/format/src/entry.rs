@@ -1,6 +1,7 @@
 //! An entry's canonical bytes: a header that the leader writes, then a body of outcomes.
 
 use crate::codec::{DecodeError, Decoder, put_bytes, put_varint};
+use crate::key::{HORIZON, horizon_from};
 use crate::{ClusterId, Incarnation, LinkName, Position, Space, Term, Timestamp};
 
 pub const ENTRY_VERSION: u8 = 1;
@@ -83,6 +84,18 @@ impl<'a> Write<'a> {
         }
         Ok(write)
     }
+
+    /// Refuses what no projection could apply. Once committed, it would stop them all for good.
+    #[inline]
+    fn check(&self) -> Result<(), DecodeError> {
+        match Space::of(self.key) {
+            Some(Space::RESERVED) => Err(DecodeError::Invalid("key space")),
+            Some(Space::CLUSTER) if self.key == HORIZON && horizon_from(self.value).is_none() => {
+                Err(DecodeError::Invalid("horizon"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// What a projection proposes: a label and writes, in rising key order, each key once.
@@ -120,11 +133,12 @@ impl<'a> Body<'a> {
         let writes = input.0;
         let mut previous: &[u8] = &[];
         while !input.is_empty() {
-            let key = Write::decode(&mut input)?.key;
-            if key <= previous {
+            let write = Write::decode(&mut input)?;
+            write.check()?;
+            if write.key <= previous {
                 return Err(DecodeError::Invalid("key order"));
             }
-            previous = key;
+            previous = write.key;
         }
         Ok(Self { label, writes })
     }

@@ -14,6 +14,9 @@ impl Space {
     /// Holds [`HORIZON`] and [`SCHEMA`], the only keys with a meaning below SQL.
     pub const CLUSTER: Self = Self(0);
 
+    /// No entry may write here, so that every range has an end. The store uses it for itself.
+    pub const RESERVED: Self = Self(u32::MAX);
+
     pub const fn prefix(self) -> [u8; Self::PREFIX_BYTES] {
         self.0.to_be_bytes()
     }
@@ -68,9 +71,9 @@ pub struct KeyRange {
 }
 
 impl KeyRange {
-    /// Every key. The last space is never used, so that every range has an end.
+    /// Every key that an entry can write.
     pub fn all() -> Self {
-        Self { start: Vec::new(), end: Space(u32::MAX).prefix().to_vec() }
+        Self { start: Vec::new(), end: Space::RESERVED.prefix().to_vec() }
     }
 
     /// The keys that start with `prefix`.

@@ -2,7 +2,7 @@
 
 use daybook_format::{
     Batch, BatchBuilder, Body, ClusterId, Entry, Header, Incarnation, Kind, Label, LinkName, Op,
-    Position, Rebase, Step, Term, Timestamp, Tip, Write, row,
+    Position, Rebase, Step, Term, Timestamp, Tip, Write, key, row,
 };
 use daybook_fuzz::{mangle, mangle_message, with_seeds};
 use rand::seq::IndexedRandom;
@@ -84,4 +84,15 @@ fn a_mangled_rebase_or_row_gives_a_conflict_or_a_sound_row() {
             assert_eq!(row::cells(&image).collect::<Result<Vec<_>, _>>().unwrap().len(), 3);
         }
     });
+}
+
+#[test]
+fn a_body_that_no_projection_could_apply_does_not_decode() {
+    let decodes = |key, value| {
+        let mut body = Vec::new();
+        Body::encode(Label::default(), [Write { op: Op::Insert, key, value }], &mut body);
+        Body::decode(&body).is_ok()
+    };
+    assert!(decodes(key::HORIZON, &[0; 8]) && !decodes(key::HORIZON, &[0; 7]));
+    assert!(decodes(b"\xff\xff\xff\xfea", &[]) && !decodes(b"\xff\xff\xff\xffa", &[]));
 }

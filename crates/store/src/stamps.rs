@@ -8,7 +8,7 @@ use daybook_format::{DecodeError, Position, Space, Timestamp, row};
 
 use crate::Stamp;
 
-pub const SPACE: Space = Space(u32::MAX);
+pub const SPACE: Space = Space::RESERVED;
 
 /// A pack never crosses a multiple of this position.
 const PACK_ENTRIES: u64 = 128;

@@ -176,7 +176,7 @@ impl Desk {
         if rebased > 0 {
             core.storage.counters.rows_rebased += rebased as u64;
             bytes = &self.rebased_body;
-            body = Body::decode(bytes).expect("a rebased body keeps its keys");
+            body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
         }
         let position = pen.append(core, Kind::Transaction { link, sequence }, bytes);
         self.certifier.record(position, &body, bytes);

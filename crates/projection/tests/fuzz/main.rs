@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Route};
 
 fn mangling(route: Route, then: impl Fn(&mut Cluster<'_>)) {
     let mut mangled = 0;
-    with_seeds(40, |random| {
+    with_seeds(64, |random| {
         let mut cluster = Cluster::new(random);
         cluster.run(200);
         assert!(cluster.commit().get() > 10);

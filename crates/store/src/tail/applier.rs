@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::segment::{Room, Segment, SegmentWriter};
 use crate::layout::Head;
 use crate::tally::Tally;
-use crate::{Result, StoreError, VersionRef, stamps};
+use crate::{Result, StoreError, VersionRef};
 
 /// How many versions wait for memory together.
 const PREFETCH_VERSIONS: usize = 64;
@@ -81,7 +81,6 @@ impl<'a> Decoded<'a> {
                 let horizon = key::horizon_from(value).ok_or(DecodeError::Invalid("horizon"))?;
                 self.head.horizon = self.head.horizon.max(horizon.min(position));
             }
-            Some(stamps::SPACE) => return Err(DecodeError::Invalid("key space")),
             _ => {}
         }
         self.room.data_bytes += key.len() + value.len();
