@@ -59,6 +59,11 @@ pub enum FromLog {
         link: Position,
         refusals: Vec<(u64, Refusal)>,
     },
+    /// Pairs of a proposal's sequence and the position at which it has committed.
+    Committed {
+        link: Position,
+        commits: Vec<(u64, Position)>,
+    },
     /// The turn has begun, and `last` was then the last entry. Run at `last` or later.
     Turn {
         turn: u64,

@@ -42,6 +42,7 @@ pub use status::{Counters, Role, Status, Trouble};
 pub const PLANTED_BUGS: &[&str] = &[
     "ack-before-sync",
     "feed-before-commit",
+    "word-before-commit",
     "unconfirmed-vote-counted",
     "skipped-read-check",
     "stale-read-index",

@@ -22,6 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::marker::MarkerPlace;
 use crate::node::{Condition, Driver};
+use crate::pacer::Pacer;
 use crate::process::{Priority, spawn_worker};
 use crate::prover::{Prover, TreeGauges};
 use crate::remote_log::RemoteLog;
@@ -180,12 +181,15 @@ impl LogDriver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut arrived, mut inputs, mut effects) = (Vec::new(), Vec::new(), Vec::new());
         let mut told = None;
+        let mut pacer = Pacer::for_appends();
+        let mut held = Vec::new();
         loop {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tell_changes(&mut told),
                 Some(local) = locals.recv() => inputs.extend(self.local_input(local)),
                 _ = events.recv_many(&mut arrived, EVENTS_PER_STEP) => {}
+                () = pacer.due(), if !held.is_empty() => {}
             }
             arrived.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENTS_PER_STEP));
             inputs.extend(
@@ -198,6 +202,11 @@ impl LogDriver {
                 }
                 _ => true,
             });
+            held.extend(inputs.extract_if(.., |input| proposals(input).is_some()));
+            if pacer.is_due() {
+                pacer.sent(held.iter().filter_map(proposals).sum());
+                inputs.append(&mut held);
+            }
 
             let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), &mut effects);
             stepped.map_err(NodeError::Log)?;
@@ -265,6 +274,16 @@ impl LogDriver {
             |trouble: &&Trouble| told.as_ref().is_none_or(|t| !t.troubles.contains(trouble));
         now.troubles.iter().filter(is_new).for_each(|trouble| tracing::warn!("{trouble}"));
         *told = Some(now);
+    }
+}
+
+/// How many proposals an input has, if it is one of those that must keep their order on a link.
+fn proposals(input: &Input) -> Option<usize> {
+    let Input::Client { message, .. } = input else { return None };
+    match message {
+        ToLog::Propose { proposals, .. } => Some(proposals.len()),
+        ToLog::OpenLink(_) | ToLog::AskTurn { .. } | ToLog::EndTurn { .. } => Some(0),
+        _ => None,
     }
 }
 

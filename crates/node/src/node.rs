@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::log_driver::LogHandle;
 use crate::projection_driver::ProjectionHandle;
 use crate::report::{NodeState, Process, Report, RoleReport};
-use crate::{NodeError, folder, front, marker, process};
+use crate::{NodeError, folder, front, marker, naps, process};
 
 /// A killed predecessor may take this long to let go of the data folder.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
@@ -79,6 +79,7 @@ fn runtime(options: &Options) -> std::io::Result<Runtime> {
         if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder
         .worker_threads(threads)
+        .on_thread_park(naps::before_waiting)
         .thread_name("sql")
         .thread_stack_size(8 << 20)
         .enable_all()

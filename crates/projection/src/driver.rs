@@ -126,6 +126,10 @@ impl Projection {
                     desk.link().refused(link, sequence, refusal);
                 }
             }
+            FromLog::Committed { link, commits } => {
+                let settled = shared.desk.lock().committed(link, &commits);
+                settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
+            }
             FromLog::Turn { turn, last } => shared.desk.lock().link().turn_granted(turn, last),
             FromLog::Commit { ask, commit, clock, leader } => {
                 let mut desk = shared.desk.lock();

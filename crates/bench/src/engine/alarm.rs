@@ -14,6 +14,12 @@ pub const WAKE: Token = Token(usize::MAX);
 /// At high rates, requests due within this time of each other share one wake-up.
 const SHORTEST_SLEEP: Micros = 50;
 
+/// A crowded loop sleeps this long where no packet can wake it. That saves both ends a wake-up
+/// for each request, and is counted in the waits.
+const NAP: Micros = 400;
+/// A loop is crowded with this many requests unanswered. A small pool of connections never is.
+const CROWD: usize = 48;
+
 pub struct Alarm {
     #[cfg(target_os = "linux")]
     timer: nix::sys::timerfd::TimerFd,
@@ -29,9 +35,14 @@ impl Alarm {
         events: &mut Events,
         now: Micros,
         until: Micros,
+        unanswered: usize,
     ) -> io::Result<()> {
         let timeout = match until.saturating_sub(now) {
             0 => Some(Duration::ZERO),
+            ..NAP if unanswered >= CROWD => {
+                std::thread::sleep(Duration::from_micros(NAP.into()));
+                Some(Duration::ZERO)
+            }
             sleep => self.set(now, sleep.max(SHORTEST_SLEEP))?,
         };
         match poll.poll(events, timeout) {

@@ -124,7 +124,7 @@ impl<'a> Lane<'a> {
                 return Ok(self.conclude(now));
             }
             let until = self.next_send(now);
-            self.alarm.wait(&mut self.poll, &mut events, now, until)?;
+            self.alarm.wait(&mut self.poll, &mut events, now, until, self.open_jobs)?;
             for event in events.iter().filter(|event| event.token() != WAKE) {
                 let index = event.token().0;
                 if self.read(index, event.is_read_closed()).is_err() {

@@ -192,6 +192,7 @@ impl Leader {
         core.storage.tail.close();
         self.advance_commit(core);
         core.confirm_if_ready(core.held());
+        self.desk.announce_commits(core);
         self.answer_asks(core);
         self.desk.grant_turns(core);
         let is_heartbeat = core.now.time >= self.heartbeat_at;

@@ -1,8 +1,8 @@
 //! The leader's desk: links, and turning proposals into entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use daybook_format::probe::reached;
+use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
     Body, Header, Kind, LinkName, MAX_BODY_BYTES, Position, Proposal, Refusal, Timestamp,
@@ -38,6 +38,8 @@ struct Link {
     client: ClientId,
     /// The highest sequence number judged.
     judged: Option<u64>,
+    /// Accepted proposals that have not committed: each one's sequence and position, rising.
+    accepted: VecDeque<(u64, Position)>,
 }
 
 /// Made anew for each term.
@@ -66,6 +68,21 @@ impl Desk {
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
         self.links.values().map(|link| link.client)
+    }
+
+    /// Tells each projection which of its proposals have committed. This desk ends with its
+    /// term, so the entries at those positions are still the ones that it appended.
+    pub fn announce_commits(&mut self, core: &mut Core) {
+        let storage = &core.storage;
+        let commit =
+            if planted("word-before-commit") { storage.last().position } else { storage.commit() };
+        for (&link, Link { client, accepted, .. }) in &mut self.links {
+            let count = accepted.partition_point(|&(_, position)| position <= commit);
+            if count > 0 {
+                let commits = accepted.drain(..count).collect();
+                core.out.client(*client, FromLog::Committed { link, commits });
+            }
+        }
     }
 
     pub fn grant_turns(&mut self, core: &mut Core) {
@@ -114,7 +131,7 @@ impl Desk {
             self.links.remove(&earlier);
             self.turns.end_link(earlier);
         }
-        self.links.insert(link, Link { client, judged: None });
+        self.links.insert(link, Link { client, judged: None, accepted: VecDeque::new() });
     }
 
     fn propose(
@@ -126,7 +143,8 @@ impl Desk {
         proposals: Vec<Proposal>,
         is_open: bool,
     ) {
-        let (mut judged, mut refusals) = (self.links[&link].judged, Vec::new());
+        let Link { mut judged, mut accepted, .. } = self.links.remove(&link).expect("it is open");
+        let mut refusals = Vec::new();
         self.certifier.warm(&proposals);
         for proposal in proposals {
             let sequence = proposal.sequence;
@@ -141,9 +159,10 @@ impl Desk {
                 Err(Refusal::Busy)
             };
             *counter(&mut core.storage.counters, verdict) += 1;
+            accepted.extend(verdict.is_ok().then(|| (sequence, core.storage.last().position)));
             refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
         }
-        self.links.insert(link, Link { client, judged });
+        self.links.insert(link, Link { client, judged, accepted });
         if !refusals.is_empty() {
             core.out.client(client, FromLog::Refused { link, refusals });
         }

@@ -13,6 +13,7 @@ use daybook_cluster::{
     Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
 };
 use daybook_disk::Disk;
+use daybook_format::protocol::ToLog;
 use daybook_format::{ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
@@ -25,6 +26,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::node::{Condition, Driver};
+use crate::pacer::Pacer;
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
@@ -160,6 +162,8 @@ fn open_store(
         tail_bytes: share(usual.tail_bytes),
         filter_bytes: share(usual.filter_bytes),
         cache_bytes: share(usual.cache_bytes),
+        // Every projection gets the same entries. With one interval, all would flush and merge at once.
+        flush_interval: usual.flush_interval.mul_f64(rand::random_range(0.8..1.0)),
         ..usual
     };
     match Store::open(disk.clone(), options.clone()) {
@@ -217,19 +221,27 @@ impl ProjectionDriver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
         let mut told = State::Recovering;
+        let mut pacer = Pacer::for_proposals();
+        let mut woken = false;
         loop {
             tokio::select! {
                 Some(event) = events.recv() => self.hear(event, &mut effects),
-                () = waker.0.notified() => {
+                () = waker.0.notified(), if !woken => {
+                    woken = true;
+                    continue;
+                }
+                () = pacer.due(), if woken => {
+                    woken = false;
                     // Clients that are ready to run go first, so that one write carries them all.
                     tokio::task::yield_now().await;
                     self.projection.flush(&mut effects);
                 }
                 _ = ticks.tick() => {
                     self.projection.step(Input::Tick, &mut effects);
-                    self.tell_changes(&mut told);
+                    self.review(&mut told);
                 }
             }
+            pacer.sent(effects.iter().map(proposals).sum());
             send(&self.network, &mut effects);
         }
     }
@@ -257,8 +269,9 @@ impl ProjectionDriver {
         }
     }
 
-    fn tell_changes(&self, told: &mut State) {
+    fn review(&self, told: &mut State) {
         let status = self.projection.status();
+        crate::naps::note_pending_writes(status.pending_writes);
         if status.state != *told {
             let position = status.replayed.get();
             match &status.state {
@@ -268,6 +281,13 @@ impl ProjectionDriver {
             }
             *told = status.state;
         }
+    }
+}
+
+fn proposals(effect: &Effect) -> usize {
+    match effect {
+        Effect::ToLog(_, ToLog::Propose { proposals, .. }) => proposals.len(),
+        _ => 0,
     }
 }
 

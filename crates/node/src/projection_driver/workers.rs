@@ -13,8 +13,8 @@ use daybook_store::{Progress, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::clock;
 use crate::process::{Priority, spawn_worker};
+use crate::{clock, naps};
 
 /// Messages from other projections beyond this many are dropped, and sent again.
 const PEER_QUEUE: usize = 256;
@@ -25,23 +25,24 @@ struct Chore {
     name: &'static str,
     priority: Priority,
     step: fn(&Store) -> Result<Progress, StoreError>,
-    after_work: Duration,
+    /// The rest after a step that took this long.
+    after_work: fn(&Store, Duration) -> Duration,
     after_idle: Duration,
 }
 
 const CHORES: [Chore; 3] = [
     Chore {
         name: "flush",
-        priority: Priority::Normal,
+        priority: Priority::Background,
         step: |store| store.flush_step(clock::time()),
-        after_work: Duration::ZERO,
+        after_work: |_, _| Duration::ZERO,
         after_idle: Duration::from_millis(20),
     },
     Chore {
         name: "merge",
         priority: Priority::Background,
         step: |store| store.merge_step(clock::time()),
-        after_work: Duration::ZERO,
+        after_work: rest_after_merging,
         after_idle: Duration::from_millis(50),
     },
     // A megabyte a step makes about 10 MB a second.
@@ -49,10 +50,23 @@ const CHORES: [Chore; 3] = [
         name: "scrub",
         priority: Priority::Background,
         step: Store::scrub_step,
-        after_work: Duration::from_millis(100),
+        after_work: |_, _| Duration::from_millis(100),
         after_idle: Duration::from_secs(30),
     },
 ];
+
+/// A merge is many seconds' work, which every projection meets at about the same time. While
+/// clients crowd in, it takes only the share of a core that the pile of runs calls for.
+fn rest_after_merging(store: &Store, worked: Duration) -> Duration {
+    const LEAST_SHARE: f64 = 0.2;
+    const PILE_FROM: f64 = 48.0;
+    const PILE_FULL: f64 = 144.0;
+    if !naps::is_crowded() {
+        return Duration::ZERO;
+    }
+    let share = (store.stats().runs as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
+    worked.mul_f64(1.0 / share.clamp(LEAST_SHARE, 1.0) - 1.0).min(AFTER_ERROR)
+}
 
 /// The errors that the store's chores have met.
 #[derive(Default)]
@@ -100,10 +114,11 @@ pub(super) fn start(
 impl Chore {
     fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
         loop {
+            let started = Instant::now();
             let outcome = (self.step)(store);
             health.note(self.name, outcome.as_ref().err());
             sleep(match outcome {
-                Ok(Progress::Worked) => self.after_work,
+                Ok(Progress::Worked) => (self.after_work)(store, started.elapsed()),
                 Ok(Progress::Idle) => self.after_idle,
                 Err(error) => {
                     _ = peers.send(PeerInput::StoreFailed(error));

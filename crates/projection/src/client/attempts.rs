@@ -19,12 +19,21 @@ const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finish {
-    /// Its entry is at this position, and this projection has applied it.
+    /// Its entry has committed at this position.
     Committed(Position),
     /// It wrote nothing, and its reads are true at this position, which is fresh.
     Held(Position),
     /// Something that it read has changed. Nothing was written. Begin again.
     RunAgain,
+}
+
+/// When a committed transaction's client is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ack {
+    /// Once this projection has applied the entry, so that its newest view has it.
+    OnApply,
+    /// As soon as the leader says so, which is a hop sooner and waits for no one follower.
+    OnWord,
 }
 
 /// The runs of one transaction. Make it after the transaction's first request has arrived.
@@ -38,6 +47,7 @@ pub struct Attempts {
     first_conflict: Option<Time>,
     begun: Time,
     turn: Option<u64>,
+    ack: Ack,
 }
 
 impl Projection {
@@ -51,6 +61,7 @@ impl Projection {
             first_conflict: None,
             begun: Time::default(),
             turn: None,
+            ack: Ack::OnApply,
         }
     }
 }
@@ -73,6 +84,11 @@ impl Attempts {
     /// Gives later waits their whole limit again: for the next statement of an open transaction.
     pub fn set_wait_limit(&mut self, wait_limit: Duration) {
         (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
+    }
+
+    /// The default is [`Ack::OnApply`].
+    pub fn set_ack(&mut self, ack: Ack) {
+        self.ack = ack;
     }
 
     async fn fresh_view(&mut self) -> Result<View, ReadError> {
@@ -106,10 +122,12 @@ impl Attempts {
         }
         let run_time = self.waits.now().since(self.begun);
         let mut proposal = run.proposal(label)?;
+        // Whoever changes the schema or the horizon expects to find it changed here.
+        let ack = if run.writes_cluster_keys() { Ack::OnApply } else { self.ack };
         loop {
             proposal.turn = self.turn.take();
             let verdict =
-                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal.clone(), by));
+                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal.clone(), ack, by));
             let newer = match verdict.await.unwrap_or(Verdict::Unknown) {
                 Verdict::Committed(position) => return Ok(Finish::Committed(position)),
                 Verdict::Unknown => return Err(CommitError::Unknown),

@@ -7,6 +7,6 @@ mod read_set;
 mod transaction;
 mod waits;
 
-pub use attempts::{Attempts, Finish};
+pub use attempts::{Ack, Attempts, Finish};
 pub use read::ReadAt;
 pub use transaction::{Savepoint, Transaction};

@@ -6,7 +6,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use daybook_format::probe::planted;
 use daybook_format::{
-    Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Step, Write,
+    Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Space, Step,
+    Write,
 };
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version, View};
 use parking_lot::Mutex;
@@ -183,6 +184,10 @@ impl Transaction {
             rebases: rebases.collect(),
             body: body.into(),
         })
+    }
+
+    pub(super) fn writes_cluster_keys(&self) -> bool {
+        self.writes.by_key.keys().next().is_some_and(|key| Space::of(key) == Some(Space::CLUSTER))
     }
 
     /// Every read, rebased ones too.

@@ -94,12 +94,20 @@ impl Waits {
 
     /// A view that has `floor`, without asking any other node if that can be avoided.
     pub async fn at_least(&mut self, floor: Position) -> Result<View, ReadError> {
-        let (now, floor) =
-            (self.now(), if planted("token-ignored") { Position::ORIGIN } else { floor });
-        let view = self.projection.0.desk.lock().serving_lately(floor, now).cloned();
-        match view {
-            Some(view) => Ok(view),
-            None => self.fresh(floor).await,
+        let floor = if planted("token-ignored") { Position::ORIGIN } else { floor };
+        let local = |waits: &Self| {
+            let desk = waits.projection.0.desk.lock();
+            desk.serving_lately(floor, waits.now()).cloned().ok_or_else(|| desk.commit())
+        };
+        match local(self) {
+            Ok(view) => return Ok(view),
+            // It is on its way, most likely because it is this client's own last write.
+            Err(commit) if floor <= commit => self.applied(floor).await?,
+            Err(_) => return self.fresh(floor).await,
+        };
+        match local(self) {
+            Ok(view) => Ok(view),
+            Err(_) => self.fresh(floor).await,
         }
     }
 }

@@ -13,7 +13,7 @@ use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
 use daybook_format::{Header, Kind, LogId, Position, Proposal, Reads, Time, Timestamp, Tip};
 use daybook_store::View;
 
-use crate::{Config, Effect, Failure, State};
+use crate::{Ack, Config, Effect, Failure, State};
 pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
 use link::Link;
@@ -23,6 +23,10 @@ pub(crate) use waiter::{Reply, Waiter};
 
 /// After this long without a commit point, every replica is asked who leads.
 const SEARCH_AFTER: Duration = Duration::from_millis(150);
+
+/// A projection further behind than this makes its clients wait until it has applied their
+/// writes. So writers cannot run away from the projections.
+const WORD_LEAD_ENTRIES: u64 = 10_000;
 
 pub(crate) struct Desk {
     logs: u8,
@@ -139,9 +143,9 @@ impl Desk {
     }
 
     /// Queues a proposal. Its turn, if it has one, ends behind it.
-    pub fn propose(&mut self, proposal: Proposal, deadline: Time) -> Reply<Verdict> {
+    pub fn propose(&mut self, proposal: Proposal, ack: Ack, deadline: Time) -> Reply<Verdict> {
         proposal.turn.inspect(|&turn| self.link.end_turn(turn));
-        self.link.propose(proposal, deadline)
+        self.link.propose(proposal, ack, deadline)
     }
 
     pub fn ask_turn(&mut self, reads: Reads, hold: Duration, by: Time) -> (u64, Reply<Position>) {
@@ -217,6 +221,21 @@ impl Desk {
 
     pub fn link(&mut self) -> &mut Link {
         &mut self.link
+    }
+
+    /// Takes the leader's word that proposals have committed. Returns verdicts, as `applied` does.
+    pub fn committed(
+        &mut self,
+        link: Position,
+        commits: &[(u64, Position)],
+    ) -> Vec<(Waiter<Verdict>, Verdict)> {
+        let furthest = self.view.tip().position.plus(WORD_LEAD_ENTRIES);
+        let near = commits.iter().take_while(|(_, position)| *position <= furthest);
+        let settle = |&(sequence, position)| {
+            self.heard_commit(position);
+            Some((self.link.take_on_word(link, sequence)?, Verdict::Committed(position)))
+        };
+        near.filter_map(settle).collect()
     }
 
     pub fn answered(&mut self, ask: u64, answer: Answer) {

@@ -180,7 +180,8 @@ impl Session {
         } else if is_alone || is_past {
             return Box::pin(self.read(call, point)).await;
         }
-        self.add(call, floor.unwrap_or_default(), is_alone, is_last).await
+        // A run before this client's last write would only have to be made again.
+        self.add(call, floor.max(self.position).unwrap_or_default(), is_alone, is_last).await
     }
 
     /// Makes a statement part of the transaction.

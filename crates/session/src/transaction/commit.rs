@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::{Label, Position};
-use daybook_projection::{CommitError, Finish};
+use daybook_projection::{Ack, CommitError, Finish};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Text, Value};
 use daybook_write::{Stamp, commit_error, write_error};
@@ -61,6 +61,8 @@ impl Work {
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
     async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
+        let ack = if self.steps.iter().any(has_more) { Ack::OnApply } else { Ack::OnWord };
+        self.attempts.set_ack(ack);
         let run = self.run.as_mut().expect("a run has begun");
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);
@@ -110,9 +112,6 @@ impl Work {
             Box::pin(self.settle()).await?;
         };
         self.position = Some(position);
-        let has_more = |step: &Step| {
-            step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty() || e.follow_up.is_some())
-        };
         if self.steps.iter().any(has_more) {
             self.fill_stamps(position)?;
             Box::pin(self.follow_up(position, settings)).await?;
@@ -233,6 +232,11 @@ impl Work {
         self.steps.truncate(self.seen);
         Aborted { error, was_in_block, call }
     }
+}
+
+/// Whether a statement has work left for when its entry has been applied.
+fn has_more(step: &Step) -> bool {
+    step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty() || e.follow_up.is_some())
 }
 
 /// The cause's own code would say that nothing was written.

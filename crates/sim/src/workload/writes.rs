@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use daybook_format::{KeyRange, Label, Position, Step};
-use daybook_projection::{CommitError, Finish, Projection, ReadError, Transaction, WriteError};
+use daybook_projection::{
+    Ack, CommitError, Finish, Projection, ReadError, Transaction, WriteError,
+};
 use daybook_store::{Reader, StoreError};
 use rand::Rng;
 
@@ -96,6 +98,7 @@ impl Client {
         let (early, late) = self.program.0.split_at(shown_early);
         let (early, late) = (Program(early.to_vec()), Program(late.to_vec()));
         let mut attempts = projection.attempts(self.wait_limit);
+        attempts.set_ack(if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord });
         loop {
             let mut run = match begins_fresh {
                 true => attempts.begin_fresh(token).await?,

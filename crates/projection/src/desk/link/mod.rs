@@ -1,10 +1,11 @@
 //! The link to the leader, and the fate of each proposal sent over it.
 //!
-//! A proposal is acknowledged only when this projection applies its entry. It is known to be
+//! A proposal is acknowledged when this projection applies its entry or, if its client allows,
+//! when the leader says that it has committed. It is known to be
 //! dead, and so safe to send again, on any of: the leader's refusal; a later proposal of the
 //! link applied; an entry of a later term applied; a later link of this process applied.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
@@ -12,6 +13,7 @@ use daybook_format::protocol::ToLog;
 use daybook_format::{Header, Kind, LinkName, Position, Proposal, Reads, Refusal, Term, Time};
 
 use super::waiter::{Reply, Waiter};
+use crate::Ack;
 
 const REOPEN_EVERY: Duration = Duration::from_millis(100);
 /// A proposal is presumed lost if a commit point asked for this much later does not hold it.
@@ -46,6 +48,8 @@ pub(crate) struct Link {
     next_number: u64,
     queued: VecDeque<(Proposal, Waiter<Verdict>)>,
     sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
+    /// The sequences of those, queued or sent, that wait to be applied whatever the leader says.
+    on_apply: BTreeSet<u64>,
     turns: BTreeMap<u64, Waiter<Position>>,
     /// Turn messages, which follow the proposals that were queued before them.
     notes: Vec<ToLog>,
@@ -61,6 +65,7 @@ impl Link {
             next_number: 1,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
+            on_apply: BTreeSet::new(),
             turns: BTreeMap::new(),
             notes: Vec::new(),
         }
@@ -80,9 +85,10 @@ impl Link {
     }
 
     /// Queues a proposal, giving it its sequence. The reply is always answered.
-    pub fn propose(&mut self, mut proposal: Proposal, deadline: Time) -> Reply<Verdict> {
+    pub fn propose(&mut self, mut proposal: Proposal, ack: Ack, deadline: Time) -> Reply<Verdict> {
         let (waiter, reply) = Waiter::until(deadline);
         proposal.sequence = self.number();
+        self.on_apply.extend((ack == Ack::OnApply).then_some(proposal.sequence));
         self.queued.push_back((proposal, waiter));
         reply
     }
@@ -160,6 +166,12 @@ impl Link {
         }
     }
 
+    /// The leader says that a proposal has committed. Returns its waiter, if that is enough for it.
+    pub fn take_on_word(&mut self, link: Position, sequence: u64) -> Option<Waiter<Verdict>> {
+        let is_enough = self.position() == Some(link) && !self.on_apply.contains(&sequence);
+        Some(is_enough.then(|| self.sent.remove(&sequence))??.1)
+    }
+
     /// Learns from a committed entry. The desk passes, in order, every entry of this link and
     /// every one that is not a transaction. Verdicts go to `settled`, to be given out of the lock.
     pub fn applied(&mut self, header: &Header, settled: &mut Vec<(Waiter<Verdict>, Verdict)>) {
@@ -228,6 +240,9 @@ impl Link {
             }
         }
         self.turns.retain(|_, waiter| waiter.is_waiting(now));
+        let first_queued = self.queued.front().map_or(u64::MAX, |(first, _)| first.sequence);
+        self.on_apply
+            .retain(|sequence| *sequence >= first_queued || self.sent.contains_key(sequence));
         let oldest = self.sent.first_key_value().map(|(_, (sent, _))| *sent);
         if self.usable && oldest.is_some_and(|sent| complete_at > Some(sent + LOST_AFTER)) {
             reached("link-presumed-lossy");

@@ -21,7 +21,11 @@ fn opened() -> Link {
 fn queue(link: &mut Link) -> Reply<Verdict> {
     let (snapshot, reads, rebases) = (OPENED_AT, Reads::default(), Vec::new());
     let body = Bytes::new();
-    link.propose(Proposal { sequence: 0, snapshot, turn: None, reads, rebases, body }, Time(100))
+    link.propose(
+        Proposal { sequence: 0, snapshot, turn: None, reads, rebases, body },
+        Ack::OnApply,
+        Time(100),
+    )
 }
 
 fn send(link: &mut Link) -> Reply<Verdict> {
