@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// PostgreSQL's default, which every driver is tested against.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// A role may give a verifier of its own, and must not make the server hash for hours.
+const MAX_ITERATIONS: u32 = 1_000_000;
 
 /// What a server keeps of a password for SCRAM-SHA-256 (RFC 5802, RFC 7677).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,20 +24,31 @@ pub struct Verifier {
 impl Verifier {
     /// Derives a verifier with a fresh salt.
     pub fn new(password: &str) -> Self {
-        Self::derive(password, &rand::random::<[u8; 16]>())
+        Self::derive(password, &rand::random::<[u8; 16]>(), ITERATIONS)
     }
 
-    fn derive(password: &str, salt: &[u8]) -> Self {
+    /// For a client that sends its password instead of a proof. It takes a millisecond or more.
+    pub fn fits(&self, password: &str) -> bool {
+        let iterations = NonZeroU32::new(self.iterations).filter(|n| n.get() <= MAX_ITERATIONS);
+        // Under a fresh key, the time that a comparison takes says nothing of the stored one.
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>());
+        iterations.is_some_and(|iterations| {
+            let given = Self::derive(password, &self.salt, iterations).stored_key;
+            hmac::verify(&key, &given, hmac::sign(&key, &self.stored_key).as_ref()).is_ok()
+        })
+    }
+
+    fn derive(password: &str, salt: &[u8], iterations: NonZeroU32) -> Self {
         // As in PostgreSQL, a password that SASLprep refuses is used as it is.
         let password = stringprep::saslprep(password).unwrap_or(password.into());
         let mut salted = [0; 32];
         let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
-        pbkdf2::derive(algorithm, ITERATIONS, salt, password.as_bytes(), &mut salted);
+        pbkdf2::derive(algorithm, iterations, salt, password.as_bytes(), &mut salted);
         let salted = hmac::Key::new(hmac::HMAC_SHA256, &salted);
         let client_key = hmac::sign(&salted, b"Client Key");
         Self {
             salt: salt.to_vec(),
-            iterations: ITERATIONS.get(),
+            iterations: iterations.get(),
             stored_key: sha256_bytes(digest::digest(&digest::SHA256, client_key.as_ref())),
             server_key: sha256_bytes(hmac::sign(&salted, b"Server Key")),
         }
@@ -112,7 +125,8 @@ mod tests {
     #[test]
     fn the_server_signature_is_that_of_rfc_7677() {
         let salt = "W22ZaJ0SNY7soEsUEjb6gQ==";
-        let verifier = Verifier::derive("pencil", &BASE64_STANDARD.decode(salt).unwrap());
+        let verifier =
+            Verifier::derive("pencil", &BASE64_STANDARD.decode(salt).unwrap(), ITERATIONS);
         let nonce = "rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
         let exchange =
             format!("n=user,r=rOprNGfwEbeRWgbNEkqO,r={nonce},s={salt},i=4096,c=biws,r={nonce}");

@@ -77,17 +77,38 @@ pub async fn dial(
         if found != peer {
             return Err(HandshakeError::OtherNode { found, wanted: peer });
         }
-        let connector = TlsConnector::from(membership.credentials().dial.clone());
-        let name = tls::server_name(membership.cluster(), peer);
-        let stream = connector.connect(name, buffered(socket)).await.map_err(tls_error)?;
-        let mut connection = Connection::new(peer, lane, stream.into());
-        membership.vouch(peer, &connection.certificate)?;
+        let mut connection = secure(membership, peer, lane, socket).await?;
         frame::send(&mut connection.stream, &lane).await?;
         let verdict: Result<(), String> =
             frame::receive(&mut connection.stream, GREETING_BYTES).await.map_err(tls_error)?;
         verdict.map(|()| connection).map_err(HandshakeError::Refused)
     })
     .await
+}
+
+/// Opens an HTTPS connection to a member, whose key today's roster must list.
+pub async fn dial_web(membership: &Membership, peer: Peer) -> Result<Stream, HandshakeError> {
+    let roster = membership.roster();
+    let address = &roster.member(peer).ok_or(ClusterError::NotMember(peer))?.address;
+    within_limit(async {
+        let connection = secure(membership, peer, Lane::Bulk, connect(address).await?).await?;
+        Ok(connection.stream)
+    })
+    .await
+}
+
+async fn secure(
+    membership: &Membership,
+    peer: Peer,
+    lane: Lane,
+    socket: TcpStream,
+) -> Result<Connection, HandshakeError> {
+    let connector = TlsConnector::from(membership.credentials().dial.clone());
+    let name = tls::server_name(membership.cluster(), peer);
+    let stream = connector.connect(name, buffered(socket)).await.map_err(tls_error)?;
+    let connection = Connection::new(peer, lane, stream.into());
+    membership.vouch(peer, &connection.certificate)?;
+    Ok(connection)
 }
 
 /// Answers [`dial`].

@@ -1,7 +1,6 @@
 //! `/health` and `/metrics`. They show no secret and no record, and ask for no login.
 //!
-//! The same routes answer with and without TLS. A route that takes a password must extract
-//! [`Encrypted`] and refuse a request that has none.
+//! They answer with and without TLS. A projection adds the console, which needs [`Encrypted`].
 
 use std::sync::Arc;
 
@@ -10,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use daybook_console::Encrypted;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -18,17 +18,25 @@ use tokio::net::TcpStream;
 use tokio::time::{Duration, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::console::Outlook;
+use crate::node::Role;
 use crate::report::NodeState;
 use crate::{Node, metrics};
 
 const TLS_LIMIT: Duration = Duration::from_secs(10);
 
-/// An extension on every request that came over TLS.
-#[derive(Clone, Copy, Debug)]
-pub struct Encrypted;
-
 pub(crate) fn routes(node: Arc<Node>) -> Router {
-    Router::new().route("/health", get(health)).route("/metrics", get(metrics)).with_state(node)
+    let console = match &node.role {
+        Role::Log(_) => Router::new(),
+        Role::Projection(handle) => {
+            daybook_console::routes(handle.engine.clone(), Outlook(node.clone()))
+        }
+    };
+    Router::new()
+        .route("/health", get(health))
+        .route("/metrics", get(metrics))
+        .with_state(node)
+        .merge(console)
 }
 
 async fn health(State(node): State<Arc<Node>>) -> impl IntoResponse {
@@ -50,7 +58,9 @@ pub(crate) async fn plain(stream: impl AsyncRead + AsyncWrite + Unpin, routes: R
 
 pub(crate) async fn secure(socket: TcpStream, node: &Node, routes: Router) {
     let acceptor = TlsAcceptor::from(node.membership.credentials().web.clone());
-    if let Ok(Ok(stream)) = timeout(TLS_LIMIT, acceptor.accept(socket)).await {
-        plain(stream, routes.layer(Extension(Encrypted))).await;
+    if let Ok(peer) = socket.peer_addr()
+        && let Ok(Ok(stream)) = timeout(TLS_LIMIT, acceptor.accept(socket)).await
+    {
+        plain(stream, routes.layer(Extension(Encrypted { peer }))).await;
     }
 }

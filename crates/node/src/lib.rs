@@ -6,6 +6,7 @@
 pub mod advice;
 pub mod bundle;
 mod clock;
+mod console;
 mod control;
 mod create;
 mod error;

@@ -41,7 +41,7 @@ pub(crate) struct Node {
     pub membership: Arc<Membership>,
     pub network: Network,
     pub role: Role,
-    address: Address,
+    pub address: Address,
     data: PathBuf,
     stopping: AtomicBool,
 }

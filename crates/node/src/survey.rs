@@ -6,10 +6,11 @@ use axum::body::Bytes;
 use daybook_cluster::{Address, Member, Peer, Roster, handshake};
 use daybook_format::ClusterId;
 use futures_util::future::join_all;
-use http_body_util::{BodyExt, Empty, Limited};
-use hyper::{Request, header};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use crate::report::{LogReport, Report, RoleReport};
@@ -18,7 +19,7 @@ use crate::report::{LogReport, Report, RoleReport};
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 const MAX_PAGE_BYTES: usize = 1 << 20;
 
-type Cause = Box<dyn std::error::Error + Send + Sync>;
+pub(crate) type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
@@ -84,14 +85,23 @@ async fn ask(cluster: ClusterId, member: &Member) -> Report {
 
 /// The body of one of a node's pages, whatever its status.
 pub async fn get(address: &Address, path: &str) -> Result<Bytes, Cause> {
-    let exchange = async {
+    let page = async {
         let socket = handshake::connect(address).await.map_err(|error| error.kind().to_string())?;
-        let (mut sender, connection) =
-            hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
-        tokio::spawn(connection);
         let request = Request::get(path).header(header::HOST, address.to_string());
-        let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
-        Ok(Limited::new(response.into_body(), MAX_PAGE_BYTES).collect().await?.to_bytes())
+        Ok(exchange(socket, request.body(Full::default())?, MAX_PAGE_BYTES).await?.1)
     };
-    timeout(ANSWER_LIMIT, exchange).await.map_err(|_| format!("no answer in {ANSWER_LIMIT:?}"))?
+    timeout(ANSWER_LIMIT, page).await.map_err(|_| format!("no answer in {ANSWER_LIMIT:?}"))?
+}
+
+/// One request on a new connection, and its whole answer.
+pub(crate) async fn exchange(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    request: Request<Full<Bytes>>,
+    max_bytes: usize,
+) -> Result<(StatusCode, Bytes), Cause> {
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    Ok((head.status, Limited::new(body, max_bytes).collect().await?.to_bytes()))
 }

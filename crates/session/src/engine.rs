@@ -14,6 +14,7 @@ use ring::hmac;
 use tokio::sync::Semaphore;
 
 use crate::caller::Callers;
+use crate::login::Turnstiles;
 use crate::plans::Sources;
 use crate::read_log::ReadLog;
 use crate::settings::Settings;
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     pub sources: Sources,
     pub default_settings: Settings,
     pub callers: Callers,
+    pub turnstiles: Turnstiles,
     pub long_statements: Arc<Semaphore>,
     pub witness: Witness,
     pub read_log: ReadLog,
@@ -89,6 +91,7 @@ impl Engine {
             catalogs: CatalogCache::default(),
             sources: Sources::default(),
             callers: Callers::default(),
+            turnstiles: Turnstiles::default(),
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
             witness: Witness::default(),
             read_log: ReadLog::new(options.read_log_bytes),

@@ -1,22 +1,44 @@
 //! Opening a session. The password is proved by the caller, against a verifier from here.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_catalog::{Role, RoleId, Verifier};
 use daybook_projection::{ReadAt, State};
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
+use tokio::sync::Mutex;
 
 use crate::caller::Seat;
 use crate::engine::Shared;
 use crate::read_log::Room;
 use crate::witness::Event;
-use crate::{Engine, Session};
+use crate::{Engine, Pass, Session};
 
 /// How long a login waits to see the newest roles. After that it goes by those it has, so that
 /// the past can still be read while the log is away. Each statement checks the role again.
 const FRESH_ROLES_WAIT: Duration = Duration::from_millis(500);
+/// How long a wrong password holds up every attempt from its address for its role.
+const FAILURE_PAUSE: Duration = Duration::from_millis(500);
+const TURNSTILES: usize = 4096;
+
+/// A proof is judged while holding the lock that its address and role hash to, so guessing on
+/// many connections at once is no faster than guessing on one.
+pub(crate) struct Turnstiles {
+    locks: Vec<Mutex<()>>,
+    hasher: RandomState,
+}
+
+impl Default for Turnstiles {
+    fn default() -> Self {
+        Self {
+            locks: (0..TURNSTILES).map(|_| Mutex::new(())).collect(),
+            hasher: RandomState::new(),
+        }
+    }
+}
 
 /// A client that has named a role. Nothing about it tells whether the role exists.
 pub struct Login {
@@ -64,19 +86,32 @@ impl Login {
     /// The client has proved its password. `asked` are the settings that it wants to start with.
     pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
         let Some(role) = &self.role else { return Err(self.refuse()) };
+        let caller = Arc::clone(&self.seat.0);
+        open(self.seat, role, asked).inspect(|_| caller.witness(Event::Login))
+    }
+
+    /// As [`Login::accept`], for a client that will open a session for each request.
+    pub fn into_pass(self, lifetime: Duration) -> Result<Pass> {
+        let Some(role) = &self.role else { return Err(self.refuse()) };
         let caller = &*self.seat.0;
-        let mut settings = caller.engine.0.default_settings.clone();
-        settings.fix("session_authorization", &role.name);
-        settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
-        for (name, value) in &role.settings {
-            // Refusing would lock the role out, with no way to mend the setting itself.
-            if let Err(error) = settings.set_for_role(name, value) {
-                tracing::warn!(role = role.name, %error, "a role's setting does not apply");
+        caller.witness(Event::Login);
+        Ok(Pass::new(&caller.engine.0, role, caller.peer, lifetime))
+    }
+
+    /// Runs `proof` in its turn, and refuses after a pause if it gives `None`.
+    pub async fn judge<T>(self, proof: impl FnOnce() -> Option<T>) -> Result<(Self, T)> {
+        let engine = self.seat.0.engine.clone();
+        let Turnstiles { locks, hasher } = &engine.0.turnstiles;
+        let hash = hasher.hash_one((&self.seat.0.address, self.role()));
+        let _turn = locks[hash as usize % locks.len()].lock().await;
+        match proof() {
+            Some(proved) => Ok((self, proved)),
+            None => {
+                let refusal = self.refuse();
+                tokio::time::sleep(FAILURE_PAUSE).await;
+                Err(refusal)
             }
         }
-        asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
-        caller.witness(Event::Login);
-        Ok(Session::new(self.seat, settings))
     }
 
     /// The client's proof was wrong. Returns what to tell it.
@@ -87,7 +122,21 @@ impl Login {
     }
 }
 
-fn check_serving(shared: &Shared) -> Result<()> {
+pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Result<Session> {
+    let mut settings = seat.0.engine.0.default_settings.clone();
+    settings.fix("session_authorization", &role.name);
+    settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
+    for (name, value) in &role.settings {
+        // Refusing would lock the role out, with no way to mend the setting itself.
+        if let Err(error) = settings.set_for_role(name, value) {
+            tracing::warn!(role = role.name, %error, "a role's setting does not apply");
+        }
+    }
+    asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
+    Ok(Session::new(seat, settings))
+}
+
+pub(crate) fn check_serving(shared: &Shared) -> Result<()> {
     let status = shared.projection.status();
     let message = match (status.state, status.rebuild) {
         (State::Serving, _) => return Ok(()),

@@ -1,14 +1,13 @@
 //! From an accepted socket to a session: TLS, the startup message, then SCRAM.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use daybook_session::{CancelKey, Engine, Login, Session};
+use daybook_session::{CancelKey, Engine, Session};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 use tokio_rustls::server::TlsStream;
 
 use crate::backend::{Authentication, Messages, Severity};
@@ -23,9 +22,6 @@ const LOGIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 const MAX_LOGIN_MESSAGE_BYTES: usize = 10_000;
 /// Sockets that have not logged in yet. Later ones wait their turn.
 const MAX_WAITING: usize = 4096;
-/// How long a wrong password holds up every attempt from its address for its role.
-const FAILURE_PAUSE: Duration = Duration::from_millis(500);
-const TURNSTILES: usize = 4096;
 /// The first byte of a TLS handshake. No startup message is long enough to begin with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -35,21 +31,11 @@ pub struct Door {
     tls: parking_lot::RwLock<Tls>,
     engine: Engine,
     waiting: Semaphore,
-    /// A proof is checked while holding the lock that its address and role hash to, so guessing
-    /// on many connections at once is no faster than guessing on one.
-    turnstiles: Vec<Mutex<()>>,
-    hasher: RandomState,
 }
 
 impl Door {
     pub fn new(tls: Tls, engine: Engine) -> Self {
-        Self {
-            tls: tls.into(),
-            engine,
-            waiting: Semaphore::new(MAX_WAITING),
-            turnstiles: (0..TURNSTILES).map(|_| Mutex::new(())).collect(),
-            hasher: RandomState::new(),
-        }
+        Self { tls: tls.into(), engine, waiting: Semaphore::new(MAX_WAITING) }
     }
 
     pub fn set_tls(&self, tls: Tls) {
@@ -163,7 +149,7 @@ impl Door {
         out.send(stream).await?;
 
         let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
-        let (login, server_final) = self.check(login, peer, &exchange, &client_final).await?;
+        let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
         let mut session = login.accept(&settings)?;
         out.authentication(Authentication::Final(&server_final));
         out.authentication(Authentication::Done);
@@ -172,25 +158,6 @@ impl Door {
         out.ready(session.status());
         out.send(stream).await?;
         Ok(Some(session))
-    }
-
-    async fn check(
-        &self,
-        login: Login,
-        peer: SocketAddr,
-        exchange: &Exchange,
-        client_final: &str,
-    ) -> Result<(Login, String), SqlError> {
-        let turnstile = self.hasher.hash_one((peer.ip(), login.role())) as usize % TURNSTILES;
-        let _turn = self.turnstiles[turnstile].lock().await;
-        match exchange.finish(client_final) {
-            Some(server_final) => Ok((login, server_final)),
-            None => {
-                let refusal = login.refuse();
-                tokio::time::sleep(FAILURE_PAUSE).await;
-                Err(refusal)
-            }
-        }
     }
 }
 

@@ -50,6 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         say!("\nThe cluster and its pharmacies keep running. Try your own SQL, or Ctrl-C to stop:");
         say!("  psql \"$(cat {})\"", cluster.home.admin_url_path().display());
+        say!("Or open the console: {}", cluster.console());
         cluster.watch().await
     }))
 }

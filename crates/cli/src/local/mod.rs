@@ -8,7 +8,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use daybook_cluster::{Config, Home, Peer};
+use daybook_cluster::{ADMIN_ROLE, Config, Home, KeyFile, Peer};
 use daybook_node::advice::advise;
 use daybook_node::report::NodeState;
 use daybook_node::{Survey, process};
@@ -150,11 +150,19 @@ impl LocalCluster {
         say!("ready: {replicas} and {projections} in {}", self.home.folder().display());
         say!("  connect:  psql \"$(cat {})\"", url.display());
         say!("  or:       daybook sql --config {config} 'SELECT 1'");
+        say!("  console:  {}", self.console());
         say!("  status:   daybook status --config {config}");
         say!("  stop:     Ctrl-C");
         if !survey.is_whole() {
             crate::status::tell(&advise(survey, self.config.roster.generation));
         }
+    }
+
+    /// The web console's address, and how to log in there.
+    pub fn console(&self) -> String {
+        let address = &self.config.layout().projections[0];
+        let password = self.home.key_path(Peer::Operator, KeyFile::AdminPassword);
+        format!("https://{address}/ as {ADMIN_ROLE}, with the password in {}", password.display())
     }
 
     /// Reports each node that ends. Fails once all have.

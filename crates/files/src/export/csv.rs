@@ -8,7 +8,7 @@ use super::{ExportError, Sink, is_number, spell};
 use crate::{Column, NULL_MARK, formula, is_totals_label};
 
 pub struct Csv<'a, W> {
-    out: W,
+    pub out: W,
     columns: &'a [Column],
     guards_formulas: bool,
     scratch: Vec<u8>,

@@ -15,6 +15,7 @@ use daybook_client::{ClientError, Target, run};
 use daybook_value::{Context, SqlError, Type, Value, binary, text};
 use futures_util::TryStreamExt;
 
+pub use self::csv::Csv;
 use crate::{Column, columns_of, shown};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -68,7 +69,8 @@ pub enum ExportError {
 }
 
 /// A file being written.
-trait Sink {
+/// A file that is being written.
+pub trait Sink {
     fn row(&mut self, values: &[Value]) -> Result<(), ExportError>;
     fn finish(self: Box<Self>) -> Result<(), ExportError>;
 }
@@ -115,7 +117,7 @@ fn open<'a>(
     let mut names = HashSet::new();
     let repeated = columns.iter().find(|column| !names.insert(&column.name));
     Ok(match (request.format, repeated) {
-        (Format::Csv, _) => Box::new(csv::Csv::new(out, columns, request.guards_formulas)?),
+        (Format::Csv, _) => Box::new(Csv::new(out, columns, request.guards_formulas)?),
         (_, Some(column)) => return Err(ExportError::SameName(column.name.clone())),
         (Format::Jsonl, None) => Box::new(jsonl::JsonLines::new(out, columns)),
         (Format::Parquet, None) => Box::new(parquet::Parquet::new(out, columns)?),

@@ -4,6 +4,7 @@
 //! transaction unless BEGIN and COMMIT say otherwise. After *any* error, from a session or from
 //! the code around it, call [`Session::abort`] before anything else.
 
+mod browse;
 mod commands;
 mod cursors;
 mod prepare;
@@ -20,6 +21,7 @@ use daybook_query::ReadPoint;
 use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
 
+pub use self::browse::Moment;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
 use crate::engine::{Shared, wall_clock};

@@ -18,7 +18,11 @@ impl Session {
         Ok(self.request(call.map(|call| vec![call])).await?.pop().unwrap_or_default())
     }
 
-    async fn bind_text(&mut self, sql: &str, arguments: &[Option<&str>]) -> Result<Call> {
+    pub(super) async fn bind_text(
+        &mut self,
+        sql: &str,
+        arguments: &[Option<&str>],
+    ) -> Result<Call> {
         let (statement, context) =
             (self.prepare(sql, &[], Freshness::Local).await?, self.context());
         let (given, needed) = (arguments.len(), statement.parameters().len());

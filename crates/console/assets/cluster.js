@@ -1,0 +1,119 @@
+// Every node's state and lag, asked for again each second.
+
+import * as api from "./api.js";
+import { box, el, grouped, problem } from "./dom.js";
+
+/**
+ * What `daybook status --json` gives for a node.
+ * @typedef {object} Report
+ * @property {string} name
+ * @property {"log" | "projection"} role
+ * @property {string} state
+ * @property {string | null} problem
+ * @property {boolean} [leader]
+ * @property {number | null} [commit_position]
+ * @property {number | null} [replayed_position]
+ * @property {number | null} [staleness_ms]
+ * @property {string | null} [applied_hash]
+ */
+/** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[]}} Health */
+
+const POLL_MS = 1000;
+
+/** @param {AbortSignal} signal */
+export function clusterPage(signal) {
+  const page = box("page");
+  /** @type {{commit: number, at: number} | undefined} */
+  let last;
+  const poll = async () => {
+    if (signal.aborted) {
+      return;
+    }
+    try {
+      const health = await api.health();
+      const commit = Math.max(0, ...health.nodes.map((node) => node.commit_position ?? 0));
+      const at = performance.now();
+      const rate = last?.commit
+        ? (Math.max(0, commit - last.commit) * 1000) / (at - last.at)
+        : null;
+      last = { commit, at };
+      page.replaceChildren(...overview(health, commit, rate));
+    } catch (error) {
+      // Old figures must not pass for live ones.
+      page.replaceChildren(problem(error));
+    }
+    setTimeout(poll, POLL_MS);
+  };
+  poll();
+  return page;
+}
+
+/**
+ * @param {Health} health
+ * @param {number} commit
+ * @param {number | null} rate
+ */
+function overview({ nodes, advice }, commit, rate) {
+  const logs = nodes.filter(({ role }) => role === "log");
+  const projections = nodes.filter(({ role }) => role === "projection");
+  /** @param {Report[]} some */
+  const serving = (some) =>
+    `${some.filter(({ state }) => state === "serving").length} of ${some.length}`;
+  /**
+   * @param {string} label
+   * @param {string} figure
+   */
+  const tile = (label, figure) => box("card tile", box("note", label), el("b", {}, figure));
+  const warnings = advice.map(({ wrong, remedy }) => box("advice", el("b", {}, wrong), remedy));
+  return [
+    ...(warnings.length > 0 ? warnings : [box("advice well", "All is well.")]),
+    box(
+      "tiles",
+      tile("Commit position", commit ? grouped(commit) : "unknown"),
+      tile("Entries a second", rate === null ? "…" : grouped(Math.round(rate))),
+      tile("Log replicas serving", serving(logs)),
+      tile("Projections serving", serving(projections)),
+    ),
+    box("nodes", group("Log replicas", logs, commit), group("Projections", projections, commit)),
+  ];
+}
+
+/**
+ * @param {string} title
+ * @param {Report[]} nodes
+ * @param {number} commit
+ */
+function group(title, nodes, commit) {
+  /**
+   * @param {"td" | "th"} tag
+   * @param {string} text
+   */
+  const figure = (tag, text) => el(tag, { className: "number" }, text);
+  const rows = nodes.map((node) => {
+    const position = node.commit_position ?? node.replayed_position ?? null;
+    const age = node.staleness_ms == null ? "" : `current ${grouped(node.staleness_ms)} ms ago`;
+    return el(
+      "tr",
+      {},
+      el("td", {}, el("b", {}, node.name)),
+      el("td", {}, el("span", { className: `badge ${node.state}` }, node.state)),
+      figure("td", position === null ? "" : grouped(position)),
+      figure("td", position === null || !commit ? "" : grouped(Math.max(0, commit - position))),
+      el("td", { className: "note" }, node.problem ?? (node.leader ? "leader" : age)),
+    );
+  });
+  const names = [el("th", {}, "Node"), el("th", {}, "State")];
+  const heading = [
+    ...names,
+    figure("th", "Position"),
+    figure("th", "Behind"),
+    el("th", {}, "Note"),
+  ];
+  const table = el(
+    "table",
+    {},
+    el("thead", {}, el("tr", {}, ...heading)),
+    el("tbody", {}, ...rows),
+  );
+  return box("card", box("heading", el("h2", {}, title)), box("grid", table));
+}

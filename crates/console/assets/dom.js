@@ -1,0 +1,81 @@
+// Building elements. Text only ever becomes a text node, so no value can become markup.
+
+/** @typedef {Node | string | false | null | undefined} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {Child[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function el(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.flatMap((child) => (child ? [child] : [])));
+  return element;
+}
+
+/**
+ * @param {string} className
+ * @param {Child[]} children
+ */
+export function box(className, ...children) {
+  return el("div", { className }, ...children);
+}
+
+/**
+ * @param {string} label
+ * @param {HTMLElement} control
+ */
+export function field(label, control) {
+  control.ariaLabel = label;
+  return el("label", { className: "field" }, el("span", {}, label), control);
+}
+
+/**
+ * @param {string} className
+ * @param {() => void} submit
+ * @param {Child[]} children
+ */
+export function form(className, submit, ...children) {
+  const element = el("form", { className }, ...children);
+  element.addEventListener("submit", (event) => {
+    event.preventDefault();
+    submit();
+  });
+  return element;
+}
+
+/**
+ * A cell's value. NULL and the empty text must not look like each other, or like the word.
+ * @param {string | null | undefined} text
+ */
+export function value(text) {
+  return text
+    ? el("bdi", {}, text)
+    : el("span", { className: "absent" }, text === "" ? "empty" : "null");
+}
+
+/** @param {string | number} number */
+export function grouped(number) {
+  return BigInt(number).toLocaleString("en-US");
+}
+
+/** @param {unknown} error */
+export function problem(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  return el("p", { className: "problem", role: "alert" }, message);
+}
+
+/**
+ * A box that fills when `content` arrives, or says why it did not.
+ * @param {Promise<Node>} content
+ */
+export function later(content) {
+  const holder = el("div", { className: "later", ariaBusy: "true" });
+  content.catch(problem).then((node) => {
+    holder.replaceChildren(node);
+    holder.ariaBusy = "false";
+  });
+  return holder;
+}

@@ -1,0 +1,70 @@
+// Running a query of one's own.
+
+import * as api from "./api.js";
+import { box, el, form, grouped, later } from "./dom.js";
+import { go } from "./place.js";
+import { counted, grid, heading } from "./results.js";
+
+const EXAMPLES = new Map([
+  [
+    "Who looked",
+    "SELECT time, kind, role, statement, parameters, position, sqlstate\nFROM daybook.reads\n" +
+      "WHERE time > now() - interval '1 hour'\nORDER BY time DESC",
+  ],
+  ["Legal holds", "SELECT * FROM daybook.holds"],
+  ["Signed checkpoint", "SELECT * FROM daybook.checkpoint()"],
+]);
+
+/**
+ * The last query is kept for the tab, and runs again at each position that is chosen.
+ * @param {import("./place.js").Place} place
+ * @param {api.Moment} _moment
+ * @param {AbortSignal} signal
+ */
+export async function queryPage(place, _moment, signal) {
+  const sql = sessionStorage.getItem("sql") ?? "";
+  /** @param {string} text */
+  const run = (text) => {
+    sessionStorage.setItem("sql", text);
+    go({});
+  };
+  const editor = el("textarea", {
+    id: "sql",
+    ariaLabel: "Query",
+    placeholder: "SELECT …",
+    value: sql,
+    rows: 6,
+    spellcheck: false,
+  });
+  editor.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+      run(editor.value);
+    }
+  };
+  const examples = [...EXAMPLES].map(([name, text]) =>
+    el("button", { type: "button", onclick: () => run(text) }, name),
+  );
+  const tools = box(
+    "tools",
+    el("button", { className: "primary" }, "Run"),
+    el("span", { className: "note" }, "Ctrl+Enter. Only queries run here."),
+    ...examples,
+  );
+  return box(
+    "page",
+    form("editor", () => run(editor.value), editor, tools),
+    sql.trim() && later(result({ sql, parameters: [], position: place.at || null }, signal)),
+  );
+}
+
+/**
+ * @param {api.Question} question
+ * @param {AbortSignal} signal
+ */
+async function result(question, signal) {
+  const answer = await api.query(question, signal);
+  const { position, hasMore, rows } = answer;
+  const count = `${hasMore ? "The first " : ""}${counted(rows.length, "row")}`;
+  const note = `${count} at position ${grouped(position)}${hasMore ? "; the downloads have them all" : ""}`;
+  return box("card", heading("Answer", note, { ...question, position }, "answer"), grid(answer));
+}

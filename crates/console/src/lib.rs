@@ -1,0 +1,67 @@
+//! The web console. `docs/console.md` is the manual.
+//!
+//! The pages in `assets/` are compiled in, and ask for data by POST under `/api`. Each request
+//! runs in a session of its own under the visitor's role, so privileges, limits and the read log
+//! apply as they do to any client. Nothing here can write.
+
+mod answers;
+mod error;
+mod logins;
+mod pages;
+mod receipts;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::middleware::from_fn_with_state;
+use axum::routing::post;
+use daybook_session::Engine;
+
+use self::logins::Logins;
+pub use self::receipts::COSIGN_PATH;
+
+/// The server puts this extension on every request that came over TLS.
+#[derive(Clone, Copy, Debug)]
+pub struct Encrypted {
+    pub peer: SocketAddr,
+}
+
+/// What the console needs of the node that serves it.
+pub trait Surroundings: Send + Sync + 'static {
+    /// Where visitors reach this projection, as `host:port`.
+    fn address(&self) -> String;
+
+    /// What `daybook status --json` would print.
+    fn health(&self) -> impl Future<Output = serde_json::Value> + Send;
+
+    /// The names of the other projections, the likeliest to answer first.
+    fn peers(&self) -> Vec<String>;
+
+    /// Posts JSON to a peer's [`COSIGN_PATH`]. Returns its answer, or why there is none.
+    fn ask(&self, peer: &str, json: Vec<u8>)
+    -> impl Future<Output = Result<String, String>> + Send;
+}
+
+struct Console<S> {
+    engine: Engine,
+    surroundings: S,
+    logins: Logins,
+}
+
+/// The console's routes. They refuse or redirect a request that lacks [`Encrypted`].
+pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
+    let console = Arc::new(Console { engine, surroundings, logins: Logins::default() });
+    pages::routes()
+        .route("/api/login", post(logins::log_in))
+        .route("/api/logout", post(logins::log_out))
+        .route("/api/tables", post(answers::tables))
+        .route("/api/moment", post(answers::moment))
+        .route("/api/query", post(answers::query))
+        .route("/api/csv", post(answers::csv))
+        .route("/api/health", post(answers::health))
+        .route("/api/receipt", post(receipts::receipt))
+        .route(COSIGN_PATH, post(receipts::cosign))
+        .route_layer(from_fn_with_state(Arc::clone(&console), pages::guard))
+        .with_state(console)
+}

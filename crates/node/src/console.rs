@@ -1,0 +1,65 @@
+//! What the web console is told of the cluster around its projection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use daybook_cluster::{Peer, handshake};
+use daybook_console::{COSIGN_PATH, Surroundings};
+use http_body_util::Full;
+use hyper::{Request, header};
+use rand::seq::SliceRandom;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::advice::advise;
+use crate::survey::{Cause, exchange};
+use crate::{Node, Survey};
+
+/// Beyond the time that the query itself may take.
+const COSIGN_MARGIN: Duration = Duration::from_secs(30);
+const MAX_RECEIPT_BYTES: usize = 256 << 20;
+
+pub(crate) struct Outlook(pub Arc<Node>);
+
+impl Surroundings for Outlook {
+    fn address(&self) -> String {
+        self.0.address.to_string()
+    }
+
+    async fn health(&self) -> Value {
+        let roster = self.0.membership.roster();
+        let survey = Survey::take(self.0.membership.cluster(), &roster).await;
+        json!({ "advice": advise(&survey, roster.generation), "nodes": survey.nodes })
+    }
+
+    fn peers(&self) -> Vec<String> {
+        let (membership, connected) = (&self.0.membership, self.0.network.connected());
+        let mut peers: Vec<_> = membership.roster().projections().map(Peer::Projection).collect();
+        peers.retain(|peer| *peer != membership.me());
+        peers.shuffle(&mut rand::rng());
+        peers.sort_by_key(|peer| !connected.contains(peer));
+        peers.iter().map(Peer::to_string).collect()
+    }
+
+    async fn ask(&self, peer: &str, json: Vec<u8>) -> Result<String, String> {
+        let membership = &self.0.membership;
+        let limit = Duration::from_secs(membership.first_config().settings.query_limit_seconds);
+        let asking = async {
+            let name = peer.parse().map_err(|_| "it is not a node's name")?;
+            let stream = handshake::dial_web(membership, name).await?;
+            let request = Request::post(COSIGN_PATH)
+                .header(header::HOST, peer)
+                .header(header::CONTENT_TYPE, "application/json")
+                .body(Full::new(Bytes::from(json)))?;
+            let (status, body) = exchange(stream, request, MAX_RECEIPT_BYTES).await?;
+            if !status.is_success() {
+                let refusal: Value = serde_json::from_slice(&body).unwrap_or_default();
+                Err(refusal["message"].as_str().unwrap_or(status.as_str()))?;
+            }
+            Ok::<_, Cause>(String::from_utf8(body.into())?)
+        };
+        let answer = timeout(limit + COSIGN_MARGIN, asking).await.map_err(|_| "no answer")?;
+        answer.map_err(|why| why.to_string())
+    }
+}

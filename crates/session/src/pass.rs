@@ -1,0 +1,70 @@
+//! A login that outlives its connection, for clients that send each request on its own.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use daybook_catalog::Role;
+use daybook_format::Timestamp;
+use daybook_value::{Result, SqlError, SqlState};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Shared, wall_clock};
+use crate::login::{check_serving, open};
+use crate::{Engine, Session};
+
+/// Opens sessions on any projection of the cluster, until it expires or the role's password
+/// changes. It is as secret as that password.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pass {
+    claim: Claim,
+    tag: Vec<u8>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Claim {
+    role: String,
+    peer: Option<SocketAddr>,
+    expires: Timestamp,
+}
+
+impl Claim {
+    fn signed_bytes(&self, role: &Role) -> Vec<u8> {
+        let signed = ("pass", self, role.id, role.login, &role.sealed_verifier);
+        postcard::to_stdvec(&signed).expect("a claim always encodes")
+    }
+}
+
+impl Pass {
+    pub(crate) fn new(
+        shared: &Shared,
+        role: &Role,
+        peer: Option<SocketAddr>,
+        lifetime: Duration,
+    ) -> Self {
+        let expires = Timestamp(wall_clock().0 + lifetime.as_micros() as i64);
+        let claim = Claim { role: role.name.clone(), peer, expires };
+        Self { tag: hmac::sign(&shared.secret, &claim.signed_bytes(role)).as_ref().into(), claim }
+    }
+}
+
+impl Engine {
+    /// Opens a session with these settings. Fails with `28000` if the pass no longer holds.
+    pub fn resume(
+        &self,
+        Pass { claim, tag }: &Pass,
+        asked: &[(String, String)],
+    ) -> Result<Session> {
+        check_serving(&self.0)?;
+        let today = self.0.local_catalog()?;
+        let holds = |role: &&Role| {
+            hmac::verify(&self.0.secret, &claim.signed_bytes(role), tag).is_ok()
+                && wall_clock() < claim.expires
+        };
+        let role = today.role_named(&claim.role).filter(holds).ok_or_else(|| {
+            let message = "this login has expired, or its role has changed; log in again";
+            SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+        })?;
+        open(self.seat(role.id, &role.name, claim.peer)?, role, asked)
+    }
+}

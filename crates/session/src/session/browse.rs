@@ -1,0 +1,65 @@
+//! What a program that only looks needs of a session: the tables, the clock, and one query.
+
+use std::sync::Arc;
+
+use daybook_catalog::{Privileges, Table};
+use daybook_format::{Position, Timestamp};
+use daybook_query::ReadPoint;
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError, SqlState};
+
+use super::{Session, Then};
+use crate::statement::Action;
+use crate::witness::Refused;
+use crate::{Reply, RowStream};
+
+/// A position, and the range that may be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    pub position: Position,
+    /// Of its entry.
+    pub time: Timestamp,
+    pub horizon: Position,
+    pub latest: Position,
+}
+
+impl Session {
+    /// `None` asks for the present.
+    pub async fn locate(&self, point: Option<ReadPoint>) -> Result<Moment> {
+        let snapshot = self.snapshot(point).await?;
+        let (position, latest) = (snapshot.position(), snapshot.view().tip().position);
+        let time = snapshot.stamp(position)?.time;
+        Ok(Moment { position, time, horizon: snapshot.horizon(), latest })
+    }
+
+    /// Today's tables that this role may read.
+    pub async fn readable_tables(&self) -> Result<Vec<Arc<Table>>> {
+        let today = self
+            .shared()
+            .catalogs
+            .of(&self.snapshot(Some(ReadPoint::AtLeast(Position::ORIGIN))).await?)?;
+        let may_read =
+            |table: &&Arc<Table>| today.allows(self.caller().role, table.id, Privileges::SELECT);
+        Ok(today.tables().filter(may_read).cloned().collect())
+    }
+
+    /// Starts one query, with its arguments in text form. Any other statement is refused. After
+    /// an error from this or from the rows, call [`Session::abort`].
+    pub async fn start_query(
+        &mut self,
+        sql: &str,
+        arguments: &[Option<&str>],
+    ) -> Result<RowStream> {
+        let call = self.bind_text(sql, arguments).await?;
+        if call.is_write() || !matches!(call.action(), Action::Planned(_)) {
+            self.at_fault = Some(Refused::text(sql));
+            let message = "only a query can be run here";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        match self.execute(call, Then::Sync).await? {
+            Reply::Streaming(rows) => Ok(*rows),
+            Reply::Done(outcome) => Ok(outcome.into()),
+            _ => Ok(self.release_last().await?.into()),
+        }
+    }
+}
