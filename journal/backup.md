@@ -43,6 +43,7 @@ and 2,185 MB, with its bulk load.
 | | Wall | CPU | Result |
 |---|---|---|---|
 | Backup of 3 entries | 0.11 s | 0.04 s | 888 bytes |
+| Restore of those to 5 replicas | 0.82 s | 0.13 s | |
 | First backup of the large log | 38.1 s | 26.0 s | 788 MB in 65 parts |
 | Again, with nothing new | 0.07 s | 0.05 s | |
 | Again, with one entry | 0.10 s | 0.05 s | |
