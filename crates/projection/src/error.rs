@@ -49,8 +49,11 @@ pub enum CommitError {
     #[error(transparent)]
     NotWritten(#[from] ReadError),
 
-    /// SQLSTATE `40001`. Nothing was written.
-    #[error("the transaction conflicted with others {conflicts} times; run it again")]
+    /// SQLSTATE `YD003`: no result changed, but time ran out. Nothing was written.
+    #[error(
+        "the wait limit passed while waiting for a turn at rows that others keep changing \
+         ({conflicts} conflicts); run the transaction again"
+    )]
     Conflict { conflicts: u32 },
 
     /// SQLSTATE `40003`.

@@ -18,7 +18,7 @@ pub fn commit_error(error: CommitError) -> SqlError {
     let code = match error {
         CommitError::NotWritten(error) => return read_error(error),
         CommitError::TooLarge(error) => return too_large(error),
-        CommitError::Conflict { .. } => SqlState::SERIALIZATION_FAILURE,
+        CommitError::Conflict { .. } => SqlState::WAIT_LIMIT,
         CommitError::Unknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
     SqlError::new(code, error.to_string())

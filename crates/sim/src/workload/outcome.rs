@@ -33,7 +33,7 @@ impl Outcome {
             Self::Acknowledged(_) => "acknowledged",
             Self::Unchanged => "had nothing to write",
             Self::Unknown => "unknown (40003)",
-            Self::Conflict => "refused: conflict (40001)",
+            Self::Conflict => "refused: no turn (YD003)",
             Self::Answered(_) => "answered exactly",
             Self::BeyondCommit => "refused: beyond the commit point (YD001)",
             Self::BeforeHorizon => "refused: before the horizon (YD002)",
