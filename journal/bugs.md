@@ -13,6 +13,7 @@ replays only at the commit where it failed.
 | Log test seeds 619, 1235, 2441, 2725 at 6aa5345 | A refused proposal committed | A deposed leader had its own uncommitted link at the same position, and judged the proposal too | Only a link that has committed at that leader is honoured (before 0df5658) |
 | Seed 2848 just after 6aa5345; also stuck seeds such as 2552 | **The log forked** in a cluster of three | A replaced process drew a new incarnation at once and displaced its replacement, which fell behind and so was an old disk again, unnoticed. One more fault passed the bound | A leader keeps an incarnation that still answers, and a retired one returns only after three seconds alone (before 0df5658) |
 | Seeds 1533 and 3532 after that fix | Failover took over 1 s | Delayed appends from a leader already cut off reset the election timers | Only the newest round counts (0df5658) |
+| A 35 MB `COPY` on real processes; `experiments/large-entry` | Election after election, then `40003`. With a 60 MB entry, **writes did not resume** while the run lasted | The leader queued every piece of an entry in one step, and a connection's queue drops what passes 32 MiB, so the follower rewound for ever. The test networks have no such bound. Also, work on one entry outlasted the election timeout | Pieces are paced by the follower's answers, and large work is announced ([large-entries.md](large-entries.md)) |
 
 ## The projection
 

@@ -10,10 +10,20 @@ use crate::{KeyHash, KeyRange, Position, Rebase};
 pub struct Reads {
     pub keys: Vec<KeyHash>,
     pub ranges: Vec<KeyRange>,
+    /// Keys of which it saw only that they have a live row, as a foreign key does of its parent.
+    /// A later write conflicts only if it leaves the key without one.
+    pub live: Vec<Vec<u8>>,
+}
+
+impl Reads {
+    pub fn payload_bytes(&self) -> usize {
+        size_of_val(&self.keys[..]) + self.live.iter().map(Vec::len).sum::<usize>()
+    }
 }
 
 /// Accepted if no entry after `snapshot`, committed or not, wrote anything in `reads` or
 /// [`crate::key::SCHEMA`], and each row in `rebases` is either unwritten since or rebases.
+/// [`Reads::live`] asks less.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// Rises within a link. The leader ignores, without a reply, a number that is not above
@@ -28,6 +38,12 @@ pub struct Proposal {
     pub rebases: Vec<Rebase>,
     /// An encoded [`crate::Body`].
     pub body: Bytes,
+}
+
+impl Proposal {
+    pub fn payload_bytes(&self) -> usize {
+        self.body.len() + self.reads.payload_bytes()
+    }
 }
 
 /// Why a proposal was not appended. It never will be.

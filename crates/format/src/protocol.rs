@@ -37,6 +37,17 @@ pub enum ToLog {
     Query { ask: u64, query: Query },
 }
 
+impl ToLog {
+    /// About the size of its bodies and reads.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Propose { proposals, .. } => proposals.iter().map(Proposal::payload_bytes).sum(),
+            Self::AskTurn { reads, .. } => reads.payload_bytes(),
+            _ => 0,
+        }
+    }
+}
+
 /// From a log replica to a projection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromLog {

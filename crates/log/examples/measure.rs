@@ -149,7 +149,7 @@ impl Workload {
         Body::encode(Label { actor: "pharmacy", ..Label::default() }, writes, &mut body);
         self.body_bytes += body.len();
         let reads =
-            Reads { keys: read.iter().map(|key| KeyHash::of(key)).collect(), ranges: Vec::new() };
+            Reads { keys: read.iter().map(|key| KeyHash::of(key)).collect(), ..Reads::default() };
         let rebases = step.into_iter().map(|step| Rebase { write: 0, steps: vec![step] }).collect();
         Proposal { sequence, snapshot, turn: None, reads, rebases, body: body.into() }
     }

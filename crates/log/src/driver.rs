@@ -30,11 +30,27 @@ pub enum Input {
     /// A hint that this peer's process has gone: its connection closed or was refused.
     /// It brings an election forward. A wrong hint does no harm.
     PeerDisconnected(LogId),
+    /// A hint that this peer has begun on a large entry, and may be silent for up to this long.
+    /// It holds until the peer is next heard, or disconnects.
+    PeerBusy(LogId, Duration),
+    /// This replica's own thread has been at such work, and has not been listening.
+    WasBusy,
     /// The result of a job that this same replica value handed out.
     Done(Done),
     /// Prepares for a clean stop: pass on the leadership, and never seek it again.
     /// Keep stepping until [`crate::Replica::can_stop`], or for a second.
     HandOver,
+}
+
+impl Input {
+    /// About how many bytes handling it copies and hashes at one go.
+    pub fn work_bytes(&self) -> usize {
+        match self {
+            Self::Peer { message, .. } => message.completed_bytes(),
+            Self::Client { message, .. } => message.payload_bytes(),
+            _ => 0,
+        }
+    }
 }
 
 /// Work for the driver. Messages may be lost, delayed, duplicated or reordered, though loss
@@ -52,6 +68,25 @@ pub enum Effect {
     /// Call [`Job::run`] on any thread, and pass the result back as [`Input::Done`].
     /// Jobs may run in any order and at once, but none may be dropped.
     Run(Job),
+}
+
+impl Effect {
+    /// About how many bytes sending it copies at one go.
+    pub fn work_bytes(&self) -> usize {
+        match self {
+            Self::SendPeer {
+                message: PeerMessage(Message::Fetched { found: Found::Entries(stretch), .. }),
+                ..
+            }
+            | Self::SendClient {
+                message:
+                    FromLog::Feed { stretch, .. }
+                    | FromLog::Answer { answer: Answer::Entries(stretch), .. },
+                ..
+            } => stretch.entries.0.len(),
+            _ => 0,
+        }
+    }
 }
 
 /// The effects of the step in progress. None leaves before the marker is written.

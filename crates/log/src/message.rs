@@ -9,6 +9,23 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
 
+impl PeerMessage {
+    /// The entries that it carries or, as the last of several pieces, completes.
+    pub(crate) fn completed_bytes(&self) -> usize {
+        match &self.0 {
+            Message::Raft { says: Says::Append(append), .. }
+                if !append.piece.is_empty()
+                    && append.piece_offset.saturating_add(append.piece.len())
+                        == append.batch_bytes =>
+            {
+                append.batch_bytes
+            }
+            Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.0.len(),
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
     Raft { term: Term, incarnation: Incarnation, says: Says },
@@ -77,10 +94,19 @@ pub(crate) struct Ack {
     /// The follower's disk holds the leader's log up to here.
     pub durable: Position,
     pub rewind: Option<Rewind>,
+    pub assembled: Option<Assembled>,
     pub confirmed: bool,
     /// Its disk is full or far behind, and it wants no entries.
     pub stalled: bool,
     pub clock: Timestamp,
+}
+
+/// The follower has this much of the batch that ends at `last`, which is coming in pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Assembled {
+    pub attempt: u64,
+    pub last: Position,
+    pub bytes: usize,
 }
 
 /// An append of this attempt did not join on. Send again from `after`.

@@ -56,6 +56,11 @@ impl Running {
             },
             Input::Client { from, message } => self.serve_client(from, message),
             Input::PeerDisconnected(peer) => self.raft.suspect(core, peer),
+            Input::PeerBusy(peer, limit) => self.raft.excuse_peer(core, peer, limit),
+            Input::WasBusy => {
+                self.raft.excuse_own_work(core);
+                self.feeds.excuse(core.now.time);
+            }
             Input::HandOver => self.raft.is_retiring = true,
             Input::Done(done) => match *done.0 {
                 Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,

@@ -195,6 +195,7 @@ impl LogDriver {
             inputs.extend(
                 std::iter::from_fn(|| locals.try_recv().ok()).filter_map(|l| self.local_input(l)),
             );
+            self.network.announce_work(arrived.iter().map(Event::bytes).max().unwrap_or(0)).await;
             inputs.extend(arrived.drain(..).filter_map(remote_input));
             inputs.retain(|input| match input {
                 Input::Client { from, message: ToLog::Query { ask, query } } => {
@@ -208,10 +209,28 @@ impl LogDriver {
                 inputs.append(&mut held);
             }
 
-            let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), &mut effects);
-            stepped.map_err(NodeError::Log)?;
-            effects.drain(..).for_each(|effect| self.perform(effect));
+            self.step(&mut inputs, &mut effects).await?;
         }
+    }
+
+    /// Steps the core and performs the effects, announcing any work on a large entry first.
+    /// It may leave an input for the next step.
+    async fn step(
+        &mut self,
+        inputs: &mut Vec<Input>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), NodeError> {
+        let largest = inputs.iter().map(Input::work_bytes).max().unwrap_or(0);
+        let mut was_busy = self.network.announce_work(largest).await;
+        inputs.extend(was_busy.then_some(Input::WasBusy));
+        let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), effects);
+        stepped.map_err(NodeError::Log)?;
+        for effect in effects.drain(..) {
+            was_busy |= self.network.announce_work(effect.work_bytes()).await;
+            self.perform(effect);
+        }
+        inputs.extend(was_busy.then_some(Input::WasBusy));
+        Ok(())
     }
 
     fn local_input(&mut self, local: Local) -> Option<Input> {
@@ -297,6 +316,7 @@ fn remote_input(event: Event) -> Option<Input> {
             let from = ClientId(id.0.into());
             (sender, frame::decode(&message).map(|message| Input::Client { from, message }))
         }
+        Event::Busy(Peer::Log(peer), limit) => return Some(Input::PeerBusy(peer, limit)),
         Event::Disconnected(Peer::Log(peer)) => return Some(Input::PeerDisconnected(peer)),
         _ => return None,
     };

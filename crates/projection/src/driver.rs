@@ -1,6 +1,7 @@
 //! The driver's side of a projection: inputs in, messages out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_format::protocol::{Answer, FromLog, ToLog};
 use daybook_format::{LogId, ProjectionId, Refusal, Time};
@@ -19,6 +20,8 @@ pub enum Input {
     FromLog(LogId, FromLog),
     /// The connection to this replica broke, so messages may have been lost. Only a hint.
     LogDisconnected(LogId),
+    /// This replica has begun on a large entry, and may be silent for up to this long. A hint too.
+    LogBusy(LogId, Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +81,7 @@ impl Projection {
             Input::Tick => self.tick(now, effects),
             Input::FromLog(..) | Input::LogDisconnected(_) if self.failure().is_some() => {}
             Input::FromLog(from, message) => self.hear(now, from, message, effects),
+            Input::LogBusy(log, limit) => shared.feed.lock().source.excuse(log, now + limit),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
                 shared.desk.lock().disconnected(log);

@@ -71,6 +71,13 @@ impl Source {
         self.patience = PATIENCE;
     }
 
+    /// `log` has announced work on a large entry. Another source would only have to do it again.
+    pub fn excuse(&mut self, log: LogId, until: Time) {
+        if log == self.current {
+            self.healthy_at = self.healthy_at.map(|_| until);
+        }
+    }
+
     pub fn made_progress(&mut self) {
         self.patience = PATIENCE;
     }

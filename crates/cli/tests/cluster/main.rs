@@ -6,6 +6,7 @@ mod crashes;
 mod evidence;
 mod files;
 mod harness;
+mod large;
 mod members;
 mod monitoring;
 mod questions;

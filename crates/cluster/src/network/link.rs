@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Buf;
@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Event, Lane, Shared};
+use super::{Event, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
 use crate::handshake::Connection;
 use crate::{Peer, Roster};
@@ -35,6 +35,7 @@ const SILENT_BEATS: u32 = 5;
 pub(super) enum Kind {
     Message,
     Roster,
+    Busy,
 }
 
 #[derive(Default)]
@@ -66,24 +67,27 @@ struct Link<'a> {
     shared: &'a Shared,
     outbox: &'a Outbox,
     peer: Peer,
+    lane: Lane,
     /// Since the last beat.
     heard: AtomicBool,
     wrote: AtomicBool,
     /// The driver is behind, so the socket is not being read, and silence means nothing.
     stalled: AtomicBool,
+    /// Further silent beats that the peer has announced, since its last message.
+    excused: AtomicU32,
 }
 
 /// Runs a connection, and returns why it ended.
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
     let Connection { peer, lane, certificate, stream } = connection;
-    let (heard, wrote, stalled) = Default::default();
-    let link = Link { shared, outbox, peer, heard, wrote, stalled };
+    let (heard, wrote, stalled, excused) = Default::default();
+    let link = Link { shared, outbox, peer, lane, heard, wrote, stalled, excused };
     let (reader, writer) = tokio::io::split(stream);
     let Err(reason) = tokio::select! {
         biased;
         failure = link.write(writer) => failure,
         failure = link.read(reader) => failure,
-        failure = link.supervise(lane, &certificate) => failure,
+        failure = link.supervise(&certificate) => failure,
     };
     match reason.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the peer closed it"),
@@ -120,15 +124,27 @@ impl Link<'_> {
                 match message.try_get_u8() {
                     Err(_empty) => {}
                     Ok(kind) if kind == Kind::Roster as u8 => self.adopt(frame::decode(&message)?),
+                    Ok(kind) if kind == Kind::Busy as u8 => {
+                        let limit = LONGEST_WORK.min(frame::decode(&message)?);
+                        self.excused.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
+                        if self.lane == Lane::Main {
+                            self.deliver(Event::Busy(self.peer, limit)).await?;
+                        }
+                    }
                     Ok(_) => {
-                        self.stalled.store(true, Relaxed);
-                        let event = Event::Message { from: self.peer, message };
-                        self.shared.events.send(event).await.map_err(io::Error::other)?;
-                        self.stalled.store(false, Relaxed);
+                        self.excused.store(0, Relaxed);
+                        self.deliver(Event::Message { from: self.peer, message }).await?;
                     }
                 }
             }
         }
+    }
+
+    async fn deliver(&self, event: Event) -> io::Result<()> {
+        self.stalled.store(true, Relaxed);
+        self.shared.events.send(event).await.map_err(io::Error::other)?;
+        self.stalled.store(false, Relaxed);
+        Ok(())
     }
 
     fn adopt(&self, roster: Roster) {
@@ -143,11 +159,7 @@ impl Link<'_> {
     }
 
     /// Keeps the beat, passes each new roster on, and ends the link if its key is revoked.
-    async fn supervise(
-        &self,
-        lane: Lane,
-        certificate: &CertificateDer<'_>,
-    ) -> io::Result<Infallible> {
+    async fn supervise(&self, certificate: &CertificateDer<'_>) -> io::Result<Infallible> {
         let mut rosters = self.shared.membership.watch_roster();
         rosters.mark_changed();
         let mut beats = interval(BEAT);
@@ -160,7 +172,7 @@ impl Link<'_> {
                 _ = rosters.changed() => {
                     self.shared.membership.vouch(self.peer, certificate).map_err(io::Error::other)?;
                     let roster = self.shared.membership.roster();
-                    if lane == Lane::Main && roster.generation > 1 {
+                    if self.lane == Lane::Main && roster.generation > 1 {
                         self.outbox.push(Kind::Roster, &*roster);
                     }
                 }
@@ -177,7 +189,7 @@ impl Link<'_> {
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {
             Ok(0)
-        } else if silent + 1 < SILENT_BEATS {
+        } else if silent + 1 < SILENT_BEATS + self.excused.load(Relaxed) {
             Ok(silent + 1)
         } else {
             Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"))

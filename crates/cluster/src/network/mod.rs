@@ -31,6 +31,13 @@ const LAST_RETRY: Duration = Duration::from_millis(150);
 /// A refusal needs an operator, so asking again soon is pointless.
 const REFUSED_RETRY: Duration = Duration::from_millis(500);
 
+/// Work on fewer bytes than this is too brief to announce.
+const LARGE_BYTES: usize = 4 << 20;
+/// The slowest that a node is taken to copy, certify and hash an entry, in bytes a second.
+const SLOWEST_WORK: f64 = (8 << 20) as f64;
+/// The most silence that one announcement excuses.
+const LONGEST_WORK: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     /// Everything that someone is waiting for.
@@ -43,11 +50,20 @@ pub enum Lane {
 pub enum Event {
     /// `from` is proven by its certificate. [`crate::frame::decode`] reads the message.
     Message { from: Peer, message: Bytes },
+    /// The peer has begun on a large entry, and its next message may take up to this long.
+    Busy(Peer, Duration),
     /// The main lane has opened.
     Connected(Peer),
     /// The main lane has closed or fallen silent, or nothing listens at the peer's address.
     /// It follows the connection's last message.
     Disconnected(Peer),
+}
+
+impl Event {
+    /// The size of its message.
+    pub fn bytes(&self) -> usize {
+        if let Self::Message { message, .. } = self { message.len() } else { 0 }
+    }
 }
 
 /// Totals since the process started.
@@ -88,6 +104,18 @@ impl Network {
         if !outbox.is_some_and(|outbox| outbox.push(Kind::Message, message)) {
             self.0.traffic.dropped_messages.fetch_add(1, Relaxed);
         }
+    }
+
+    /// Call it before working on `bytes` at one go. If they are many, it tells every peer not to
+    /// take the coming silence for a failure, and returns true once that has had time to leave.
+    pub async fn announce_work(&self, bytes: usize) -> bool {
+        if bytes < LARGE_BYTES {
+            return false;
+        }
+        let limit = Duration::from_secs_f64(bytes as f64 / SLOWEST_WORK);
+        self.0.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        true
     }
 
     /// Carries messages over a connection until it fails, or a newer one replaces it.

@@ -65,9 +65,10 @@ impl Election {
         self.poll.is_some() || self.votes.is_some()
     }
 
-    pub fn hear_leader(&mut self, core: &mut Core, leader: LogId) {
-        let deadline = core.now.time + core.config.timing.election + stagger(core, leader);
-        let (heard, owes_vote) = (Some((leader, core.now.time)), self.owes_vote);
+    /// Counts the leader's silence from `at`.
+    pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
+        let deadline = at + core.config.timing.election + stagger(core, leader);
+        let (heard, owes_vote) = (Some((leader, at)), self.owes_vote);
         *self = Self { deadline, heard, owes_vote, ..Self::default() };
     }
 

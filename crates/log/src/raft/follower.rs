@@ -7,7 +7,7 @@ use daybook_format::{Batch, Incarnation, LogId, Position, Tip};
 
 use crate::LogError;
 use crate::core::Core;
-use crate::message::{Ack, Append, Rewind, Says};
+use crate::message::{Ack, Append, Assembled, Rewind, Says};
 
 /// Made anew for each term.
 #[derive(Debug, Default)]
@@ -20,6 +20,8 @@ pub struct Follower {
     pub round: u64,
     /// The pieces so far of the batch that ends at this tip.
     pieces: Option<(Tip, Vec<u8>)>,
+    /// The leader's latest attempt.
+    attempt: u64,
     rewind: Option<Rewind>,
     owes_ack: bool,
     /// What the last acknowledgement said: durable, confirmed and stalled.
@@ -39,6 +41,7 @@ impl Follower {
         self.leader_commit = self.leader_commit.max(append.commit);
         core.me.must_hold = core.me.must_hold.max((core.term(), append.roster_at));
         let attempt = append.attempt;
+        self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched
             && let Some(after) = self.join(core, append)?
         {
@@ -122,10 +125,13 @@ impl Follower {
         if std::mem::take(&mut self.owes_ack) || rewind.is_some() || report != self.reported {
             self.reported = report;
             let (round, clock) = (self.round, core.now.wall);
-            core.say(
-                leader,
-                Says::Ack(Ack { to, round, durable, rewind, confirmed, stalled, clock }),
-            );
+            let assembled = self.pieces.as_ref().map(|(tip, bytes)| Assembled {
+                attempt: self.attempt,
+                last: tip.position,
+                bytes: bytes.len(),
+            });
+            let ack = Ack { to, round, durable, rewind, assembled, confirmed, stalled, clock };
+            core.say(leader, Says::Ack(ack));
         }
     }
 }

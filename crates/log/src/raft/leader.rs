@@ -151,6 +151,14 @@ impl Leader {
         }
     }
 
+    /// Counts a follower's silence from `until`, unless it answers sooner.
+    pub fn excuse(&mut self, id: LogId, until: Time) {
+        let follower = self.followers.iter_mut().find(|follower| follower.id == id);
+        if let Some(report) = follower.and_then(|follower| follower.report.as_mut()) {
+            report.heard_at = until;
+        }
+    }
+
     /// What cannot be read here is borrowed from a peer. Waiting for the repair would not do:
     /// an open segment is repaired once it has committed, which may need this very follower.
     pub fn finish_read(&mut self, core: &mut Core, id: LogId, stretch: Option<Stretch>) {

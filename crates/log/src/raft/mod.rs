@@ -9,6 +9,8 @@ mod ghosts;
 mod leader;
 mod progress;
 
+use std::time::Duration;
+
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Leadership;
 use daybook_format::{Incarnation, LogId, Term, Time};
@@ -106,7 +108,7 @@ impl Raft {
             Says::Append(append) => {
                 // A straggler from an earlier round is no sign that the leader still lives.
                 if append.round >= self.follower.round {
-                    self.election.hear_leader(core, from);
+                    self.election.hear_leader(core, from, core.now.time);
                 }
                 self.follower.receive(core, (from, incarnation), append)?;
             }
@@ -156,6 +158,30 @@ impl Raft {
     /// That peer, if it was the leader, has probably gone.
     pub fn suspect(&mut self, core: &mut Core, peer: LogId) {
         self.election.suspect(core, peer);
+    }
+
+    /// Counts that peer's silence only from the end of the work that it has announced.
+    pub fn excuse_peer(&mut self, core: &mut Core, peer: LogId, limit: Duration) {
+        let until = core.now.time + limit;
+        match &mut self.leader {
+            Some(leader) => leader.excuse(peer, until),
+            None if self.election.leader() == Some(peer) => {
+                self.election.hear_leader(core, peer, until)
+            }
+            None => {}
+        }
+    }
+
+    /// The others get a whole timeout to be heard, since they may have the same work to do.
+    pub fn excuse_own_work(&mut self, core: &Core) {
+        self.excuse_until(core.now.time + core.config.timing.election);
+    }
+
+    fn excuse_until(&mut self, until: Time) {
+        self.election.wait_until(until);
+        if let Some(leader) = &mut self.leader {
+            leader.excused_until = leader.excused_until.max(until);
+        }
     }
 
     fn enter_term(&mut self, core: &mut Core, term: Term) {
@@ -211,9 +237,7 @@ impl Raft {
         let gap = core.now.time.since(std::mem::replace(&mut self.stepped_at, core.now.time));
         self.was_paused = !self.was_paused && gap > core.config.timing.election / 4;
         if self.was_paused {
-            let until = core.now.time + core.config.timing.heartbeat * 3;
-            self.election.wait_until(until);
-            self.leader.iter_mut().for_each(|leader| leader.excused_until = until);
+            self.excuse_until(core.now.time + core.config.timing.heartbeat * 3);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What the leader knows of one follower, and sending to it.
 
+use std::ops::Range;
+
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
 use daybook_format::{LogId, Position, Time, Tip};
@@ -8,6 +10,10 @@ use crate::core::{Core, Member};
 use crate::message::{Ack, Append, Says};
 use crate::storage::Reader;
 use crate::window::Window;
+
+/// Pieces of one batch that may be unanswered. A transport's queue could not take them all, a
+/// heartbeat would wait behind them, and copying them at once would hold up the leader.
+const PIECES_IN_FLIGHT: usize = 3;
 
 /// What one incarnation has told this term's leader.
 #[derive(Clone, Copy, Debug)]
@@ -27,11 +33,22 @@ pub struct Notice {
     pub roster_at: Position,
 }
 
+/// A batch that is being sent in pieces.
+#[derive(Debug)]
+struct Pieces {
+    stretch: Stretch,
+    /// Invariant: `answered_bytes <= sent_bytes <` the batch's length.
+    sent_bytes: usize,
+    answered_bytes: usize,
+}
+
 #[derive(Debug)]
 pub struct Progress {
     pub id: LogId,
     pub report: Option<Report>,
     pub window: Window,
+    /// The window counts it as sent, and nothing later goes until it is.
+    pieces: Option<Pieces>,
     attempt: u64,
     told: Notice,
     /// Until then, the named incarnation may still answer, and no other displaces it.
@@ -46,6 +63,7 @@ impl Progress {
             id,
             report,
             window,
+            pieces: None,
             attempt: 0,
             told: Notice::default(),
             reserved_until: reservation(core),
@@ -75,6 +93,13 @@ impl Progress {
         {
             self.attempt += 1;
             self.window.restart(rewind.after);
+            self.pieces = None;
+        }
+        self.pieces.take_if(|pieces| pieces.stretch.after.position <= durable);
+        if let (Some(pieces), Some(assembled)) = (&mut self.pieces, ack.assembled)
+            && (assembled.attempt, assembled.last) == (self.attempt, pieces.stretch.after.position)
+        {
+            pieces.answered_bytes = assembled.bytes.clamp(pieces.answered_bytes, pieces.sent_bytes);
         }
         self.window.acknowledge(durable);
     }
@@ -84,36 +109,58 @@ impl Progress {
         let (reader, last) = (Reader::Follower(self.id), core.storage.last().position);
         let is_stalled = self.report.is_some_and(|report| report.stalled);
         let room_bytes = if is_stalled { 0 } else { core.config.sizes.follower_window_bytes };
-        while let Some(stretch) = self.window.next(core, reader, last, room_bytes) {
-            self.send_stretch(core, notice, &stretch);
+        while self.send_pieces(core, notice)
+            && let Some(stretch) = self.window.next(core, reader, last, room_bytes)
+        {
+            self.pieces = Some(Pieces { stretch, sent_bytes: 0, answered_bytes: 0 });
         }
         if self.told != notice {
-            // Naming the last tip sent lets the follower notice that something was lost.
+            // Naming how far the sending has got lets the follower notice that something was lost.
             let tip = self.window.sent_tip(core).unwrap_or(Tip::ORIGIN);
-            self.send_stretch(
-                core,
-                notice,
-                &Stretch { before: tip, after: tip, ..Stretch::default() },
-            );
+            let (stretch, offset) = match &self.pieces {
+                Some(pieces) => (pieces.stretch.clone(), pieces.sent_bytes),
+                None => (Stretch { before: tip, after: tip, ..Stretch::default() }, 0),
+            };
+            self.send_piece(core, notice, &stretch, offset..offset);
         }
     }
 
-    fn send_stretch(&mut self, core: &mut Core, notice: Notice, stretch: &Stretch) {
-        let (batch, piece_bytes) = (&stretch.entries.0, 2 * core.config.sizes.message_bytes);
-        for piece_offset in (0..batch.len().max(1)).step_by(piece_bytes) {
-            let append = Append {
-                round: notice.round,
-                attempt: self.attempt,
-                commit: notice.commit,
-                roster_at: notice.roster_at,
-                before: stretch.before,
-                after: stretch.after,
-                piece: batch.slice(piece_offset..batch.len().min(piece_offset + piece_bytes)),
-                piece_offset,
-                batch_bytes: batch.len(),
-            };
-            core.say(self.id, Says::Append(append));
+    /// Goes on with the batch that is being sent. Returns whether all of it has gone.
+    fn send_pieces(&mut self, core: &mut Core, notice: Notice) -> bool {
+        let Some(mut pieces) = self.pieces.take() else { return true };
+        let (length, piece_bytes) =
+            (pieces.stretch.entries.0.len(), 2 * core.config.sizes.message_bytes);
+        while pieces.sent_bytes - pieces.answered_bytes < PIECES_IN_FLIGHT * piece_bytes {
+            let end = length.min(pieces.sent_bytes + piece_bytes);
+            self.send_piece(core, notice, &pieces.stretch, pieces.sent_bytes..end);
+            if end == length {
+                return true;
+            }
+            pieces.sent_bytes = end;
         }
+        self.pieces = Some(pieces);
+        false
+    }
+
+    fn send_piece(
+        &mut self,
+        core: &mut Core,
+        notice: Notice,
+        stretch: &Stretch,
+        part: Range<usize>,
+    ) {
+        let append = Append {
+            round: notice.round,
+            attempt: self.attempt,
+            commit: notice.commit,
+            roster_at: notice.roster_at,
+            before: stretch.before,
+            after: stretch.after,
+            piece_offset: part.start,
+            piece: stretch.entries.0.slice(part),
+            batch_bytes: stretch.entries.0.len(),
+        };
+        core.say(self.id, Says::Append(append));
         self.told = notice;
     }
 }

@@ -132,6 +132,22 @@ impl Certifier {
         if ranges.is_empty() { Ok(()) } else { self.written.check(snapshot, ranges) }
     }
 
+    /// Refuses unless each of these keys, live at `snapshot`, is live after the last entry.
+    pub fn check_live(
+        &self,
+        storage: &Storage,
+        snapshot: Position,
+        keys: &[Vec<u8>],
+    ) -> Result<(), Refusal> {
+        keys.iter().try_for_each(|key| match self.since(snapshot, KeyHash::of(key)) {
+            Since::Unwritten => Ok(()),
+            Since::Unknown(oldest) => Err(Refusal::TooOld { oldest }),
+            Since::Written(with, offset) => {
+                live_image(storage, with, offset, key).map(drop).ok_or(Refusal::Conflict { with })
+            }
+        })
+    }
+
     /// Moves a body's rebasable updates onto their rows' latest images. If any has changed,
     /// puts the new body in `out`. Returns how many had.
     pub fn rebase(

@@ -185,6 +185,7 @@ impl Desk {
             return Err(Refusal::Busy);
         }
         self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
+        self.certifier.check_live(&core.storage, snapshot, &reads.live)?;
         let rebased = self.certifier.rebase(
             &core.storage,
             snapshot,

@@ -43,6 +43,11 @@ impl Feeds {
         feed.heard_at = now;
     }
 
+    /// Reports may be waiting unread. A feed that ended now would send its entries again.
+    pub fn excuse(&mut self, now: Time) {
+        self.0.values_mut().for_each(|feed| feed.heard_at = now);
+    }
+
     pub fn unfollow(&mut self, client: ClientId, id: u64) {
         if self.0.get(&client).is_some_and(|feed| feed.id == Some(id)) {
             self.0.remove(&client);

@@ -72,7 +72,8 @@ impl Turns {
             return turn.announce(core);
         }
         if self.waiting.len() < MAX_WAITING && self.names.insert(name) {
-            let Reads { mut keys, ranges } = reads;
+            let Reads { mut keys, ranges, live } = reads;
+            keys.extend(live.iter().map(|key| KeyHash::of(key)));
             keys.sort_unstable();
             let length = Duration::from_micros(micros.into()).min(MAX_LENGTH);
             self.waiting.push_back(Turn {

@@ -11,6 +11,9 @@ use daybook_format::{Batch, Hash, Position, Tip};
 /// What an entry costs beyond its bytes, roughly: its mark and its share of a chunk.
 const OVERHEAD_BYTES: usize = 64;
 
+/// A larger draft becomes a chunk without a copy. A smaller one's buffer is used again.
+const KEPT_DRAFT_BYTES: usize = 1 << 20;
+
 /// The entries after `base`. They form one long batch, and offsets count from its first byte.
 #[derive(Debug)]
 pub struct Tail {
@@ -98,10 +101,13 @@ impl Tail {
 
     /// Turns the pushed entries into a chunk.
     pub fn close(&mut self) {
-        if !self.draft.is_empty() {
-            self.chunks.push_back((self.draft_offset(), Bytes::copy_from_slice(&self.draft)));
+        let offset = self.draft_offset();
+        if self.draft.len() > KEPT_DRAFT_BYTES {
+            self.chunks
+                .push_back((offset, std::mem::take(&mut self.draft).into_boxed_slice().into()));
+        } else if !self.draft.is_empty() {
+            self.chunks.push_back((offset, Bytes::copy_from_slice(&self.draft)));
             self.draft.clear();
-            self.draft.shrink_to(1 << 20);
         }
     }
 

@@ -1,5 +1,7 @@
 //! Elections, commits and reads when disks keep their word. Times are simulated.
 
+use std::time::Duration;
+
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{LinkName, Timestamp};
 use daybook_log::{Input, Role, Sizes};
@@ -26,6 +28,50 @@ fn clients_wait_briefly_for_a_killed_paused_or_cut_off_leader() {
         assert!(longest_wait_ms(seed, |it, leader| it.machines[leader].is_paused = true) <= 1000);
         assert!(longest_wait_ms(seed, |it, leader| it.split(&[leader])) <= 1000);
     }
+}
+
+/// Pauses a machine, which has told the others that it may be silent for four seconds.
+fn begin_large_work(cluster: &mut Cluster, busy: usize) {
+    cluster.machines[busy].is_paused = true;
+    // Its earlier messages arrive first, as they do on a connection.
+    cluster.run(20);
+    let id = cluster.machines[busy].id;
+    for other in (0..5).filter(|&other| other != busy) {
+        cluster.give(other, Input::PeerBusy(id, Duration::from_secs(4)));
+    }
+}
+
+#[test]
+fn announced_work_causes_no_election() {
+    let mut cluster = Cluster::running(5, 3);
+    let [leader, a, b, c, _] = cluster.cast();
+    let term = cluster.status(leader).term;
+    for busy in [&[leader][..], &[a, b, c]] {
+        busy.iter().for_each(|&it| begin_large_work(&mut cluster, it));
+        cluster.run(3500);
+        busy.iter().for_each(|&it| cluster.machines[it].is_paused = false);
+        cluster.write(10);
+        assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(leader), term));
+    }
+}
+
+#[test]
+fn announced_work_excuses_only_so_much_silence_and_no_death() {
+    let waited_ms = |fault: fn(&mut Cluster, usize)| {
+        let mut cluster = Cluster::running(5, 3);
+        let old = cluster.leader().unwrap();
+        begin_large_work(&mut cluster, old);
+        fault(&mut cluster, old);
+        cluster.until("another leads", 5000, |it| it.leader().is_some_and(|new| new != old))
+    };
+    assert!(waited_ms(|_, _| {}) > 4000);
+    assert!(waited_ms(Cluster::kill) < 300);
+    let pause_later = |cluster: &mut Cluster, leader: usize| {
+        cluster.machines[leader].is_paused = false;
+        cluster.write(10);
+        cluster.machines[leader].is_paused = true;
+    };
+    assert!(waited_ms(pause_later) < 1000);
 }
 
 #[test]

@@ -37,6 +37,7 @@ fn reading(keys: &[&[u8]], prefixes: &[&[u8]], snapshot: Position) -> Proposal {
     let reads = Reads {
         keys: keys.iter().map(|key| KeyHash::of(&full_key(key))).collect(),
         ranges: prefixes.iter().map(|prefix| KeyRange::prefixed(&full_key(prefix))).collect(),
+        live: Vec::new(),
     };
     Proposal { reads, ..writing(Op::Insert, &full_key(b"~"), b"", snapshot) }
 }
@@ -88,9 +89,21 @@ fn only_later_writes_to_what_was_read_conflict() {
     assert_eq!(script.propose(cluster, reading(&[], &[b"a", b"rx/9", b"rx/"], before)), conflict);
     assert!(script.propose(cluster, reading(&[b"rx/8"], &[b"rx/9", b"rx/880"], before)).is_ok());
     assert!(script.propose(cluster, reading(&[b"rx/88"], &[b"rx/"], with)).is_ok());
-    let reads = Reads { keys: Vec::new(), ranges: vec![KeyRange::all()] };
+    let reads = Reads { ranges: vec![KeyRange::all()], ..Reads::default() };
     let everything = script.propose(cluster, Proposal { reads, ..reading(&[], &[], with) });
     assert!(matches!(everything, Err(Refusal::Conflict { .. })));
+}
+
+#[test]
+fn a_row_that_need_only_exist_conflicts_with_its_delete_but_not_its_updates() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (parent, snapshot) = (full_key(b"parent"), script.put(cluster, b"parent", b"1"));
+    let reads = Reads { live: vec![parent.clone()], ..Reads::default() };
+    let child = Proposal { reads, ..reading(&[], &[], snapshot) };
+    script.propose(cluster, writing(Op::Update, &parent, b"2", snapshot)).unwrap();
+    assert!(script.propose(cluster, child.clone()).is_ok());
+    let with = script.propose(cluster, writing(Op::Delete, &parent, b"2", snapshot)).unwrap();
+    assert_eq!(script.propose(cluster, child), Err(Refusal::Conflict { with }));
 }
 
 #[test]

@@ -225,7 +225,10 @@ impl ProjectionDriver {
         let mut woken = false;
         loop {
             tokio::select! {
-                Some(event) = events.recv() => self.hear(event, &mut effects),
+                Some(event) = events.recv() => {
+                    self.network.announce_work(event.bytes()).await;
+                    self.hear(event, &mut effects);
+                }
                 () = waker.0.notified(), if !woken => {
                     woken = true;
                     continue;
@@ -258,6 +261,9 @@ impl ProjectionDriver {
                     message => _ = self.peers.try_send(PeerInput::FromPeer(from, message)),
                 };
                 (sender, frame::decode(&message).map(pass))
+            }
+            Event::Busy(Peer::Log(log), limit) => {
+                return self.projection.step(Input::LogBusy(log, limit), effects);
             }
             Event::Disconnected(Peer::Log(log)) => {
                 return self.projection.step(Input::LogDisconnected(log), effects);

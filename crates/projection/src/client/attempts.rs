@@ -16,6 +16,8 @@ const TURN_AFTER: u32 = 2;
 const LEAST_RUNS: u32 = 4;
 /// How long to wait for an entry that the leader named, and that may never commit.
 const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
+/// A commit may wait a second beyond its limit for each this many bytes of its entry.
+const BYTES_PER_EXTRA_SECOND: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finish {
@@ -122,8 +124,12 @@ impl Attempts {
         }
         let run_time = self.waits.now().since(self.begun);
         let mut proposal = run.proposal(label)?;
-        // Whoever changes the schema or the horizon expects to find it changed here.
-        let ack = if run.writes_cluster_keys() { Ack::OnApply } else { self.ack };
+        let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
+        self.waits.left = self.waits.left.saturating_add(extra);
+        // Whoever changes the schema or the horizon expects to find it changed here. And the wait
+        // for a large entry to be applied must not be left to the next statement's limit.
+        let is_awaited = run.writes_cluster_keys() || !extra.is_zero();
+        let ack = if is_awaited { Ack::OnApply } else { self.ack };
         loop {
             proposal.turn = self.turn.take();
             let verdict =
@@ -143,6 +149,10 @@ impl Attempts {
                 Verdict::Refused(Refusal::Busy) => {
                     let next = self.waits.projection.view().tip().position.next();
                     self.waits.try_applied(next, TICK).await;
+                    if !extra.is_zero() {
+                        // Each try costs the leader a copy of the entry.
+                        self.waits.try_applied(Position::UNCOMMITTED, extra / 32).await;
+                    }
                     None
                 }
                 Verdict::Lost => None,

@@ -1,12 +1,14 @@
 //! What a transaction has looked at.
 
 use daybook_format::{KeyHash, KeyRange, Position, Reads, Space};
-use daybook_store::{Result, View};
+use daybook_store::{Reader, Result, View};
 
 /// Past these counts, reads are widened to whole spaces. That can only add conflicts, and it
 /// bounds this memory, the proposal's size and the leader's work.
 const MAX_KEYS: usize = 1 << 20;
 const MAX_RANGES: usize = 1 << 10;
+/// Past this many reads, the leader is sent the hash of a key that need only be live, not the key.
+const MAX_LIVE_KEYS: usize = 1 << 14;
 
 #[derive(Debug, Default)]
 pub(super) struct ReadSet {
@@ -31,6 +33,8 @@ pub(super) enum ReadKind {
     Peek,
     /// A rebase stands in for it at the leader, as long as that update stays in the transaction.
     Rebased,
+    /// Only that the key has a live row.
+    Live,
 }
 
 impl ReadSet {
@@ -75,7 +79,8 @@ impl ReadSet {
 
     /// Makes every rebased read a plain one again.
     pub fn forget_rebases(&mut self) {
-        self.keys.iter_mut().for_each(|read| read.kind = ReadKind::Whole);
+        let reads = self.keys.iter_mut().filter(|read| read.kind != ReadKind::Live);
+        reads.for_each(|read| read.kind = ReadKind::Whole);
     }
 
     fn all_ranges(&self) -> impl Iterator<Item = KeyRange> {
@@ -84,17 +89,25 @@ impl ReadSet {
 
     /// The reads to certify. `is_rebased` says whether a key's update still has its rebase.
     pub fn for_leader(&self, is_rebased: impl Fn(&[u8]) -> bool) -> Reads {
-        let keys = self.keys.iter().enumerate().filter_map(|(index, read)| {
+        let mut reads = Reads { ranges: self.all_ranges().collect(), ..Reads::default() };
+        for (index, read) in self.keys.iter().enumerate() {
             let key = self.key(index);
-            (read.kind != ReadKind::Rebased || !is_rebased(key)).then(|| KeyHash::of(key))
-        });
-        Reads { keys: keys.collect(), ranges: self.all_ranges().collect() }
+            match read.kind {
+                ReadKind::Rebased if is_rebased(key) => {}
+                ReadKind::Live if index < MAX_LIVE_KEYS => reads.live.push(key.to_vec()),
+                _ => reads.keys.push(KeyHash::of(key)),
+            }
+        }
+        reads
     }
 
-    /// Whether anything here has been written after `after`.
+    /// Whether anything here has been changed after `after`.
     pub fn written_since(&self, view: &View, after: Position) -> Result<bool> {
         for index in 0..self.keys.len() {
-            if view.written_since(after, self.key(index))?.is_some() {
+            let key = self.key(index);
+            if view.written_since(after, key)?.is_some()
+                && (self.keys[index].kind != ReadKind::Live || view.latest().get(key)?.is_none())
+            {
                 return Ok(true);
             }
         }

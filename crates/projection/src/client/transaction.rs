@@ -74,6 +74,17 @@ impl Transaction {
         self.read_key(key, ReadKind::Peek)
     }
 
+    /// Whether a key has a live row. If it has, others may update that row without a conflict.
+    pub fn exists(&self, key: &[u8]) -> Result<bool> {
+        // An own write says nothing new of the snapshot: its writer read what it depends on.
+        if let Some(op) = self.own_op(key) {
+            return Ok(op != Op::Delete);
+        }
+        let exists = self.snapshot.get(key)?.is_some();
+        self.reads.lock().add_key(key, if exists { ReadKind::Live } else { ReadKind::Whole });
+        Ok(exists)
+    }
+
     fn read_key(&self, key: &[u8], kind: ReadKind) -> Result<Option<Version>> {
         let own = self.writes.by_key.get(key);
         self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });

@@ -74,7 +74,7 @@ pub(crate) fn require_parent(
     foreign: &ForeignKey,
     key: &[u8],
 ) -> Result<()> {
-    if run.txn.get(key)?.is_some() {
+    if run.txn.exists(key)? {
         return Ok(());
     }
     let (name, table) = (&foreign.name, &child.name);

@@ -1,0 +1,76 @@
+//! Transactions that are large, or that all want one row.
+
+use tokio::task::JoinSet;
+
+use crate::harness::{Cluster, Ledger};
+
+const BOTH: &[&str] = &["proj1", "proj2"];
+
+async fn term(cluster: &Cluster) -> Option<u64> {
+    let leader = cluster.leader().await.parse().unwrap();
+    match &cluster.survey().await.node(leader)?.role {
+        daybook_node::report::RoleReport::Log(log) => log.term,
+        daybook_node::report::RoleReport::Projection(_) => None,
+    }
+}
+
+async fn value(cluster: &Cluster, projection: &str, sql: &str) -> String {
+    cluster.sql(projection, sql).await.rows[0][0].clone().unwrap()
+}
+
+async fn conflicts(cluster: &Cluster) -> u64 {
+    let address = cluster.config().member("log1".parse().unwrap()).unwrap().address.clone();
+    let page = daybook_node::survey::get(&address, "/metrics").await.unwrap();
+    let mut lines = str::from_utf8(&page).unwrap().lines();
+    lines
+        .find_map(|line| line.strip_prefix("daybook_log_conflicts_total "))
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn a_transaction_near_the_limit_commits_without_an_election() {
+    let cluster = Cluster::up(3, 2).await;
+    cluster.sql("proj1", "CREATE TABLE large (k BIGINT PRIMARY KEY, v TEXT NOT NULL)").await;
+    let ledger = Ledger::start(&cluster, BOTH).await;
+    let before = term(&cluster).await.unwrap();
+
+    let insert = "INSERT INTO large SELECT g, repeat('x', 190) FROM generate_series(1, 300000) g";
+    cluster.sql("proj1", insert).await;
+    ledger.await_progress().await;
+
+    assert_eq!(term(&cluster).await, Some(before));
+    let rows = "SELECT count(*) || ' at ' || count(DISTINCT _position) FROM large";
+    assert_eq!(value(&cluster, "proj2", rows).await, "300000 at 1");
+    ledger.stop().await.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn children_of_a_busy_row_are_inserted_without_a_conflict() {
+    let cluster = Cluster::up(1, 2).await;
+    let schema = "CREATE TABLE parent (k INTEGER PRIMARY KEY, n INTEGER NOT NULL);
+        CREATE TABLE child (k INTEGER PRIMARY KEY, parent INTEGER NOT NULL REFERENCES parent);
+        INSERT INTO parent VALUES (1, 0)";
+    cluster.sql("proj1", schema).await;
+    for projection in BOTH {
+        // So that it has applied the schema.
+        cluster.sql(projection, "SELECT * FROM parent").await;
+    }
+    let (before, mut clients) = (conflicts(&cluster).await, JoinSet::new());
+    for number in 0..16 {
+        let client = cluster.connect(BOTH[number % 2]).await;
+        clients.spawn(async move {
+            for k in number * 20..(number + 1) * 20 {
+                let both = format!(
+                    "INSERT INTO child VALUES ({k}, 1); UPDATE parent SET n = n + 1 WHERE k = 1"
+                );
+                client.batch_execute(&both).await.unwrap();
+            }
+        });
+    }
+    clients.join_all().await;
+    assert_eq!(conflicts(&cluster).await, before);
+    let counts = "SELECT n || ' and ' || (SELECT count(*) FROM child) FROM parent";
+    assert_eq!(value(&cluster, "proj2", counts).await, "320 and 320");
+}

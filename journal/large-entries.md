@@ -1,0 +1,47 @@
+# One large entry must not depose the leader
+
+## The problem
+
+A `COPY` of 35 MB caused four elections in six seconds on a busy machine, and ended in `40003`. The
+first guess was that the leader's one thread outlasted the election timeout. That was half of it.
+
+The other half came from reading the send path. The leader cut an entry into 2 MiB pieces, so that
+followers would keep hearing from it, but queued all of them in one step. A connection's queue takes
+nothing more once it holds 32 MiB. So the end of any entry over about 34 MiB was always dropped, the
+follower asked for the entry again, and it was dropped again. The log's own test of a 64 MiB entry
+passed, because its network has no such bound.
+
+## What was chosen
+
+1. **Pieces are paced.** An acknowledgement says how much of the batch the follower has, and three
+   pieces may be unanswered. A heartbeat names the offset reached, so a lost last piece is noticed.
+   This also ends the step in which the leader copied the whole entry once for each follower.
+2. **Large work is announced.** Before a node copies or hashes 4 MiB at one go, it sends each peer a
+   frame that excuses a second of silence for each 8 MiB. The excuse covers the election timer, the
+   leader's quorum check, a projection's patience with its source, and the connection's own beat. It
+   ends at the node's next message, and a closed connection overrides it. So ordinary failover is as
+   it was, and only a leader that freezes in the middle of such work is replaced late, by up to 10 s.
+3. **The commit's wait grows with the entry,** by a second for each 2 MiB, and a large proposal that
+   is refused as busy waits in proportion before it is sent again.
+
+Considered, and not built:
+
+- *A longer election timeout* slows every failover.
+- *Heartbeats from another thread* would keep a leader whose core has hung, and would put a thread
+  between the core and its sockets.
+- *Certifying and hashing in slices* keeps heartbeats going, but no later entry can be hashed before
+  this one, so writers would wait just as long.
+
+## Figures
+
+`experiments/large-entry/run`: 5 log replicas and 3 projections, all pinned to two cores of a shared
+machine at load 68, debug builds, one run each. A small writer runs beside the large `INSERT`.
+
+| Entry | Before | After | Longest small write, after |
+|---|---|---|---|
+| 150,000 rows of 200 bytes | 5.4 s, 3 elections | 4.1 s, none | 3.3 s |
+| 300,000 rows of 190 bytes | `40003`, 2 more elections, and the next write was refused too | 3.6 s, none | 3.2 s |
+| 2,500,000 rows of 1 byte | not reached | 13.8 s, none | 5.0 s |
+
+Small writers still wait while the entry is replicated and applied, because the log has one order.
+On that starved cluster the last wait was at their limit of five seconds.
