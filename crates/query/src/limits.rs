@@ -39,8 +39,13 @@ pub struct RowBytes(usize);
 impl RowBytes {
     #[inline]
     pub fn add(&mut self, value: Value) -> Result<Value> {
+        self.count(&value).map(|()| value)
+    }
+
+    #[inline]
+    pub fn count(&mut self, value: &Value) -> Result<()> {
         self.0 += value.heap_bytes();
-        if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(value) }
+        if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(()) }
     }
 
     #[cold]

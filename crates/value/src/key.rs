@@ -148,7 +148,6 @@ pub fn take(key: &mut &[u8], ty: Type) -> Result<Value> {
     let value = match ty {
         _ if key.first() == Some(&NULL) => input.byte().map(|_| Value::Null)?,
         Type::Text | Type::Varchar(_) | Type::Name | Type::Char => take_text(&mut input)?.into(),
-        Type::Bpchar(_) => Value::Padded(take_text(&mut input)?.as_str().into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => take_integer(&mut input, 0)?.into(),
         Type::Bool | Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => {
             cell::from_integer(ty, take_integer(&mut input, 0)?)?
@@ -166,6 +165,7 @@ pub fn take(key: &mut &[u8], ty: Type) -> Result<Value> {
 fn take_rare(input: &mut Decoder<'_>, ty: Type) -> Result<Value> {
     Ok(match (input.byte()?, ty) {
         (PRESENT, Type::Uuid) => Value::Uuid(input.array()?),
+        (PRESENT, Type::Bpchar(_)) => Value::Padded(take_text(input)?.as_str().into()),
         (PRESENT, Type::Bytea) => unescape(take_escaped(input)?).into(),
         (PRESENT, Type::Jsonb) => take_json(input, 0)?.into(),
         _ => return Err(DecodeError::Invalid("key part").into()),

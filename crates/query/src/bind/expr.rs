@@ -102,7 +102,12 @@ impl Binder<'_> {
                 format: None,
             } => self.cast(expr, type_from(data_type)?),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
-                self.cast(&E::Value(value.clone()), type_from(data_type)?)
+                let ty = match data_type {
+                    // Only here does no length mean any length.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => Type::BPCHAR,
+                    other => type_from(other)?,
+                };
+                self.cast(&E::Value(value.clone()), ty)
             }
             E::Interval(interval) => self.interval(interval),
             E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
@@ -202,9 +207,16 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        if any {
-            refuse([(escape.is_some(), "LIKE ANY with ESCAPE")])?;
-            return self.any_or_all(symbol, false, input, pattern);
+        // The parser takes `ALL (...)` for a call.
+        let all = match pattern {
+            ast::Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("all") => {
+                super::call::plain_arguments(call)?
+            }
+            _ => Vec::new(),
+        };
+        if let (true, patterns, []) | (false, _, [patterns]) = (any, &pattern, all.as_slice()) {
+            refuse([(escape.is_some(), "LIKE ANY or ALL with ESCAPE")])?;
+            return self.any_or_all(symbol, !any, input, patterns);
         }
         let input = self.bind_expr(input)?;
         let pattern = match escape {

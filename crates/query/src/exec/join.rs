@@ -12,6 +12,7 @@ use super::sort::Pile;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
 use crate::env::{Mode, Reservation};
 use crate::expr::all_true;
+use crate::limits::RowBytes;
 use crate::plan::{JoinStep, Method};
 use crate::tree::JoinKind;
 use crate::{Env, Expr, Slot};
@@ -124,8 +125,10 @@ fn pair(
 #[inline]
 fn put_keys(key: &mut Vec<u8>, keys: &[Expr], row: &[Value], env: &Env) -> Result<bool> {
     key.clear();
+    let mut bytes = RowBytes::default();
     for expr in keys {
         let value = expr.value(row, env)?;
+        bytes.count(&value)?;
         if value.is_null() {
             return Ok(false);
         }

@@ -6,6 +6,7 @@
 use daybook_value::{Date, Numeric, Result, Text, Timestamp, Value, key};
 
 use crate::env::Reservation;
+use crate::limits::RowBytes;
 use crate::tree::SortKey;
 use crate::{Env, Slot};
 
@@ -73,8 +74,10 @@ pub(super) fn put_sort_keys(
     row: &[Value],
     env: &Env,
 ) -> Result<()> {
+    let mut bytes = RowBytes::default();
     for SortKey { expr, descending, nulls_first } in keys {
         let value = expr.value(row, env)?;
+        bytes.count(&value)?;
         if descending != nulls_first {
             out.push(u8::from(value.is_null() != *nulls_first));
         }
