@@ -1,6 +1,7 @@
 """Random queries, writes and schema changes, with the tables compared as they go."""
 
 import os
+import random
 from collections import Counter
 
 import pytest
@@ -29,3 +30,18 @@ def test_random_statements_agree(pair: Pair, seed: int) -> None:
     pair.compare(COLUMNS)
     print(outcomes)
     assert outcomes["answered"] > outcomes.total() / 2
+
+
+def test_operators_without_brackets_group_alike(pair: Pair) -> None:
+    draw = random.Random(SEEDS.start)
+
+    def chain(prefixes: list[str], infixes: str) -> str:
+        """Of operands from 1 to 3, so that little overflows."""
+        words = [draw.choice(prefixes), str(draw.randint(1, 3))]
+        for _ in range(draw.randint(1, 4)):
+            words += [draw.choice(infixes.split()), draw.choice(prefixes), str(draw.randint(1, 3))]
+        return " ".join(words)
+
+    for _ in range(500):
+        pair.compare(f"SELECT {chain(['', '', '-', '+', '~', '@'], '+ - * / % & | # << >>')}")
+        pair.compare(f"SELECT round(({chain(['', '-', '@'], '+ - * ^')})::numeric, 3) % 1000")
