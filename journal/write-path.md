@@ -6,7 +6,7 @@ A transaction runs on a projection at its applied position, and the leader accep
 that it read has been written since. Plain retry then gives a row one commit for each trip round
 the cluster. That is not an edge case. With exponent 0.8 over 10 million prescriptions, the top row
 takes 1/121 of the updates: 660 a second at 100,000 transactions a second, against the 100 to 300
-that a round trip of 3 to 10 ms allows. So the main job cannot pass about 20,000 a second on
+that a round trip of 3 to 10 ms allows. So the main job cannot pass 15,000 to 45,000 a second on
 separate machines without an answer for busy rows. (Arithmetic, done before any code.)
 
 ## Busy rows
