@@ -39,3 +39,10 @@ Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wron
 | Requests to the log, seed 61 | **Every projection stopped for good**, and a rebuild or a restore past that entry would have too | The leader committed a write to the store's reserved key space. Only the store refused it, after the commit. A horizon of the wrong length would have done the same. | `Body::decode` refuses both, so the leader answers `Malformed` |
 | Messages between replicas, seed 23 | The next election overflowed | A term near 2^64 was believed and saved, and terms never fall | A jump of more than 2^32 is ignored (1d0823f) |
 | Manifests, seed 4565 | A sum overflowed in opening the store | Impossible counts under a good checksum | The figures are checked (1d0823f) |
+
+## The independent check, on real processes
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A lone statement got `40001` under packet loss and slow disks, though its client had seen no result (142 times on separate machines) | Running out of time between conflicts was reported as a conflict | It is `YD003` |
+| A wiped projection took 4.58 s to replay what its reported rate promised in 3.46 s (1 of 2,352 catch-ups) | The rate counted only time spent applying, not waiting for a busy source | Waits count while the source has more |

@@ -1,5 +1,6 @@
 //! Following the log: checking each stretch of committed entries, and applying it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
@@ -10,6 +11,7 @@ use crate::driver::Shared;
 use crate::source::Source;
 use crate::{Config, Effect, Failure};
 
+const LONGEST_GAP: Duration = Duration::from_secs(1);
 const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Feed {
@@ -119,7 +121,8 @@ impl Feed {
         }
         if !news.headers.is_empty() {
             self.apply(shared, &news, stretch.after)?;
-            self.rate.record(news.headers.len(), shared.host.now().since(started));
+            let is_behind = stretch.after.position < commit;
+            self.rate.record(news.headers.len(), started..shared.host.now(), is_behind);
         }
         let now = shared.host.now();
         if is_current {
@@ -177,15 +180,22 @@ impl News {
     }
 }
 
-/// Entries applied for each second spent applying, over about the last such second.
+/// Entries applied for each second spent applying them or, while the source had more, waiting
+/// for it or for room in the store. It covers about the last such second.
 #[derive(Default)]
 pub(crate) struct ApplyRate {
     entries: u64,
     busy: Duration,
+    /// When the last stretch was applied, if the source had more then.
+    behind_since: Option<Time>,
 }
 
 impl ApplyRate {
-    fn record(&mut self, entries: usize, busy: Duration) {
+    fn record(&mut self, entries: usize, applying: Range<Time>, is_behind: bool) {
+        // A longer gap is a fault or a rebuild, and says nothing of the rate after it.
+        let waited = self.behind_since.map(|since| applying.start.since(since).min(LONGEST_GAP));
+        let busy = applying.end.since(applying.start) + waited.unwrap_or_default();
+        self.behind_since = is_behind.then_some(applying.end);
         if self.busy > Duration::from_secs(1) {
             (self.entries, self.busy) = (self.entries / 2, self.busy / 2);
         }
@@ -196,5 +206,21 @@ impl ApplyRate {
     pub fn per_second(&self) -> u64 {
         (u128::from(self.entries) * 1_000_000).checked_div(self.busy.as_micros()).unwrap_or(0)
             as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_lowers_the_rate_only_while_the_source_has_more() {
+        let rate = |is_behind| {
+            let mut rate = ApplyRate::default();
+            rate.record(100, Time(0)..Time(1000), is_behind);
+            rate.record(100, Time(3000)..Time(4000), false);
+            rate.per_second()
+        };
+        assert_eq!((rate(false), rate(true)), (100_000, 50_000));
     }
 }

@@ -28,7 +28,7 @@ pub struct Status {
     pub commit: Position,
     /// The time since it asked for the newest commit point that it has applied.
     pub staleness: Option<Duration>,
-    /// Entries applied for each second spent applying: `A` in the catch-up bound.
+    /// Entries applied a second, counting waits for the source while behind: `A` in the catch-up bound.
     pub apply_rate: u64,
     pub source: LogId,
     pub leader: Option<LogId>,
