@@ -60,7 +60,7 @@ pub struct Cluster {
     pub weather: Weather,
     pub now_ms: u64,
     pub rng: ChaCha8Rng,
-    /// What the test's own client has been sent.
+    /// What the test's own client has been sent, but for word of commits, which is checked.
     pub heard: Vec<FromLog>,
     /// While set, peers' messages to this machine are kept, to be replayed later.
     pub tap: Option<(usize, Vec<(LogId, PeerMessage)>)>,
@@ -354,6 +354,10 @@ impl Cluster {
                 self.give(to, Input::Peer { from, message });
             }
             Event::ToLog { from, to, message } => self.give(to, Input::Client { from, message }),
+            Event::FromLog { message: FromLog::Committed { commits, .. }, .. } => {
+                let commit = self.history.tip().position;
+                assert!(commits.iter().all(|&(_, at)| at <= commit), "{commits:?} after {commit}");
+            }
             Event::FromLog { to: SCRIPT, message } => self.heard.push(message),
             Event::FromLog { to, message } => {
                 self.clients[to.0 as usize].receive(self.now_ms, message)
