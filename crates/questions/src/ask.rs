@@ -19,7 +19,6 @@ const POSTGRES_SETTINGS: &str =
 /// Medians, from sending a prepared statement to having its last row.
 #[derive(Debug)]
 pub struct Timing {
-    pub number: usize,
     pub title: &'static str,
     /// Over all turns.
     pub rows: usize,
@@ -69,16 +68,16 @@ impl<'a> Asker<'a> {
     }
 }
 
-/// Asks the questions with these `numbers`, those over whole tables `turns` times each.
+/// Asks question `number`: `turns` times if it reads whole tables, and more often if it is short.
 /// PostgreSQL is timed with each number of `workers`. Every answer is compared.
 pub async fn ask(
     daybook: &Target,
     postgres: &Target,
     loaded: &Loaded,
-    numbers: &[usize],
+    number: usize,
     turns: usize,
     workers: &[usize],
-) -> Result<Vec<Timing>> {
+) -> Result<Timing> {
     let (position, daybook) = (loaded.days[DAY], daybook.connect().await?);
     let time =
         run(&daybook, &format!("SELECT time FROM daybook.log WHERE position = {position}")).await?;
@@ -94,50 +93,38 @@ pub async fn ask(
         run(&client, &format!("{POSTGRES_SETTINGS}; SET search_path = past, public; SET max_parallel_workers_per_gather = {count}")).await?;
         peers.push(client);
     }
-    let mut timings = Vec::new();
-    for &number in numbers {
-        let (title, sql) =
-            *QUESTIONS.get(number.wrapping_sub(1)).context("questions go from 1 to 13")?;
-        let setting =
-            if sql.contains("AS OF") { "DEFAULT".to_owned() } else { position.to_string() };
-        run(&daybook, &format!("SET daybook.as_of_position = {setting}")).await?;
-        let (mut ours, mut theirs) = (Asker::new(&daybook, sql).await?, Vec::new());
-        for peer in &peers {
-            // Planning once suits a lookup, and planning for the parameters suits the rest.
-            run(
-                peer,
-                &format!(
-                    "SET plan_cache_mode = force_{}_plan",
-                    if number <= 3 { "generic" } else { "custom" }
-                ),
-            )
-            .await?;
-            theirs.push(Asker::new(peer, &peer::translate(sql)).await?);
-        }
-        let (turns, mut rows) = (turns.max(1) * repeats(number), 0);
-        for turn in 0..=turns {
-            let parameters = parameters(number, turn, loaded, &time);
-            rows += compare(&mut ours, &mut theirs, &parameters)
-                .await
-                .with_context(|| format!("question {number} with {parameters:?}"))?;
-        }
-        let (postgres, postgres_workers) = theirs
-            .iter()
-            .map(Asker::median)
-            .zip(workers.iter().copied())
-            .min()
-            .context("no number of workers was given")?;
-        timings.push(Timing {
-            number,
-            title,
-            rows,
-            turns: turns + 1,
-            daybook: ours.median(),
-            postgres,
-            postgres_workers,
-        });
+
+    let (title, sql) =
+        *QUESTIONS.get(number.wrapping_sub(1)).context("questions go from 1 to 13")?;
+    let setting = if sql.contains("AS OF") { "DEFAULT".to_owned() } else { position.to_string() };
+    run(&daybook, &format!("SET daybook.as_of_position = {setting}")).await?;
+    let (mut ours, mut theirs) = (Asker::new(&daybook, sql).await?, Vec::new());
+    for peer in &peers {
+        // Planning once suits a lookup, and planning for the parameters suits the rest.
+        run(
+            peer,
+            &format!(
+                "SET plan_cache_mode = force_{}_plan",
+                if number <= 3 { "generic" } else { "custom" }
+            ),
+        )
+        .await?;
+        theirs.push(Asker::new(peer, &peer::translate(sql)).await?);
     }
-    Ok(timings)
+    let (turns, mut rows) = (turns.max(1) * repeats(number), 0);
+    for turn in 0..=turns {
+        let parameters = parameters(number, turn, loaded, &time);
+        rows += compare(&mut ours, &mut theirs, &parameters)
+            .await
+            .with_context(|| format!("question {number} with {parameters:?}"))?;
+    }
+    let (postgres, postgres_workers) = theirs
+        .iter()
+        .map(Asker::median)
+        .zip(workers.iter().copied())
+        .min()
+        .context("no number of workers was given")?;
+    Ok(Timing { title, rows, turns: turns + 1, daybook: ours.median(), postgres, postgres_workers })
 }
 
 /// Returns the number of rows. Their order is not compared, since PostgreSQL's is not fixed.

@@ -1,5 +1,7 @@
 //! The benchmark. `scripts/audit-questions` starts both databases and runs it.
 
+mod cpu;
+
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -15,6 +17,9 @@ struct Args {
     daybook_url_file: PathBuf,
     #[arg(long)]
     postgres_url_file: PathBuf,
+    /// The processes of `daybook up` and of PostgreSQL's postmaster, whose CPU time is measured
+    #[arg(long, num_args = 2, required = true, value_names = ["DAYBOOK", "POSTGRES"])]
+    pids: Vec<u32>,
     /// Describes the load. If it exists, the data is taken to be there already
     #[arg(long)]
     state: PathBuf,
@@ -49,25 +54,36 @@ async fn main() -> Result<()> {
     let loaded: Loaded = serde_json::from_slice(&std::fs::read(&args.state)?)?;
     println!("{} prescriptions, {} versions.\n", loaded.prescriptions, loaded.versions);
     println!(
-        "| Question | Rows | Daybook, ms | PostgreSQL, ms | Its workers | Times as fast |\n|---|--:|--:|--:|--:|--:|"
+        "| Question | Rows | Daybook, ms | PostgreSQL, ms | Its workers | Ratio | Daybook's CPU, ms | PostgreSQL's | Ratio |"
     );
-    let mut logarithms = 0.0;
+    println!("|---|--:|--:|--:|--:|--:|--:|--:|--:|");
+    let mut logarithms = [0.0; 2];
     for &number in &args.questions {
-        for Timing { number, title, rows, turns, daybook, postgres, postgres_workers } in
-            ask(&daybook, &postgres, &loaded, &[number], args.turns, &args.workers).await?
-        {
-            let [ours, theirs] = [daybook, postgres].map(|time| time.as_secs_f64() * 1e3);
-            println!(
-                "| {number}. {title} | {} | {ours:.3} | {theirs:.3} | {postgres_workers} | {:.2} |",
-                rows.div_ceil(turns),
-                theirs / ours
-            );
-            logarithms += (theirs / ours).ln();
-        }
+        let used = || [0, 1].map(|side| cpu::used_by(args.pids[side]));
+        let before = used();
+        let timing = ask(&daybook, &postgres, &loaded, number, args.turns, &args.workers).await?;
+        let Timing { title, rows, turns, daybook, postgres, postgres_workers } = timing;
+        let after = used();
+        let cpu = [(0, turns), (1, turns * args.workers.len())]
+            .map(|(side, askings)| after[side].saturating_sub(before[side]) / askings as u32);
+        let [wall, cpu] =
+            [[daybook, postgres], cpu].map(|pair| pair.map(|time| time.as_secs_f64() * 1e3));
+        let ratios = [wall, cpu].map(|[ours, theirs]| theirs / ours);
+        print!(
+            "| {number}. {title} | {} | {:.3} | {:.3} | {postgres_workers} ",
+            rows.div_ceil(turns),
+            wall[0],
+            wall[1]
+        );
+        println!("| {:.2} | {:.3} | {:.3} | {:.2} |", ratios[0], cpu[0], cpu[1], ratios[1]);
+        logarithms = [0, 1].map(|kind| logarithms[kind] + ratios[kind].ln());
     }
+    let [wall, cpu] = logarithms.map(|sum| (sum / args.questions.len() as f64).exp());
     println!(
-        "\nEvery answer agreed. Geometric mean: {:.2} times as fast.",
-        (logarithms / args.questions.len() as f64).exp()
+        "\nEvery answer agreed. Geometric means of the ratios: {wall:.2} by the clock, {cpu:.2} by CPU."
+    );
+    println!(
+        "PostgreSQL's time is that of its best number of workers, and its CPU the mean of all tried."
     );
     Ok(())
 }

@@ -62,8 +62,8 @@ pub const QUESTIONS: [(&str, &str); 13] = [
 /// How many times a question is asked, for each time that one over whole tables is.
 pub fn repeats(number: usize) -> usize {
     match number {
-        1..=3 => 100,
-        7 | 11..=13 => 3,
+        1..=3 => 2_000,
+        7 | 11..=13 => 5,
         _ => 1,
     }
 }

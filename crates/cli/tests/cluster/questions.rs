@@ -10,10 +10,8 @@ async fn all_thirteen_agree_with_postgresql_after_corrections_and_deletes() {
     let cluster = Cluster::up(1, 1).await;
     let (daybook, postgres) = (cluster.target(&["proj1"]), server.target().unwrap());
     let loaded = load(&daybook, &postgres, 20_000).await.unwrap();
-    let timings =
-        ask(&daybook, &postgres, &loaded, &Vec::from_iter(1..=13), 1, &[0]).await.unwrap();
-    assert_eq!(timings.len(), 13);
-    for timing in timings {
-        assert!(timing.rows > 0, "question {} found nothing to compare", timing.number);
+    for number in 1..=13 {
+        let timing = ask(&daybook, &postgres, &loaded, number, 1, &[0]).await.unwrap();
+        assert!(timing.rows > 0, "question {number} found nothing to compare");
     }
 }

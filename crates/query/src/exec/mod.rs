@@ -29,6 +29,7 @@ pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;
 
 use self::decode::Held;
+use self::subquery::run_ahead;
 use crate::env::{Mode, ROWS_PER_CHECK};
 use crate::plan::{Op, Step, cost};
 use crate::{Env, Expr, with_stack};
@@ -193,6 +194,17 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             env,
         ),
     })?;
+    if stream.parts > 1 {
+        match &step.op {
+            Op::Scan(scan) => run_ahead(&scan.filter, env),
+            Op::Filter { conditions, .. } => run_ahead(conditions, env),
+            Op::Join(join) => run_ahead(&join.conditions, env),
+            Op::Compute { assignments, .. } => {
+                run_ahead(assignments.iter().map(|(_, expr)| expr), env)
+            }
+            _ => {}
+        }
+    }
     if env.mode != Mode::Analyze {
         return Ok(stream);
     }

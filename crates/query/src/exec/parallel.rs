@@ -194,6 +194,7 @@ impl Stream<'_> {
         if self.parts <= 1 || env.cores() == 1 {
             return self.drain(row, &mut evaluating(outputs, env, consume));
         }
+        super::run_ahead(outputs, env);
         self.spread(0, outputs, row, env, consume)
     }
 

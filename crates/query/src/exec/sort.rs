@@ -113,7 +113,12 @@ impl<'a> Pile<'a> {
 
     /// The runs of sorted entries that share a group.
     pub fn groups<'e>(&'e self, entries: &'e [Entry]) -> impl Iterator<Item = &'e [Entry]> {
-        entries.chunk_by(|a, b| self.record(a).group == self.record(b).group)
+        let mut rest = entries;
+        std::iter::from_fn(move || {
+            let group = self.record(rest.first()?).group;
+            let others = rest[1..].iter().take_while(|entry| self.record(entry).group == group);
+            rest.split_off(..1 + others.count())
+        })
     }
 }
 

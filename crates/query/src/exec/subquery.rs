@@ -142,6 +142,18 @@ impl Subquery {
     }
 }
 
+/// Runs the uncorrelated subqueries in `exprs` now, on this thread, which can still share out
+/// their work. An error is kept until a row needs the subquery.
+pub(super) fn run_ahead<'e>(exprs: impl IntoIterator<Item = &'e Expr>, env: &Env) {
+    for term in exprs.into_iter().flat_map(Expr::terms) {
+        if let Expr::Subquery { query, .. } = term
+            && query.free.is_empty()
+        {
+            drop(query.only_answer(env));
+        }
+    }
+}
+
 /// `value op ANY (set)`. Unless `op` is `=`, only the least and the greatest item can matter.
 fn any_of(op: Comparison, value: &Value, set: &[Value]) -> Option<bool> {
     let has_null = set.last().is_some_and(Value::is_null);

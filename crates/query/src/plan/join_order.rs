@@ -16,6 +16,9 @@ const CONTENDERS: usize = 8;
 /// A merge holds the versions that share a prefix in memory, so they must be few.
 const LARGEST_MERGED_GROUP: f64 = 1_000.0;
 
+/// A merge's cursor runs to the table's end, and a transaction conflicts with any write in it.
+const FEWEST_MERGED_ROWS: f64 = 500.0;
+
 pub(super) struct Graph {
     /// In the order written.
     pub relations: Vec<Relation>,
@@ -331,7 +334,8 @@ fn access(
                 + outer_rows * (0.7 + versions * 0.5) * cost::SCAN;
             // Over long gaps a merge seeks, which is never worse than opening a cursor.
             let merging = merging.min(outer_rows * 0.7 * cost::SEEK);
-            let merges = can_merge && merging < outer_rows * each;
+            let merges =
+                can_merge && outer_rows >= FEWEST_MERGED_ROWS && merging < outer_rows * each;
             let total = if merges { merging } else { outer_rows * each };
             options.push((
                 Access::Keyed { path: Box::new(path), merges, versions, cost: each },

@@ -18,7 +18,7 @@ pub(crate) use path::{Path, Tail};
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
 
 use crate::expr::slots_of;
-use crate::tree::{Branch, Generator, Grouping, Node, SortKey, Source, Window};
+use crate::tree::{AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Window};
 use crate::{Env, Expr, Slot, Slots, with_stack};
 
 #[derive(Clone, Copy)]
@@ -168,11 +168,20 @@ impl<'a> Planner<'a> {
         Ok(input.then(each, |input| Op::Compute { input, assignments }).filtered(held))
     }
 
-    fn group(self, input: Node, mut grouping: Grouping, mut wanted: Wanted) -> Result<Step> {
+    fn group(self, mut input: Node, mut grouping: Grouping, mut wanted: Wanted) -> Result<Step> {
         let results = grouping.calls.iter().map(|(slot, _)| *slot).collect();
         let can_pass = !(grouping.keys.is_empty() || grouping.has_spellings);
         let held = wanted.hold_back(|condition| can_pass && !condition.reads_any(&results));
         grouping.calls.retain(|(slot, _)| wanted.slots.contains(slot));
+        // One group would otherwise find its distinct values on one thread.
+        if let ([], [(_, call @ AggregateCall { distinct: true, filter: None, .. })]) =
+            (grouping.keys.as_slice(), grouping.calls.as_mut_slice())
+            && let (&[Expr::Slot(slot)], true) = (call.args.as_slice(), call.order.is_empty())
+        {
+            call.distinct = false;
+            let grouping = Grouping { keys: vec![slot], has_spellings: true, calls: Vec::new() };
+            input = Node::Group { input: Box::new(input), grouping };
+        }
         self.fold(
             grouping
                 .calls
@@ -182,8 +191,7 @@ impl<'a> Planner<'a> {
         let mut slots = slots_of(grouping.calls.iter().flat_map(|(_, call)| call.exprs()));
         slots.extend(&grouping.keys);
         let carried = carried(&input, &slots);
-        let sees_order =
-            |call: &crate::tree::AggregateCall| !call.merges() && call.function.name != "count";
+        let sees_order = |call: &AggregateCall| !call.merges() && call.function.name != "count";
         let ordered =
             grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));
         let input =

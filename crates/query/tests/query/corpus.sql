@@ -82,6 +82,8 @@ SELECT one.a, one.c, count(*) FROM one JOIN two USING (a) GROUP BY one.a
 SELECT b, (SELECT count(*) FROM two WHERE two.b = one.b) FROM one GROUP BY b
 SELECT b, c FROM one GROUP BY (b, c)
 SELECT 1 FROM one HAVING true
+SELECT array_agg(DISTINCT b) FROM one
+SELECT count(DISTINCT c) FROM two WHERE a > 99
 SELECT count(*) FROM (SELECT count(*) FROM one WHERE false) t
 SELECT * FROM (SELECT count(*) AS n FROM one) t WHERE false
 SELECT * FROM (SELECT b, count(*) AS n FROM one GROUP BY b) t WHERE b > 1 AND n > 3
