@@ -51,5 +51,5 @@ projection: a `SELECT` of a hundred 60 MiB values. Each value was within its lim
 bounded their sum. Lists of values are now counted as they are computed, and large constants are not
 folded into plans. Sort keys needed the same, and were found by the next test.
 
-The count is for each list, not for the statement. Large values held at many levels of one nested
-expression, or by many stages of one plan, are not added up.
+Nested calls are counted by a thread-local sum that only large values touch. Comparisons, the hottest
+path, are not counted, and neither are the values that many stages of one plan hold at once.

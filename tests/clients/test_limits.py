@@ -84,6 +84,8 @@ STATEMENTS: dict[str, Callable[[], str]] = {
     "sort keys": lambda: (
         f"SELECT 1 FROM generate_series(1, 2) n ORDER BY {numbered(LARGE + ' || n + {n}', 100)}"
     ),
+    "nested operands": lambda: "SELECT " + nested(f"{LARGE} || (", "''", ")", 90),
+    "nested arguments": lambda: "SELECT " + nested(f"concat({LARGE}, '', ", "''", ")", 90),
     "returned row": lambda: f"INSERT INTO t VALUES (1) RETURNING {numbered(LARGE, 100)}",
     "savepoints": lambda: "BEGIN;" + "SAVEPOINT s;" * 101,
     "prepared statements": lambda: numbered("PREPARE p{n} AS SELECT 1", 10_001, ";"),

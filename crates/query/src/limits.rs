@@ -32,6 +32,9 @@ pub const MAX_TERMS: usize = 1_000_000;
 /// The values of one row that is being computed, or the arguments of one call.
 pub const MAX_ROW_BYTES: usize = 128 << 20;
 
+/// Computed operands that wait, at every depth of one expression, for later ones.
+pub const MAX_WAITING_BYTES: usize = 256 << 20;
+
 /// Holds one list of values to [`MAX_ROW_BYTES`] as they are computed, one by one.
 #[derive(Default)]
 pub struct RowBytes(usize);
