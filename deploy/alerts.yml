@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Writes stop if one more log replica does"}
 
+      - alert: DaybookReadLogBehind
+        expr: daybook_read_log_waiting_bytes > 16 * 1024 * 1024
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} holds records of reads that a crash would lose"}
+
       - alert: DaybookDiverged
         expr: daybook_failed == 1
         labels: {severity: critical}

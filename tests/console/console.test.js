@@ -91,7 +91,7 @@ function inBrowser(name, body) {
 async function picture(page, name) {
   const folder = process.env.CONSOLE_SCREENSHOTS;
   if (folder) {
-    await page.screenshot({ path: join(folder, `${name}.png`) });
+    await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true });
   }
 }
 

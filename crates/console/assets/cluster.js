@@ -14,7 +14,6 @@ import { box, el, grouped, problem } from "./dom.js";
  * @property {number | null} [commit_position]
  * @property {number | null} [replayed_position]
  * @property {number | null} [staleness_ms]
- * @property {string | null} [applied_hash]
  */
 /** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[]}} Health */
 
@@ -48,6 +47,12 @@ export function clusterPage(signal) {
   return page;
 }
 
+/** @param {string} text With commands between backticks. */
+function prose(text) {
+  const parts = text.split("`").map((part, place) => (place % 2 ? el("code", {}, part) : part));
+  return el("p", {}, ...parts);
+}
+
 /**
  * @param {Health} health
  * @param {number} commit
@@ -64,7 +69,9 @@ function overview({ nodes, advice }, commit, rate) {
    * @param {string} figure
    */
   const tile = (label, figure) => box("card tile", box("note", label), el("b", {}, figure));
-  const warnings = advice.map(({ wrong, remedy }) => box("advice", el("b", {}, wrong), remedy));
+  const warnings = advice.map(({ wrong, remedy }) =>
+    box("advice", el("b", {}, wrong), prose(remedy)),
+  );
   return [
     ...(warnings.length > 0 ? warnings : [box("advice well", "All is well.")]),
     box(

@@ -1,11 +1,14 @@
 //! The record of reads, through stops, kills and a log that is away.
 
+use std::cell::Cell;
+
 use daybook_client::Client;
 use rustix::process::kill_process;
 
 use crate::harness::{Cluster, Signal, until};
 
 const SCHEMA: &str = "CREATE TABLE t (k INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)";
+const STRICT: &str = "ALTER ROLE CURRENT_USER SET daybook.read_log = 'strict'";
 
 async fn look(client: &Client, sql: &str, times: usize) {
     for _ in 0..times {
@@ -30,7 +33,7 @@ async fn a_clean_stop_loses_no_record_and_a_kill_loses_none_of_a_strict_role() {
 
     cluster.start("proj1");
     cluster.await_whole().await;
-    cluster.sql("proj1", "ALTER ROLE CURRENT_USER SET daybook.read_log = 'strict'").await;
+    cluster.sql("proj1", STRICT).await;
     let pid = cluster.pid("proj1").await;
     look(&cluster.connect("proj1").await, "SELECT k FROM t WHERE k = 1", 50).await;
     kill_process(pid, Signal::KILL).unwrap();
@@ -49,4 +52,33 @@ async fn the_past_is_answered_while_the_log_is_away_and_recorded_when_it_returns
     kill_process(log, Signal::CONT).unwrap();
     let all = async || Some(recorded(&cluster).await).filter(|&count| count >= 20);
     assert_eq!(until("the records to commit", all).await, 20);
+}
+
+#[tokio::test]
+async fn each_read_is_recorded_once_while_leaders_die() {
+    let mut cluster = Cluster::up(3, 2).await;
+    let client = cluster.connect("proj1").await;
+    daybook_client::run(&client, SCHEMA).await.unwrap();
+    daybook_client::run(&client, "SET daybook.wait_limit = '2min'").await.unwrap();
+    // A strict reader keeps a batch in flight, so that a leader's death leaves one in doubt.
+    daybook_client::run(&client, STRICT).await.unwrap();
+    let (answered, is_over) = (Cell::new(0), Cell::new(false));
+    let reading = async {
+        while !is_over.get() {
+            look(&client, "SELECT k FROM t WHERE k = 1", 1).await;
+            answered.set(answered.get() + 1);
+        }
+    };
+    let killing = async {
+        for _ in 0..3 {
+            let (leader, before) = (cluster.leader().await, answered.get());
+            until("more reads", async || (answered.get() > before + 10).then_some(())).await;
+            cluster.signal(&leader, Signal::KILL).await;
+            cluster.start(&leader);
+            cluster.await_whole().await;
+        }
+        is_over.set(true);
+    };
+    tokio::join!(reading, killing);
+    assert_eq!(recorded(&cluster).await, answered.get());
 }

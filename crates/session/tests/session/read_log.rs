@@ -201,3 +201,14 @@ async fn no_role_weakens_its_own_mode() {
     cluster.flush().await;
     assert_eq!(of_ann(&mut admin, "count(*)", "kind = 'read'").await, ["| 0"]);
 }
+
+#[tokio::test]
+async fn an_idle_cluster_writes_nothing() {
+    let (cluster, admin, _) = start(Options::default()).await;
+    cluster.deliver();
+    cluster.flush().await;
+    let before = admin.locate(None).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(600)).await;
+    cluster.flush().await;
+    assert_eq!(admin.locate(None).await.unwrap(), before);
+}

@@ -1,0 +1,70 @@
+# Recording reads without paying for an entry each
+
+## The problem
+
+A regulator asks who looked at a record. The answer is only worth having if it is in the log, under
+the same hash chain. But the main job has 10,000 lookups a second, a projection can answer 50,000,
+and all 12 projections apply every entry. At the budget of 3 µs an entry on each projection, an
+entry for each lookup would cost 36 µs, more than the lookup, and adding projections would stop
+adding read capacity. That is arithmetic: I did not build it.
+
+## What was chosen
+
+**Many records in one value.** To the store, a batch is one key. Its cost on the other nodes is for
+bytes only: hashing, copying and compressing. Texts are written once a batch, which leaves 25 bytes
+for a lookup with two parameters. The price is that a search by role or parameter unpacks every
+batch in its period. The key starts with the time, and the value with the range of positions read,
+so those two filters are cheap. For that, the executor now tells a virtual table the bounds on all
+its `bigint` and `timestamptz` columns, where it had told only of one ordered column. Records are
+not ordered by time across projections, so claiming that order would have made `ORDER BY` wrong.
+
+**Not quite a blind write.** A batch reads one key: its own. No other batch has that key, so they
+never conflict. A truly blind write would be inserted twice when a commit's fate is unknown and it
+is sent again; the read makes the second try find the first.
+
+**A timer, against the usual rule.** Everything else batches whatever is waiting. Here nobody waits
+for the commit, so that rule would only turn each projection's spare time into entries: the strict
+rows below show 400 to 600 a second from one projection, against 6 with a 200 ms delay. The delay
+is also most of what a crash can lose. Nothing ticks while the queue is empty.
+
+**One place to wait.** Results leave a session in many ways: at once, streamed, held until a
+commit, through a cursor, inside a receipt, inside an error. I first listed those exits, meaning to
+put a wait at each, and did not trust the list. Instead, a read that must wait (strict, or no room)
+declines to run on the shared thread, as a long query does, and waits on its own thread *before*
+it runs. The cost is a thread handover for each strict read, and 256 of them at once. Errors need a
+second wait, because `UPDATE ... SET drug = drug::int` quotes the row without being a read.
+
+**Writes that read.** `BEGIN; DELETE FROM rx RETURNING *; ROLLBACK` shows a whole table and leaves
+no entry, so such writes are recorded. The main job's writes are not, so they pay nothing but a
+reference count on their arguments. A rolled-back write's row count still leaks a bit unrecorded.
+
+**Refusals under pressure.** A read that finds no room becomes a refusal, which needs a record too.
+Refusals get a reserve of the same size, and past that they wait without limit. Dropping them was
+the only alternative.
+
+## Measured
+
+`scripts/read-log-cost target/debug/daybook 19400 16 5 4`: 5 log replicas and 12 projections, 16
+closed-loop clients on one projection with 2 threads, 4 rounds of 5 s, modes interleaved. A debug
+build (opt-level 1), on 32 cores shared with compilers at a load of 45 to 77. Medians, with ranges.
+
+| Mode | Lookups a second | CPU on the projection asked, µs a lookup | CPU on the other 16 nodes, µs a lookup | Entries a second | Bytes a lookup |
+|---|---|---|---|---|---|
+| off | 64,900 (44,400-77,200) | 26.1 (21.8-28.4) | 9.0 (6.9-13.0) | 0.4 | 0 |
+| batched | 51,300 (34,000-60,500) | 29.0 (21.8-30.8) | 20.3 (17.1-27.8) | 5.7 | 25 |
+| strict | 3,670 (3,290-4,710) | 258 (253-262) | 614 (519-658) | 445 | 40 |
+
+- The other nodes use about 0.55 of a core together when idle, which is all of their figure for
+  `off`. Batched adds about 0.45 of a core at this rate: 9 µs a lookup, or 0.6 µs on each node. I
+  had guessed far less for 25 bytes. Part of it is not for bytes at all: a log that moves wakes the
+  flushes, merges and the comparison of rows. I did not separate the two.
+- On the projection asked, batched and off overlap. The medians differ by 3 µs.
+- Strict is bound by the commit: 4.3 ms a lookup, with 8 lookups in an entry. With only 16 clients
+  it pays a 17-node commit for each 8. A run with 200 clients shared a commit among 25 to 75, but
+  the machine's load was over 100 and logging in took much of the run, so I quote no rate from it.
+- Not measured: a release build, and the main job with the read log on against off.
+
+## Left open
+
+Records outlive the retention horizon. Deleting old batches would be a small sweep, but
+`advance_horizon` would then let an administrator remove who looked from the table.
