@@ -62,6 +62,8 @@ build (opt-level 1), on 32 cores shared with compilers at a load of 45 to 77. Me
 - Strict is bound by the commit: 4.3 ms a lookup, with 8 lookups in an entry. With only 16 clients
   it pays a 17-node commit for each 8. A run with 200 clients shared a commit among 25 to 75, but
   the machine's load was over 100 and logging in took much of the run, so I quote no rate from it.
+- On 240,000 records, `count(*)` took 77 ms, and 4 to 6 ms with a condition on time or position that
+  none met (one run each, debug build).
 - Not measured: a release build, and the main job with the read log on against off.
 
 ## Left open
