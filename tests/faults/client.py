@@ -14,6 +14,8 @@ from statements import STATEMENTS
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 #: How long past its wait limit a client waits for an answer.
 PATIENCE_SECONDS = 15
+#: Keepalives free the clients of a machine that lost power, so that the load goes on.
+_TIMEOUTS = "connect_timeout=2&keepalives_idle=1&keepalives_interval=1&keepalives_count=30"
 
 Query = tuple[str, Sequence[Value]]
 
@@ -57,7 +59,7 @@ class Connection:
         self._waited = 0.0
         host, port = address.rsplit(":", 1)
         try:
-            self._owner = psycopg.connect(url, host=host, port=port, user=role, connect_timeout=2)
+            self._owner = psycopg.connect(f"{url}&{_TIMEOUTS}", host=host, port=port, user=role)
         except psycopg.OperationalError as error:
             raise Failure(LOST, str(error)) from error
         self._libpq = self._owner.pgconn

@@ -1,0 +1,51 @@
+# Checking the promises from outside
+
+The checker was written from the brief and the user documentation, without reading `crates/`.
+
+## Replay, not search
+
+Elle and Porcupine search for an order that explains a history. Neither could be installed here (no
+Maven, no Go proxy), and neither is needed: Daybook reports the position of every commit and read.
+The checker takes the claimed order from the log, tests it against real time, and replays it on SQLite,
+which runs the same SQL text. So every answer is compared exactly, including errors, range reads,
+`history()` and the change feed. Writes whose clients heard nothing are settled by a unique
+`daybook.reason`, decoded from the entry's bytes. Answers without a position (errors, results before a
+rollback) must fit some position between the newest one shown before they began and the first write
+sent after they ended. 915,000 operations take about a minute to check.
+
+Partitions use a network namespace for each node and blackhole rules in a router namespace. A proxy
+would have had to fake silence, and would have hidden TCP's retransmission backoff.
+
+## Runs
+
+| Where | Build | Operations | Entries | Faults | Result |
+|---|---|---|---|---|---|
+| One shared machine (load about 100 on 32 cores), 17 processes, 31 minutes | 482bafa | 1,985,460 | 748,857 | 15 kinds, 14 times each | Findings 1, 2 and 3 |
+| 5 + 12 machines, 7 minutes | about b8530b4 | 914,669 | 332,383 | Power loss on 1, 2, 5 and all 17; a paused leader; partitions; packet loss; slow disks; clock jumps; old, empty and damaged disks; a destroyed leader; the operator's walk | Finding 1 |
+| The same machines, 3 minutes | The same | 767,602 | 277,570 | Full disks on the leader and two projections; pauses; clock jumps | Passed |
+| The same machines, 1 minute | The same | 93,450 | 31,289 | Full disks on all log replicas; all five paused for 12 s | Passed |
+
+No run lost a write or gave a wrong or stale answer.
+
+## Findings
+
+1. A write still losing conflicts at its wait limit got `40001`, although its client had seen no result.
+   The documents promise `YD003`. It took slow disks, packet loss or a pause to show: 142 times in 7 minutes.
+2. One catch-up in 2,352 missed its bound by more than the second of slack. A wiped projection replayed
+   124,000 entries a second while it reported an apply rate of 126,000 to 313,000: 4.58 s against 3.46 s.
+   Eight more needed the slack.
+3. A projection that meets a damaged file answers `XX001`, which no page listed. The checker was wrong to
+   forbid it. It now allows it only where a file was damaged.
+
+## Wrong guesses
+
+- Filling the log's disks did nothing for over a minute, since segments are allocated ahead. It only
+  stopped writes on a new cluster, whose segments are small.
+- After a power cut on the projections, every client sat on a dead connection for 16 to 20 s, and the
+  next fault ran with little load. The clients now use TCP keepalives.
+- A slip in the script that caused faults spared the projections that were to be paused or filled in the
+  first run on separate machines. Their silent logs gave it away, and the second run made up for it.
+- One run, not in the table, unpacked the same bundles again while the old nodes were still running.
+  A blank projection refilled from the old log, met the new one, and stopped with "it had applied
+  position 43501, but the log's commit point is 13". The checker flagged it, and it was the set-up's
+  fault. That run also showed finding 1 once.
