@@ -33,6 +33,23 @@ pub(crate) struct Caller {
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
     canceled: Notify,
+    /// Each thread that is working for the caller holds a clone.
+    pub long_work: Arc<()>,
+}
+
+/// Lets whoever holds a session's connection stop its work when the client has gone.
+pub struct Interrupter(pub(crate) Arc<Caller>);
+
+impl Interrupter {
+    /// Whether a statement is running on a thread of its own.
+    pub fn has_long_work(&self) -> bool {
+        Arc::strong_count(&self.0.long_work) > 1
+    }
+
+    /// As a cancel request.
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
 }
 
 impl Caller {
@@ -101,6 +118,7 @@ impl Engine {
                     key: CancelKey { session, secret: rand::random() },
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
+                    long_work: Arc::default(),
                 })))));
             }
         }

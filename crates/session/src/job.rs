@@ -252,8 +252,9 @@ impl<T: Send + 'static> Long<T> {
             SqlError::new(SqlState::WAIT_LIMIT, message)
         };
         let permit = caller.unless_canceled(async { free.await.map_err(busy) }).await?;
+        let held = (permit, Arc::clone(&caller.long_work));
         Ok(Self(tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _held = held;
             work()
         })))
     }

@@ -33,7 +33,7 @@ mod system;
 mod transaction;
 mod witness;
 
-pub use caller::CancelKey;
+pub use caller::{CancelKey, Interrupter};
 pub use copy::{CopyEncoder, CopyIn, CopyOut, MAX_COPY_BYTES};
 pub use daybook_catalog::Verifier;
 pub use engine::{Engine, Options};

@@ -24,7 +24,7 @@ mod run;
 mod sweep;
 mod writer;
 
-pub use dml::{Loader, Stamp};
+pub use dml::{LateRow, Loader, Stamp};
 pub use errors::{commit_error, read_error, write_error};
 pub use identity::Drawn;
 pub use plan::{Plan, is_write};

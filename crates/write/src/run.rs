@@ -9,7 +9,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, Value};
 
 use crate::errors::denied;
-use crate::{Drawn, FollowUp, Writer};
+use crate::{Drawn, FollowUp, LateRow, Writer};
 
 /// Loops over rows look for a cancellation once in this many.
 pub(crate) const ROWS_PER_CHECK: u64 = 1024;
@@ -33,6 +33,8 @@ pub struct Outcome {
     pub command: &'static str,
     pub count: Option<u64>,
     pub rows: Vec<Vec<Value>>,
+    /// Another way to come by the only one of `rows`.
+    pub late: Option<Box<LateRow>>,
     pub notices: Vec<String>,
     /// For [`Writer::follow_up`], once the transaction has committed.
     pub follow_up: Option<FollowUp>,

@@ -74,3 +74,29 @@ async fn children_of_a_busy_row_are_inserted_without_a_conflict() {
     let counts = "SELECT n || ' and ' || (SELECT count(*) FROM child) FROM parent";
     assert_eq!(value(&cluster, "proj2", counts).await, "320 and 320");
 }
+
+#[tokio::test]
+async fn a_busy_counter_returns_each_number_once_without_a_conflict() {
+    let cluster = Cluster::up(1, 2).await;
+    let schema = "CREATE TABLE counter (k INTEGER PRIMARY KEY, n BIGINT NOT NULL);
+        INSERT INTO counter VALUES (1, 0)";
+    cluster.sql("proj1", schema).await;
+    cluster.sql("proj2", "SELECT * FROM counter").await;
+    let (before, mut clients) = (conflicts(&cluster).await, JoinSet::new());
+    for number in 0..16 {
+        let client = cluster.connect(BOTH[number % 2]).await;
+        clients.spawn(async move {
+            let next = "UPDATE counter SET n = n + 1 WHERE k = 1 RETURNING _position, k, n";
+            let mut told = Vec::<(i64, i64)>::new();
+            for _ in 0..20 {
+                let row = client.query_one(next, &[]).await.unwrap();
+                told.push((row.get("_position"), row.get("n")));
+            }
+            told
+        });
+    }
+    let mut told = clients.join_all().await.concat();
+    told.sort_unstable();
+    assert!(told.iter().map(|&(_, n)| n).eq(1..=320), "{told:?}");
+    assert_eq!(conflicts(&cluster).await, before);
+}

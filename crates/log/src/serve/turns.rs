@@ -17,8 +17,11 @@ use crate::core::Core;
 const MAX_HELD: usize = 16;
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING: usize = 1 << 14;
-/// How far into the queue a turn may be granted while earlier ones wait for other keys.
-const LOOKAHEAD: usize = 32;
+/// This many at the head of the queue are overtaken by no turn that overlaps them. Every turn
+/// gets that far, so none starves.
+const PROTECTED: usize = 32;
+/// How far into the queue a turn may be granted. One busy row's queue must not hold up another's.
+const LOOKAHEAD: usize = 4096;
 const MAX_LENGTH: Duration = Duration::from_secs(10);
 
 /// A link, and a turn's number on it.
@@ -50,7 +53,9 @@ impl Turn {
     }
 
     fn overlaps(&self, other: &Self) -> bool {
-        self.keys.iter().any(|hash| other.has_key(hash)) || self.ranges.overlaps(&other.ranges)
+        let (few, many) =
+            if self.keys.len() < other.keys.len() { (self, other) } else { (other, self) };
+        few.keys.iter().any(|hash| many.has_key(hash)) || self.ranges.overlaps(&other.ranges)
     }
 
     fn announce(&self, core: &mut Core) {
@@ -125,8 +130,8 @@ impl Turns {
         }
         let mut place = 0;
         while place < self.waiting.len().min(LOOKAHEAD) && self.held.len() < MAX_HELD {
-            let mut earlier =
-                self.held.iter().map(|(turn, _)| turn).chain(self.waiting.range(..place));
+            let protected = self.waiting.range(..place.min(PROTECTED));
+            let mut earlier = self.held.iter().map(|(turn, _)| turn).chain(protected);
             if earlier.any(|turn| turn.overlaps(&self.waiting[place])) {
                 place += 1;
             } else if let Some(turn) = self.waiting.remove(place) {

@@ -210,6 +210,18 @@ fn a_turn_holds_back_writers_until_it_is_used_or_runs_out() {
 }
 
 #[test]
+fn a_long_queue_for_one_row_does_not_hold_up_a_turn_for_another() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (link, last) = (script.link, script.link);
+    for turn in 1..=500 {
+        let reads = reading(&[if turn < 500 { b"busy" } else { b"else" }], &[], last).reads;
+        cluster.send(script.leader, ToLog::AskTurn { link, turn, reads, micros: 200_000 });
+        cluster.run(u64::from(turn == 1 || turn >= 499) * 5);
+    }
+    assert_eq!(cluster.heard, [1, 500].map(|turn| FromLog::Turn { turn, last }));
+}
+
+#[test]
 fn a_leader_that_cannot_commit_becomes_busy() {
     let (cluster, script) = &mut start(Sizes::tiny());
     cluster.split(&[script.leader]);

@@ -123,6 +123,13 @@ impl Transaction {
         self.write(key, Pending { op: Op::Update, value: value.into(), rebase: Some(steps) })
     }
 
+    /// Replaces the steps of a key's update, and returns true, if that is still rebasable.
+    /// The caller vouches for them as for [`Transaction::update_rebasable`].
+    pub fn loosen_rebase(&mut self, key: &[u8], steps: Vec<Step>) -> bool {
+        let rebase = self.writes.by_key.get_mut(key).and_then(|own| own.rebase.as_mut());
+        rebase.map(|old| *old = steps).is_some()
+    }
+
     /// Removes a key's live row, which is `old`.
     pub fn delete(&mut self, key: Vec<u8>, old: impl Into<Bytes>) -> Result<(), WriteError> {
         let value = match self.own_op(&key) {

@@ -31,7 +31,7 @@ use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
-use crate::{Call, CancelKey, Outcome, Reply, RowStream, Statement};
+use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, Statement};
 
 /// What the client has asked for after a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +105,10 @@ impl Session {
     /// Where the last write landed, or the position that the last answer is true at.
     pub fn position(&self) -> Option<Position> {
         self.position
+    }
+
+    pub fn interrupter(&self) -> Interrupter {
+        Interrupter(Arc::clone(self.caller()))
     }
 
     pub fn cancel_key(&self) -> CancelKey {

@@ -61,6 +61,7 @@ impl Work {
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
     async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
+        self.choose_late_row();
         let ack = if self.steps.iter().any(has_more) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
         let run = self.run.as_mut().expect("a run has begun");
@@ -73,6 +74,16 @@ impl Work {
         }
         let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
         self.attempts.finish(&run.txn, label).await.map_err(commit_error)
+    }
+
+    /// Lets a lone statement take its result from the commit, if nobody has that result yet and
+    /// no request's record needs it.
+    fn choose_late_row(&mut self) {
+        let may_wait = self.steps.len() == 1 && self.seen == 0 && self.request_id.is_empty();
+        let txn = &mut self.run.as_mut().expect("a run has begun").txn;
+        for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
+            effect.late.take_if(|late| !(may_wait && late.accept(txn)));
+        }
     }
 
     async fn propose_large(&mut self, reason: Text) -> Result<Finish> {
@@ -113,7 +124,11 @@ impl Work {
         };
         self.position = Some(position);
         if self.steps.iter().any(has_more) {
-            self.fill_stamps(position)?;
+            let filled = self.fill_stamps(position).and_then(|()| self.fill_late_row(position));
+            filled.map_err(|cause| {
+                self.steps.truncate(self.seen);
+                unreadable(position, &cause)
+            })?;
             Box::pin(self.follow_up(position, settings)).await?;
         }
         self.hand_over(released);
@@ -165,6 +180,21 @@ impl Work {
                 };
                 Arc::make_mut(table).rows.fill_column(column, &value);
             }
+        }
+        Ok(())
+    }
+
+    fn fill_late_row(&mut self, position: Position) -> Result<()> {
+        let Some(Ok(effect)) = self.steps.first_mut().map(|step| &mut step.result) else {
+            return Ok(());
+        };
+        let (Some(late), Some(table)) = (effect.late.take(), &mut effect.outcome.table) else {
+            return Ok(());
+        };
+        let committed = self.caller.engine.0.projection.view().at(position);
+        let committed = committed.map_err(|error| SqlError::internal(error.to_string()))?;
+        for (column, value) in late.values(&committed)? {
+            Arc::make_mut(table).rows.fill_column(column, &value);
         }
         Ok(())
     }
@@ -236,7 +266,9 @@ impl Work {
 
 /// Whether a statement has work left for when its entry has been applied.
 fn has_more(step: &Step) -> bool {
-    step.result.as_ref().is_ok_and(|e| !e.stamps.is_empty() || e.follow_up.is_some())
+    step.result
+        .as_ref()
+        .is_ok_and(|e| !e.stamps.is_empty() || e.late.is_some() || e.follow_up.is_some())
 }
 
 /// The cause's own code would say that nothing was written.
@@ -247,6 +279,14 @@ fn unfinished(position: Position, cause: &SqlError) -> SqlError {
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
         .with_detail(cause.to_string())
         .with_hint("Do not repeat the transaction. Drop the index and create it again.")
+}
+
+fn unreadable(position: Position, cause: &SqlError) -> SqlError {
+    let message =
+        format!("the transaction committed at position {position}, but its result cannot be read");
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail(cause.to_string())
+        .with_hint("Do not repeat the transaction.")
 }
 
 fn record(steps: &[Step]) -> Record {

@@ -8,7 +8,7 @@ use daybook_projection::{Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
-use daybook_write::{Drawn, FollowUp, Stamp};
+use daybook_write::{Drawn, FollowUp, LateRow, Stamp};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::engine::Shared;
@@ -29,6 +29,8 @@ pub struct Effect {
     pub outcome: Outcome,
     /// Columns of the outcome that can be filled in only after the commit.
     pub stamps: Vec<(usize, Stamp)>,
+    /// If it is still here after a commit, the outcome's row is read again from that entry.
+    pub late: Option<Box<LateRow>>,
     pub follow_up: Option<Box<FollowUp>>,
     /// Stands for rows that were streamed to the client and not kept.
     pub streamed: Option<u128>,
@@ -215,7 +217,13 @@ impl Run {
             outcome.notices.extend(done.notices.into_iter().map(Notice::Note));
         }
         let follow_up = done.follow_up.map(Box::new);
-        Ok(Effect { outcome, stamps: plan.stamps().to_vec(), follow_up, streamed: None })
+        Ok(Effect {
+            outcome,
+            stamps: plan.stamps().to_vec(),
+            late: done.late,
+            follow_up,
+            streamed: None,
+        })
     }
 
     /// Makes, releases or returns to a savepoint.

@@ -170,7 +170,7 @@ impl Connection {
         match mem::replace(&mut portal.state, State::Done { returned_rows }) {
             State::Bound(call) => {
                 let then = if is_sync_next(input) { Then::Sync } else { Then::More };
-                let reply = self.session.execute(call, then).await?;
+                let reply = self.execute_call(call, then).await?;
                 if returned_rows && limit.is_some() {
                     return Box::pin(self.open_cursor(name, reply, presentation, limit, input))
                         .await;

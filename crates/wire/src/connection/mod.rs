@@ -2,6 +2,7 @@
 
 mod copy;
 mod extended;
+mod hangup;
 mod held;
 mod results;
 mod simple;
@@ -13,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
-use daybook_session::{Session, TransactionStatus};
+use daybook_session::{Call, Interrupter, Reply, Session, Then, TransactionStatus};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::AsyncWriteExt;
 
@@ -48,6 +49,7 @@ enum Mode {
 pub struct Connection {
     stream: Stream,
     session: Session,
+    interrupter: Interrupter,
     out: Messages,
     held: Held,
     portals: Portals,
@@ -65,6 +67,7 @@ impl Connection {
     pub fn new(stream: Stream, session: Session, is_draining: Arc<AtomicBool>) -> Self {
         Self {
             stream,
+            interrupter: session.interrupter(),
             session,
             out: Messages::default(),
             held: Held::default(),
@@ -110,6 +113,10 @@ impl Connection {
             Some(frame) => self.handle(frame.tag, input.fields(&frame), input).await,
             None => self.receive(input).await,
         }
+    }
+
+    async fn execute_call(&mut self, call: Call, then: Then) -> Result<Reply, SqlError> {
+        hangup::watch(&self.stream, &self.interrupter, pin!(self.session.execute(call, then))).await
     }
 
     fn should_send(&self, input: &Input) -> bool {

@@ -1,8 +1,10 @@
 //! Turning a session's replies into messages.
 
+use std::pin::pin;
+
 use daybook_session::{Column, Outcome, Reply, RowStream};
 
-use super::{Connection, Flow, SEND_BYTES};
+use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
 use crate::backend::{Messages, Signal};
 use crate::frontend::Formats;
@@ -78,7 +80,8 @@ impl Connection {
         let layout = rows.layout().clone();
         let mut sent = 0;
         while limit != Some(sent) {
-            let Some(row) = rows.next().await? else {
+            let row = hangup::watch(&self.stream, &self.interrupter, pin!(rows.next())).await?;
+            let Some(row) = row else {
                 self.out.command_complete(&rows.tag(sent));
                 return Ok(true);
             };

@@ -34,7 +34,7 @@ impl Connection {
     ) -> Result<(), Fault> {
         while let Some(call) = calls.next() {
             let then = if calls.len() == 0 { Then::Sync } else { Then::More };
-            let reply = self.session.execute(call, then).await?;
+            let reply = self.execute_call(call, then).await?;
             self.deliver(reply, Presentation::SIMPLE, input).await?;
             if let Mode::CopyingIn(copying) = &mut self.mode {
                 copying.later_calls = calls;

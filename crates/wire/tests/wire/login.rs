@@ -52,6 +52,22 @@ async fn a_statement_is_canceled_by_its_key() {
 }
 
 #[tokio::test]
+async fn a_long_statement_stops_when_its_client_goes() {
+    let cluster = Cluster::start().await;
+    let await_running = async |count| {
+        while cluster.engine.stats().long_statements != count {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    let mut client = cluster.client().await;
+    client.script("SELECT pg_sleep(600)").flush().await;
+    await_running(1).await;
+    drop(client);
+    let patience = std::time::Duration::from_secs(120);
+    tokio::time::timeout(patience, await_running(0)).await.expect("it still runs");
+}
+
+#[tokio::test]
 async fn a_malformed_message_ends_the_statement_and_an_oversized_one_the_connection() {
     let cluster = Cluster::start().await;
     let mut client = cluster.client().await;

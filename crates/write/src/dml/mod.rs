@@ -9,6 +9,7 @@ mod conflict;
 mod delete;
 mod foreign;
 mod insert;
+mod late;
 mod loader;
 mod point;
 mod rebase;
@@ -25,6 +26,7 @@ use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
 pub(crate) use foreign::{parent_key, require_parent};
+pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;
 pub(crate) use rules::{bind_check, bind_default};
@@ -96,8 +98,9 @@ impl Dml {
             Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
         }?;
         staging.write(run)?;
+        let late = staging.late.take();
         let (count, rows) = staging.into_results();
-        Ok(Outcome { command, count: Some(count), rows, notices: Vec::new(), follow_up: None })
+        Ok(Outcome { count: Some(count), rows, late, ..Outcome::of(command) })
     }
 }
 

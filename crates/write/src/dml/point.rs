@@ -1,6 +1,8 @@
 //! An update of one row by its key. It decodes only the columns that it needs, copies the other
 //! cells as they are, and lets the leader move it onto a newer version of the row.
 
+use std::sync::Arc;
+
 use daybook_catalog::Table;
 use daybook_format::row::{self, Cell};
 use daybook_query::{Env, Target};
@@ -8,6 +10,7 @@ use daybook_value::{Result, Value};
 use smallvec::SmallVec;
 
 use super::assignments::Assignments;
+use super::late::LateRow;
 use super::rebase::Shape;
 use super::returning::Returning;
 use super::rules::Rules;
@@ -20,6 +23,14 @@ pub(super) struct Point {
     wanted: Vec<bool>,
     /// How many slots its expressions need.
     width: usize,
+    late: Option<Late>,
+}
+
+/// The part of a [`LateRow`] that needs no parameters.
+struct Late {
+    /// It reads no place that the stricter shape does not.
+    shape: Shape,
+    columns: Arc<[(usize, usize)]>,
 }
 
 impl Point {
@@ -29,11 +40,16 @@ impl Point {
         assignments: &Assignments,
         returning: &Returning,
     ) -> Option<Self> {
-        let shape = Shape::of(rules, target, assignments, returning)?;
+        let shape = Shape::of(rules, target, assignments, returning, true)?;
         let wanted = (0..rules.table.columns.len()).map(|place| shape.reads(place)).collect();
         let slots = returning.slots;
         let width = if returning.columns.is_empty() { slots.position().0 } else { slots.width() };
-        Some(Self { shape, wanted, width })
+        let late =
+            returning.bare_slots().filter(|columns| !columns.is_empty()).and_then(|columns| {
+                let shape = Shape::of(rules, target, assignments, returning, false)?;
+                Some(Late { shape, columns: columns.into() })
+            });
+        Some(Self { shape, wanted, width, late })
     }
 
     /// Returns false, having staged nothing, if the statement must take the general way.
@@ -72,6 +88,12 @@ impl Point {
         let mut image = Vec::with_capacity(stored.value.len() + 2 * CELL_CAPACITY);
         splice(table, &cells, &assignments.places, &new, &mut image)?;
         let steps = self.shape.steps(table, &cells, &new, env);
+        if let Some(late) = &self.late
+            && let Some(steps) = late.shape.steps(table, &cells, &new, env)
+        {
+            let (table, columns) = (Arc::clone(&staging.rules.table), Arc::clone(&late.columns));
+            staging.late = Some(Box::new(LateRow { table, key: key.clone(), steps, columns }));
+        }
         staging.replace(key, &old, &new, image, steps)?;
         staging.report(run, env, &mut new)?;
         Ok(true)

@@ -58,12 +58,14 @@ enum Side {
 }
 
 impl Shape {
-    /// `None` if the statement must depend on its whole row.
+    /// `None` if the statement must depend on its whole row. Unless `keeps_result`, the steps
+    /// allow the returned values to change.
     pub fn of(
         rules: &Rules,
         target: &Target,
         assignments: &Assignments,
         returning: &Returning,
+        keeps_result: bool,
     ) -> Option<Self> {
         let (table, assigned) = (&rules.table, &assignments.places);
         let is_assigned = |place: &usize| assigned.contains(place);
@@ -87,7 +89,7 @@ impl Shape {
                 None => old.extend(places(expr)),
             }
         }
-        new.extend(returning.exprs().flat_map(places));
+        new.extend(returning.exprs().filter(|_| keeps_result).flat_map(places));
         let indexed = table.indexes.iter().map(|index| &index.columns);
         let keyed = indexed.chain(table.foreign_keys.iter().map(|foreign| &foreign.columns));
         old.extend(keyed.filter(|places| places.iter().any(is_assigned)).flatten());

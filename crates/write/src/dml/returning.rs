@@ -55,6 +55,13 @@ impl Returning {
         self.outputs.iter().flatten()
     }
 
+    /// Each output but the stamps, with the slot that it shows. `None` if one is computed.
+    pub(super) fn bare_slots(&self) -> Option<Vec<(usize, usize)>> {
+        let outputs = self.outputs.iter().enumerate();
+        let exprs = outputs.filter_map(|(column, output)| Some((column, output.as_ref()?)));
+        exprs.map(|(column, expr)| Some((column, expr.as_slot()?.0))).collect()
+    }
+
     pub(super) fn eval(&self, row: &mut [Value], actor: &str, env: &Env<'_>) -> Result<Vec<Value>> {
         row[self.slots.actor().0] = Value::text(actor);
         let eval =

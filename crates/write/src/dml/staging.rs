@@ -12,6 +12,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
 use super::foreign::{self, References};
+use super::late::LateRow;
 use super::returning::Returning;
 use super::rules::{Rules, with_key};
 use crate::Run;
@@ -38,6 +39,7 @@ pub(super) struct Staging<'s> {
     count: u64,
     returned: Vec<Vec<Value>>,
     returned_bytes: usize,
+    pub late: Option<Box<LateRow>>,
 }
 
 struct Staged {
@@ -71,6 +73,7 @@ impl<'s> Staging<'s> {
             count: 0,
             returned: Vec::new(),
             returned_bytes: 0,
+            late: None,
         }
     }
 
