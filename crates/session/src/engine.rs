@@ -18,6 +18,7 @@ use crate::login::Turnstiles;
 use crate::plans::Sources;
 use crate::read_log::ReadLog;
 use crate::settings::Settings;
+use crate::transaction::Budget;
 use crate::witness::Witness;
 use crate::{CancelKey, Stats};
 
@@ -29,6 +30,8 @@ pub struct Options {
     pub max_long_statements: usize,
     /// Memory, cores and time for one statement.
     pub limits: Limits,
+    /// What open transactions' statements, kept results and writes may take together.
+    pub transaction_memory_bytes: usize,
     /// An open transaction keeps old files from being deleted, so it may not idle for ever.
     pub max_idle_in_transaction: Duration,
     /// How long a request id is remembered, by the log's clock.
@@ -47,6 +50,7 @@ impl Default for Options {
             max_connections: 10_000,
             max_long_statements: 256,
             limits: Limits::default(),
+            transaction_memory_bytes: 2 << 30,
             max_idle_in_transaction: Duration::from_secs(3600),
             request_id_lifetime: Duration::from_secs(30 * 86_400),
             receipt_key: None,
@@ -73,6 +77,7 @@ pub(crate) struct Shared {
     pub callers: Callers,
     pub turnstiles: Turnstiles,
     pub long_statements: Arc<Semaphore>,
+    pub transaction_memory: Budget,
     pub witness: Witness,
     pub read_log: ReadLog,
 }
@@ -93,6 +98,7 @@ impl Engine {
             callers: Callers::default(),
             turnstiles: Turnstiles::default(),
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
+            transaction_memory: Budget::new(options.transaction_memory_bytes),
             witness: Witness::default(),
             read_log: ReadLog::new(options.read_log_bytes),
             projection,

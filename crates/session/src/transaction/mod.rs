@@ -6,6 +6,7 @@
 //! before the transaction began, and only then may a result or an error leave early. A run that
 //! changes a result which has left ends the transaction with `40001`.
 
+mod budget;
 mod commit;
 mod run;
 mod streaming;
@@ -18,6 +19,8 @@ use daybook_projection::{Attempts, ReadAt};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
+pub use self::budget::Budget;
+use self::budget::Share;
 use self::run::Run;
 pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
@@ -66,6 +69,7 @@ pub struct Work {
     /// The request's record has committed, or another attempt's had.
     is_recorded: bool,
     transcript_bytes: usize,
+    share: Share,
 }
 
 /// What is left to the session once a statement has been added.
@@ -94,6 +98,7 @@ impl Work {
             tried_to_write: false,
             is_recorded: false,
             transcript_bytes: 0,
+            share: Share::default(),
         }
     }
 
@@ -183,10 +188,15 @@ impl Work {
         Ok(())
     }
 
+    fn held_bytes(&self) -> usize {
+        self.transcript_bytes + self.run.as_ref().map_or(0, |run| run.txn.written_bytes())
+    }
+
     fn charge(&mut self, bytes: usize) -> Result<()> {
         self.transcript_bytes += bytes;
         if self.transcript_bytes <= MAX_TRANSCRIPT_BYTES {
-            return Ok(());
+            let held_bytes = self.held_bytes();
+            return self.caller.engine.0.transaction_memory.cover(&mut self.share, held_bytes);
         }
         let limit = MAX_TRANSCRIPT_BYTES >> 20;
         let message = format!("a transaction's statements and results may take {limit} MiB");
@@ -338,8 +348,8 @@ impl Work {
 
 impl Drop for Work {
     fn drop(&mut self) {
-        let written_bytes = self.run.as_ref().map_or(0, |run| run.txn.written_bytes());
-        if written_bytes + self.transcript_bytes > LARGE_BYTES
+        self.caller.engine.0.transaction_memory.release(std::mem::take(&mut self.share));
+        if self.held_bytes() > LARGE_BYTES
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             let contents = (self.run.take(), std::mem::take(&mut self.steps));

@@ -18,6 +18,23 @@ async fn a_full_projection_refuses_until_a_session_ends() {
 }
 
 #[tokio::test]
+async fn large_transactions_share_one_budget_and_small_ones_need_none() {
+    let cluster =
+        Cluster::with(Options { transaction_memory_bytes: 1 << 20, ..Options::default() });
+    let (first, second) =
+        (&mut cluster.session(0, "admin").await, &mut cluster.session(0, "admin").await);
+    say(first, "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)").await;
+    let large = |k: u32| format!("INSERT INTO t VALUES ({k}, repeat('x', 1000000))");
+    say(first, &format!("BEGIN; {}", large(1))).await;
+    let refusal = say(second, &large(2)).await.concat();
+    assert!(refusal.contains("54000"), "{refusal}");
+    say(second, "INSERT INTO t VALUES (3, 'small')").await;
+    say(first, "COMMIT").await;
+    say(second, &large(4)).await;
+    assert_eq!(say(second, "SELECT k FROM t ORDER BY k").await, ["| 1", "| 3", "| 4"]);
+}
+
+#[tokio::test]
 async fn an_expired_request_id_is_free_again_and_then_deleted() {
     let cluster =
         Cluster::with(Options { request_id_lifetime: Duration::ZERO, ..Options::default() });
