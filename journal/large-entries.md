@@ -44,4 +44,6 @@ machine at load 68, debug builds, one run each. A small writer runs beside the l
 | 2,500,000 rows of 1 byte | not reached | 13.8 s, none | 5.0 s |
 
 Small writers still wait while the entry is replicated and applied, because the log has one order.
-On that starved cluster the last wait was at their limit of five seconds.
+On that starved cluster the last wait was at their limit of five seconds. A second run, with the
+machine's load near 100, also had no election (4.7, 7.1 and 15.2 s), but there the small writer reached
+its limit behind the second entry, and got `YD003`.
