@@ -85,7 +85,8 @@ workers got 31 shares against Daybook's one. So I steered by the CPU time of the
 | 12 | 540 | 324 | Lookups keep their pages and file handles |
 | 13 | 1,130 | 176 | The diff again, and it passes versions outside its span without the heap |
 
-These are single runs or means of ten, and repeats differed by 10 to 20%. The changes are in
+These are single runs or means of ten, and noisy: later repeats of the last column were as much as
+75% higher. The changes are in
 `f3e4772`; its parent is the slower engine.
 
 What I got wrong:
@@ -102,6 +103,12 @@ What I got wrong:
 - **Fetching the next row's time one row early** should have hidden question 5's cache miss. It
   measured 4,800 to 4,900 ms against 3,900 to 4,300, and was taken out.
 
+The target was a geometric mean twice as fast, and no question twice as slow. On that busy machine it
+was missed. By the clock the mean went from 1.11 to 1.37 and 1.50 in two runs. Question 5 was at 0.42
+and 0.43, and questions 6 and 2 each fell just under a half once. By CPU the mean was 2.2 and 2.4
+against PostgreSQL with 8 and 31 workers, and 1.25 against PostgreSQL on one core, where it spends
+least. A run on a quiet machine is still owed.
+
 Questions 5 and 6 remain the weak ones. Both are one plain scan for PostgreSQL. We merge about ten
 runs and expand every row from its dictionary coding, even when one column is wanted. For question
 5 we also look up each version's time, which PostgreSQL has in the row. The benchmark flatters us
@@ -110,5 +117,5 @@ entry for each row they would take 200 MB, and that was not measured. Next I wou
 a row's leading cells in the store, and deciding a condition on `_time` for whole spans of positions,
 since times never fall.
 
-Questions 1 to 3 are mostly the round trip, and come out about even. Question 2 is the slower: it
+Questions 1 to 3 are mostly the round trip, and 1 and 3 come out about even. Question 2 is slower: it
 finds a position from a time, and then opens the index in every run.
