@@ -11,3 +11,4 @@ mod members;
 mod monitoring;
 mod questions;
 mod read_log;
+mod stored;

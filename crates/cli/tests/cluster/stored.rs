@@ -1,0 +1,99 @@
+//! Every version must open the clusters in `tests/stored` whole, and give the answers recorded
+//! with them. `scripts/record-cluster` made each one. If a test here fails, mend the code.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tokio::process::Command;
+
+use crate::harness::Cluster;
+
+const RECORDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
+
+fn records() -> Vec<PathBuf> {
+    let records: Vec<_> = fs::read_dir(RECORDS).unwrap().map(|it| it.unwrap().path()).collect();
+    assert!(!records.is_empty());
+    records
+}
+
+/// A stopped copy, with the record's backup, public keys and receipt beside it.
+async fn unpack(record: &Path) -> Cluster {
+    let cluster = Cluster::empty();
+    let mut tar = Command::new("tar");
+    tar.arg("--no-same-owner").arg("-xzf").arg(record.join("cluster.tar.gz"));
+    assert!(tar.current_dir(cluster.scratch()).status().await.unwrap().success());
+    for name in ["keys.txt", "receipt.json"] {
+        fs::copy(record.join(name), cluster.scratch().join(name)).unwrap();
+    }
+    cluster
+}
+
+/// `answers.txt` has blocks of `ROLE> SQL` and then the CSV, or the SQLSTATE in brackets.
+async fn check_answers(cluster: &Cluster, record: &Path) {
+    let admin_url = fs::read_to_string(cluster.home().admin_url_path()).unwrap();
+    let (admin_login, place) = admin_url.trim_end().split_once('@').unwrap();
+    let answers = fs::read_to_string(record.join("answers.txt")).unwrap();
+    assert!(!answers.is_empty());
+    for block in answers.split_terminator("\n\n") {
+        let (question, expected) = block.split_once('\n').unwrap();
+        let (role, sql) = question.split_once("> ").unwrap();
+        let url = match role {
+            "admin" => format!("{admin_login}@{place}"),
+            _ => format!("postgresql://{role}:{role}@{place}"),
+        };
+        let output = cluster.command("sql --csv --url").args([&url, sql]).output().await.unwrap();
+        let (rows, notes) = (String::from_utf8(output.stdout), String::from_utf8(output.stderr));
+        let (rows, notes) = (rows.unwrap(), notes.unwrap());
+        if expected.starts_with('(') {
+            assert!(!output.status.success() && notes.contains(expected), "{question}: {notes}");
+        } else {
+            assert_eq!(rows, format!("{expected}\n"), "{question}: {notes}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn stored_folders_and_receipts_verify() {
+    for record in records() {
+        let cluster = unpack(&record).await;
+        for command in [
+            "verify --data daybook-data/log1 --log backup",
+            "verify --data daybook-data/proj1 --log daybook-data/log1",
+            "verify --data backup --keys keys.txt",
+            "receipt verify receipt.json --keys keys.txt --signers 1 --log daybook-data/log1",
+        ] {
+            cluster.run(command).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stored_cluster_gives_its_answers_and_takes_writes() {
+    for record in records() {
+        let mut cluster = unpack(&record).await;
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        check_answers(&cluster, &record).await;
+
+        // The stored counter must not hand out an id that is in use.
+        let insert = "INSERT INTO patients (name) VALUES ('new') RETURNING id > 2, ward";
+        let row = cluster.sql("proj1", insert).await.rows.remove(0);
+        assert_eq!(row, [Some("t".into()), Some("east".into())]);
+
+        // A node that could not read its files would have mended itself, and answered the same.
+        for (path, text) in cluster.printed() {
+            assert!(!text.contains("damaged"), "{}: {text}", path.display());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stored_backup_restores_to_the_same_answers() {
+    for record in records() {
+        let mut cluster = unpack(&record).await;
+        fs::rename(cluster.dir(), cluster.scratch().join("old")).unwrap();
+        let layout = format!("--logs 1 --projections 1 --base-port {}", cluster.base_port);
+        cluster.run(&format!("restore --from backup --keys old --dir daybook-data {layout}")).await;
+        cluster.start_up("").await;
+        check_answers(&cluster, &record).await;
+    }
+}
