@@ -45,7 +45,7 @@ caches warm, on the server as well, but then only a few of the 3,000 pharmacies 
 kept the honest order.
 
 So 250,000 a second costs the tool 6 to 7 cores, two thirds of it in the kernel (on loopback a send also
-pays for delivery). That is more than the plan allowed, and a one-machine figure should say so. On 10
+pays for delivery). That is more than was budgeted, and a one-machine figure should say so. On 10
 threads it held that rate against the null server with a p99 wait of 3.3 ms and a p99 send delay of
 0.7 ms. A run on 8 threads had a p99 wait of 446 ms, though noise may explain that. Eight would be
 three quarters busy, so the default became a third of the cores.

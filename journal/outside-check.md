@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The checker was written from the brief and the user documentation, without reading `crates/`.
+The checker was written from the five promises and the user documentation, without reading `crates/`.
 
 ## Replay, not search
 

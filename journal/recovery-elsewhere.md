@@ -1,7 +1,7 @@
 # How others recover, rebuild and clean up, and what Daybook takes
 
 Three questions had to be settled before the store and the projection were written. This starts
-from the project's prior-art survey; the sources named are the ones that survey read, and were not
+from an earlier survey of other systems; the sources named are the ones that survey read, and were not
 opened again for this page. The conclusions are ours.
 
 ## What has been applied, after a crash?

@@ -6,7 +6,7 @@ flush or merge costs as much as twelve in a read. Most choices below follow from
 
 All figures come from `crates/bench/examples/store_fill`, which feeds the main job's rows (1.85
 versions an entry) straight to a store and checks every lookup. The machine was a 32-core Xeon
-virtual machine that others were loading heavily (load average 10 to 60). Each figure is one run,
+virtual machine that was heavily loaded (load average 10 to 60). Each figure is one run,
 and CPU times moved by 10 to 20% between runs. Rows are in [store-encoding.md](store-encoding.md),
 and RocksDB is in [store-rocksdb.md](store-rocksdb.md).
 

@@ -19,8 +19,8 @@ separate machines without an answer for busy rows. (Arithmetic, done before any 
 
 Chaining handles any SQL, but it needs statements and sessions shipped between projections, a
 speculative overlay, fencing by the origin's link, and a rule for when results may leave. It adds
-two hops, and puts every hot key's SQL on one projection. I did not build it, so the comparison that
-was asked for is with plain retry only.
+two hops, and puts every hot key's SQL on one projection. I did not build it, so the comparison
+is with plain retry only.
 
 Rebasing came from noticing that the leader already holds the newest image of any row that a
 proposal conflicts on: it is in its own log tail. If the proposal says which cells it depends on,
