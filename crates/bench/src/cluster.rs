@@ -114,6 +114,21 @@ impl Cluster {
         }
     }
 
+    /// Whether moving the horizon would cost someone else's tables their history.
+    pub fn holds_other_tables(&self) -> Result<bool> {
+        const OTHERS: &str = "SELECT count(*) FROM information_schema.tables \
+            WHERE table_schema = 'public' AND table_type = 'BASE TABLE' AND table_name NOT IN \
+            ('prescriptions', 'dispensings', 'bench_scratch', 'bench_marker')";
+        if self.dialect == Dialect::Postgres {
+            return Ok(false);
+        }
+        match self.persistently(|admin| admin.query(OTHERS, &[])?.integer()) {
+            // The `baseline` build, which later ones are measured against, cannot list its tables.
+            Err(error) if error.code() == Some(code::NO_SUCH_TABLE) => Ok(false),
+            count => Ok(count? > 0),
+        }
+    }
+
     /// A position at or after every write acknowledged so far.
     pub fn position(&self, writer: &mut Connection) -> Result<Position> {
         match self.dialect {

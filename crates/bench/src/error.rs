@@ -44,6 +44,12 @@ pub enum Error {
     )]
     NoModel(String),
 
+    #[error(
+        "this cluster holds other tables, and moving its horizon would discard their history; \
+         use a cluster made for the purpose, or pass --fixed-horizon"
+    )]
+    OtherTables,
+
     #[error("another run has started on these tables; wait for it to end")]
     TablesInUse,
 

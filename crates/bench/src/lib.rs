@@ -42,6 +42,9 @@ pub fn run(args: Args) -> Result<(), Error> {
     if let Some(leader) = &args.join {
         return engine::follow(&cluster, leader);
     }
+    if !args.fixed_horizon && cluster.holds_other_tables()? {
+        return Err(Error::OtherTables);
+    }
     let mut report = Report::new(&args, &cluster)?;
     let team = match (&args.lead, args.helpers) {
         (Some(address), Some(count)) => Team::gather(address, count)?,
