@@ -222,7 +222,7 @@ impl ProjectionDriver {
         let mut effects = Vec::new();
         let mut told = State::Recovering;
         let mut pacer = Pacer::for_proposals();
-        let mut woken = false;
+        let (mut woken, mut proposed) = (false, 0);
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
@@ -241,10 +241,12 @@ impl ProjectionDriver {
                 }
                 _ = ticks.tick() => {
                     self.projection.step(Input::Tick, &mut effects);
-                    self.review(&mut told);
+                    self.review(&mut told, std::mem::take(&mut proposed));
                 }
             }
-            pacer.sent(effects.iter().map(proposals).sum());
+            let batch = effects.iter().map(proposals).sum();
+            pacer.sent(batch);
+            proposed += batch;
             send(&self.network, &mut effects);
         }
     }
@@ -275,9 +277,9 @@ impl ProjectionDriver {
         }
     }
 
-    fn review(&self, told: &mut State) {
+    fn review(&self, told: &mut State, proposed: usize) {
         let status = self.projection.status();
-        crate::naps::note_pending_writes(status.pending_writes);
+        crate::naps::note_load(status.pending_writes, proposed);
         if status.state != *told {
             let position = status.replayed.get();
             match &status.state {
