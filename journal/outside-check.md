@@ -4,8 +4,8 @@ The checker was written from the five promises and the user documentation, witho
 
 ## Replay, not search
 
-Elle and Porcupine search for an order that explains a history. Neither could be installed here (no
-Maven, no Go proxy), and neither is needed: Daybook reports the position of every commit and read.
+Elle and Porcupine search for an order that explains a history. Neither was available, and
+neither is needed: Daybook reports the position of every commit and read.
 The checker takes the claimed order from the log, tests it against real time, and replays it on SQLite,
 which runs the same SQL text. So every answer is compared exactly, including errors, range reads,
 `history()` and the change feed. Writes whose clients heard nothing are settled by a unique
