@@ -4,7 +4,6 @@ import json
 import os
 import random
 import shutil
-import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -15,25 +14,12 @@ from pathlib import Path
 
 import psycopg
 import pytest
+import servers
 from psycopg.rows import TupleRow
 
 KEY, SECRET = "test-key", "test-secret"
 PATIENCE_SECONDS = 120
 SERVICES = ("master", "volume", "filer", "s3")
-
-
-def is_free(port: int) -> bool:
-    with socket.socket() as probe:
-        try:
-            probe.bind(("127.0.0.1", port))
-        except OSError:
-            return False
-    return True
-
-
-def free_base(offsets: range | tuple[int, ...]) -> int:
-    bases = random.sample(range(19000, 19290, 10), 29)
-    return next(base for base in bases if all(is_free(base + n) for n in offsets))
 
 
 @dataclass
@@ -77,7 +63,7 @@ class Server:
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Server]:
-    folder, base = tmp_path_factory.mktemp("seaweed"), free_base(range(8))
+    folder, base = tmp_path_factory.mktemp("seaweed"), servers.reserve_ports()
     credentials = [{"accessKey": KEY, "secretKey": SECRET}]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -106,16 +92,9 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Server]:
 
 
 @contextmanager
-def running(folder: Path, *flags: str) -> Iterator[psycopg.Connection[TupleRow]]:
-    port = ["--base-port", str(free_base((0, 100)))]
-    command = [os.environ["DAYBOOK"], "up", "--dir", str(folder), *port, *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
-        try:
-            assert up.stdout and any(line.startswith("ready") for line in up.stdout)
-            with psycopg.connect((folder / "admin.url").read_text().strip(), autocommit=True) as db:
-                yield db
-        finally:
-            up.terminate()
+def running(folder: Path) -> Iterator[psycopg.Connection[TupleRow]]:
+    with servers.daybook(folder) as url, psycopg.connect(url, autocommit=True) as db:
+        yield db
 
 
 def add_rows(db: psycopg.Connection[TupleRow], count: int, size: int) -> None:
@@ -130,7 +109,7 @@ HISTORY = "SELECT *, _position, _time FROM scans"
 def test_a_cluster_comes_back_from_a_bucket(server: Server, tmp_path: Path) -> None:
     old, new, url = tmp_path / "old", tmp_path / "new", "s3://records/pharmacy/main"
     backup = ("backup", "--config", old, "--to", url)
-    with running(old, *SMALLEST) as db:
+    with running(old) as db:
         db.execute("CREATE TABLE scans (image BYTEA)")
         add_rows(db, 20, 100)
         server.succeed(*backup)
@@ -144,7 +123,7 @@ def test_a_cluster_comes_back_from_a_bucket(server: Server, tmp_path: Path) -> N
         shutil.rmtree(old / node)
 
     assert "keys signed" in server.succeed("verify", "--data", url, "--keys", old / "cluster.toml")
-    port = ("--base-port", str(free_base((0, 100))))
+    port = ("--base-port", str(servers.reserve_ports()))
     server.succeed("restore", "--from", url, "--keys", old, "--dir", new, *SMALLEST, *port)
     with running(new) as db:
         assert db.execute(HISTORY).fetchall() == rows

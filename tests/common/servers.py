@@ -1,7 +1,7 @@
 """Servers on loopback that last as long as a `with` block."""
 
+import fcntl
 import os
-import random
 import shutil
 import socket
 import subprocess
@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-PORTS = random.sample(range(32300, 32490, 5), 38)
+PORTS_PER_CLUSTER = 200
 
 
 def is_free(port: int) -> bool:
@@ -22,23 +22,37 @@ def is_free(port: int) -> bool:
     return True
 
 
-def free_base() -> int:
-    """A port from which `daybook up` finds room for one log replica and two projections."""
-    return next(base for base in PORTS if all(is_free(base + n) for n in (0, 1, 100, 101)))
+def reserve_ports() -> int:
+    """The first of 200 free ports, locked against other tests until this process ends."""
+    for base in range(10_000, 20_000, PORTS_PER_CLUSTER):
+        path = Path(tempfile.gettempdir(), f"daybook-{os.geteuid()}-ports-{base}")
+        lock = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if all(map(is_free, range(base, base + PORTS_PER_CLUSTER))):
+                return base
+        except BlockingIOError:
+            pass
+        os.close(lock)
+    raise RuntimeError("no free ports from 10000 to 20000")
 
 
 @contextmanager
-def daybook(folder: Path, projections: int = 1, memory_cap: int | None = None) -> Iterator[str]:
+def daybook(
+    folder: Path, logs: int = 1, projections: int = 1, memory_cap: int | None = None
+) -> Iterator[str]:
     """Creates or reopens a cluster, and gives the administrator's URL."""
     command = [os.environ["DAYBOOK"], "up", "--dir", str(folder)]
     if memory_cap:
         command[:0] = ["prlimit", f"--data={memory_cap}"]
     if not folder.exists():
-        command += ["--logs=1", f"--projections={projections}", f"--base-port={free_base()}"]
+        command += [f"--logs={logs}", f"--projections={projections}"]
+        command += [f"--base-port={reserve_ports()}"]
     env = os.environ | {"DAYBOOK_THREADS": "2"}
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as up:
         try:
-            assert up.stdout and any(line.startswith("ready") for line in up.stdout)
+            assert up.stdout is not None
+            assert any(line.startswith("ready") for line in up.stdout), "`up` ended early"
             yield (folder / "admin.url").read_text().strip()
         finally:
             up.terminate()
