@@ -7,7 +7,6 @@
 //! ```
 
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
@@ -17,8 +16,10 @@ use daybook_cluster::{Config, Home};
 use daybook_node::Survey;
 use daybook_node::report::{NodeState, Report};
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, PidfdFlags, kill_process, pidfd_open};
 use tempfile::TempDir;
+use tokio::io::unix::AsyncFd;
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
 mod ledger;
@@ -171,11 +172,9 @@ impl Cluster {
         Pid::from_raw(until(&format!("{name} to answer"), answer).await.pid as i32).unwrap()
     }
 
-    /// Sends a signal that ends a node, and waits until its port is closed.
+    /// Sends a signal that ends a node, and waits until it has ended.
     pub async fn signal(&self, name: &str, signal: Signal) {
-        kill_process(self.pid(name).await, signal).unwrap();
-        let port = self.config().member(name.parse().unwrap()).unwrap().address.port();
-        until(&format!("{name} to end"), async || is_free(port).then_some(())).await;
+        end_all(&[self.pid(name).await], signal).await;
     }
 
     /// SIGKILL to every node and to `up`, all at once.
@@ -184,7 +183,7 @@ impl Cluster {
         for member in &self.config().roster.node {
             pids.push(self.pid(&member.name.to_string()).await);
         }
-        pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+        end_all(&pids, Signal::KILL).await;
         for child in &mut self.children {
             _ = child.kill().await;
         }
@@ -242,8 +241,21 @@ impl Drop for Cluster {
     }
 }
 
+/// Waits for the processes themselves, since a node closes its port before it unlocks its folder.
+async fn end_all(pids: &[Pid], signal: Signal) {
+    let watch = |&pid| AsyncFd::new(pidfd_open(pid, PidfdFlags::empty()).unwrap()).unwrap();
+    let processes: Vec<_> = pids.iter().map(watch).collect();
+    pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());
+    for process in processes {
+        drop(tokio::time::timeout(PATIENCE, process.readable()).await.expect("a node to end"));
+    }
+}
+
+/// Never listens: a child that another test is starting would hold the port until its `exec`.
 fn is_free(port: u16) -> bool {
-    TcpListener::bind(("127.0.0.1", port)).is_ok()
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], port).into()).is_ok()
 }
 
 /// Finds 200 free ports below those that the system hands out, and locks them against other
