@@ -15,10 +15,10 @@ use daybook_client::{Client, Rows, Target};
 use daybook_cluster::{Config, Home};
 use daybook_node::Survey;
 use daybook_node::report::{NodeState, Report};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, PidfdFlags, kill_process, pidfd_open};
 use tempfile::TempDir;
-use tokio::io::unix::AsyncFd;
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
@@ -243,11 +243,13 @@ impl Drop for Cluster {
 
 /// Waits for the processes themselves, since a node closes its port before it unlocks its folder.
 async fn end_all(pids: &[Pid], signal: Signal) {
-    let watch = |&pid| AsyncFd::new(pidfd_open(pid, PidfdFlags::empty()).unwrap()).unwrap();
+    let watch = |&pid| pidfd_open(pid, PidfdFlags::empty()).unwrap();
     let processes: Vec<_> = pids.iter().map(watch).collect();
     pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());
     for process in processes {
-        drop(tokio::time::timeout(PATIENCE, process.readable()).await.expect("a node to end"));
+        let mut ending = [PollFd::new(&process, PollFlags::IN)];
+        let ended = async || (poll(&mut ending, Some(&Timespec::default())) == Ok(1)).then_some(());
+        until("a node to end", ended).await;
     }
 }
 
