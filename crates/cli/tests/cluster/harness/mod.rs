@@ -269,5 +269,12 @@ fn reserve_ports() -> (u16, File) {
         let lock = lock.ok().filter(|lock| lock.try_lock().is_ok())?;
         (base..base + 200).all(is_free).then_some((base, lock))
     };
-    (10_000..20_000).step_by(200).cycle().take(100_000).find_map(reserve).expect("free ports")
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(reserved) = (10_000..20_000).step_by(200).find_map(reserve) {
+            return reserved;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for free ports");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
