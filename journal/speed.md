@@ -51,9 +51,20 @@ best in two sittings, but its build needs `make`, and the build is to need only 
 out. mimalloc 2 and the C library were alike in the second sitting (130,000 and 131,400 acknowledged,
 against 136,000 for jemalloc).
 
-**Failed:** starting write-back every 256 KiB (`sync_file_range`), so that a flush or a sealed segment would
-not reach the shared disk in one burst ahead of the log's sync. It gave 181 / 260 ms against 16 / 106
-without, and was removed. The disk does matter: the same sitting on tmpfs gave 10 / 47.
+**Failed, then right:** starting write-back every 256 KiB (`sync_file_range`), so that a large file would not
+reach the shared disk in one burst ahead of the log's sync. It gave 181 / 260 ms against 16 / 106 without
+(10 / 47 on tmpfs), and I removed it. But those runs were saturated, and too short to hold a merge. Later, with
+cleanup running at only 25,000 a second, the slowest 1% of writes was 36.5 ms against 6.5 without it, while
+lookups were untouched. So I measured the disk alone: twelve writers of 64 MiB at 26 MB a second, beside a loop
+of 8 KiB syncs, twice each.
+
+| The writers | The loop's longest sync |
+|---|---|
+| Sync once, at the end | 391 and 465 ms |
+| Start write-back every 2 MiB | 18 and 21 ms |
+| Sync every 2 MiB | 18 and 24 ms |
+
+Write-back every 2 MiB is in.
 
 ## What a small preload hid
 

@@ -27,6 +27,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // A backup holds every record, and its folder may be one that others can read.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let log = LiveLog::open(&args.config.home()?)?;
     let progress = |Added { tip, goal, .. }| {
         if tip.position < goal {

@@ -7,6 +7,10 @@ use std::{fs, io};
 
 use crate::{Disk, File};
 
+/// A large file goes to the disk in pieces of this size as it is written. Left for its sync, it
+/// would go in one burst, and a log's syncs on the same disk would wait behind all of it.
+const WRITE_BACK_BYTES: u64 = 2 << 20;
+
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
@@ -96,7 +100,13 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.0.write_all_at(bytes, offset)?;
+        let [start, end] =
+            [offset, offset + bytes.len() as u64].map(|at| at - at % WRITE_BACK_BYTES);
+        if start < end {
+            start_write_back(&self.0, start, end - start);
+        }
+        Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -111,3 +121,16 @@ impl File for RealFile {
         self.0.sync_data()
     }
 }
+
+/// Only a hint. It waits for nothing, so any failure is left for the next sync to report.
+#[cfg(target_os = "linux")]
+fn start_write_back(file: &fs::File, offset: u64, length: u64) {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+    // SAFETY: the descriptor is open, and no memory is passed.
+    unsafe {
+        libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE)
+    };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn start_write_back(_: &fs::File, _: u64, _: u64) {}
