@@ -41,6 +41,12 @@ Each of these makes something easier for the system, so each needs a second read
    has to rejoin (seeds 59 and 1718). I considered shortening those 3 s, and did not: they are what keeps a
    process that should be dead from displacing its replacement. The older bound, from the first commit, has
    neither allowance. Both cases are in docs/guarantees.md.
+4. **A replacement that rebooted, and whose old process was then named, is an old disk too.** Seed 90048287 (at
+   018cc8c), of three replicas, elected a leader without committed entry 66. The replaced machine had come back,
+   been named, and committed that entry with one follower. The faults then destroyed that machine and emptied that
+   follower's disk: both copies, two of three. Item 1 missed it because the replacement had rebooted, so it had no
+   named incarnation to retire. The check is unchanged, and the budget is again a minority. For operators it
+   means that a replaced machine must stay off, which `member replace` enforces by revoking its key.
 
 ## Widening the faults
 

@@ -219,7 +219,12 @@ impl World {
             log.incarnation = status.incarnation.map(|incarnation| (incarnation, false));
         }
         log.forgetful &= !status.confirmed || log.is_displaced();
+        // A successor that has rebooted since has no named incarnation to be retired. It stays
+        // unreliable from here until it is next seen confirmed.
+        let stands_in_for = (log.replaced && status.confirmed).then_some(log.id);
         for successor in usize::from(self.profile.logs)..self.logs.len() {
+            let log = &mut self.logs[successor];
+            log.forgetful |= successor > witness && stands_in_for == Some(log.id);
             let LogNode { id, incarnation, .. } = self.logs[successor];
             if let (Some((incarnation, false)), Some(log)) =
                 (incarnation, &self.logs[witness].replica)
