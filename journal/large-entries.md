@@ -47,3 +47,13 @@ Small writers still wait while the entry is replicated and applied, because the 
 On that starved cluster the last wait was at their limit of five seconds. A second run, with the
 machine's load near 100, also had no election (4.7, 7.1 and 15.2 s), but there the small writer reached
 its limit behind the second entry, and got `YD003`.
+
+## Where it still fails
+
+The test of this, `crates/cli/tests/large.rs`, saw one election in a run of all the process tests on
+a shared machine at load 85: the leader lost its quorum before the entry committed. It then passed 24
+of 24 runs at load 40 to 60, and passed on two cores. With eight such clusters pinned to four cores,
+4 of 16 runs had an election, mostly because the leader was silent for seconds without an excuse. The
+step that stalls was not found. Copies that are too brief to matter on a healthy machine, such as a
+follower's growing buffer of pieces, are not announced, and are the first suspects. The test keeps
+its assertions, and now runs apart from the other clusters.

@@ -1,12 +1,12 @@
 //! Tests that run the real binary: every node a process, on real sockets and disks.
 
 mod backups;
+mod busy_rows;
 mod commands;
 mod crashes;
 mod evidence;
 mod files;
 mod harness;
-mod large;
 mod members;
 mod monitoring;
 mod questions;

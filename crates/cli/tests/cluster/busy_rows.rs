@@ -1,18 +1,10 @@
-//! Transactions that are large, or that all want one row.
+//! Transactions that all want one row.
 
 use tokio::task::JoinSet;
 
-use crate::harness::{Cluster, Ledger};
+use crate::harness::Cluster;
 
 const BOTH: &[&str] = &["proj1", "proj2"];
-
-async fn term(cluster: &Cluster) -> Option<u64> {
-    let leader = cluster.leader().await.parse().unwrap();
-    match &cluster.survey().await.node(leader)?.role {
-        daybook_node::report::RoleReport::Log(log) => log.term,
-        daybook_node::report::RoleReport::Projection(_) => None,
-    }
-}
 
 async fn value(cluster: &Cluster, projection: &str, sql: &str) -> String {
     cluster.sql(projection, sql).await.rows[0][0].clone().unwrap()
@@ -27,23 +19,6 @@ async fn conflicts(cluster: &Cluster) -> u64 {
         .unwrap()
         .parse()
         .unwrap()
-}
-
-#[tokio::test]
-async fn a_transaction_near_the_limit_commits_without_an_election() {
-    let cluster = Cluster::up(3, 2).await;
-    cluster.sql("proj1", "CREATE TABLE large (k BIGINT PRIMARY KEY, v TEXT NOT NULL)").await;
-    let ledger = Ledger::start(&cluster, BOTH).await;
-    let before = term(&cluster).await.unwrap();
-
-    let insert = "INSERT INTO large SELECT g, repeat('x', 190) FROM generate_series(1, 300000) g";
-    cluster.sql("proj1", insert).await;
-    ledger.await_progress().await;
-
-    assert_eq!(term(&cluster).await, Some(before));
-    let rows = "SELECT count(*) || ' at ' || count(DISTINCT _position) FROM large";
-    assert_eq!(value(&cluster, "proj2", rows).await, "300000 at 1");
-    ledger.stop().await.check(&cluster).await;
 }
 
 #[tokio::test]
