@@ -16,12 +16,13 @@ const MAX_DOUBLINGS: u32 = 3;
 pub struct Fetcher {
     pub fetch: Fetch,
     tries: u32,
+    asked: Time,
     due: Time,
 }
 
 impl Fetcher {
     pub fn new(fetch: Fetch) -> Self {
-        Self { fetch, tries: 0, due: Time::default() }
+        Self { fetch, tries: 0, asked: Time::default(), due: Time::default() }
     }
 
     /// Whether it has waited long enough that other work should have a turn.
@@ -29,9 +30,14 @@ impl Fetcher {
         self.tries > MAX_DOUBLINGS && now >= self.due
     }
 
+    /// Cuts the present wait to the shortest.
+    pub fn hurry(&mut self, config: &Config) {
+        self.due = self.due.min(self.asked + config.timing.retry);
+    }
+
     pub fn ask_if_due(&mut self, now: Time, config: &Config, out: &mut Outbox) {
         if now >= self.due {
-            self.due = now + self.wait(config);
+            (self.asked, self.due) = (now, now + self.wait(config));
             self.tries += 1;
             config.peers().for_each(|peer| out.peer(peer, Message::Fetch(self.fetch)));
         }

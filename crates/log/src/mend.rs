@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::driver::Outbox;
 use crate::fetch::Fetcher;
 use crate::job::{Outcome, Work};
-use crate::message::{Fetch, Found, Message};
+use crate::message::{Fetch, Found, Message, Says};
 use crate::storage::frame::Slice;
 use crate::storage::{Hole, ReadDone, Reader, Scan, is_chained};
 use crate::{Config, Input, LogError, PeerMessage};
@@ -53,6 +53,13 @@ impl Mending {
             }
             Input::Peer { from, message: PeerMessage(Message::Fetched { ask, found }) } => {
                 return self.take_answer(from, ask, found);
+            }
+            // There is no leader, and the election may be waiting for this replica.
+            Input::Peer {
+                message: PeerMessage(Message::Raft { says: Says::Canvass(_), .. }),
+                ..
+            } => {
+                self.question.iter_mut().for_each(|it| it.fetcher.hurry(&self.config));
             }
             Input::Done(done) => {
                 if let Outcome::Read(ReadDone { reader, result }) = *done.0 {

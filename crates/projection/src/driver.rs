@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::protocol::{Answer, FromLog, ToLog};
-use daybook_format::{LogId, ProjectionId, Refusal, Time};
+use daybook_format::{LogId, Position, ProjectionId, Refusal, Time};
 use daybook_store::{Store, View};
 use parking_lot::Mutex;
 
@@ -53,6 +53,7 @@ pub(crate) struct Shared {
 #[derive(Clone, Copy)]
 pub(crate) struct Gauges {
     pub source: LogId,
+    pub source_commit: Option<Position>,
     pub apply_rate: u64,
     pub rebuild: Option<RebuildProgress>,
 }
@@ -60,7 +61,12 @@ pub(crate) struct Gauges {
 impl Projection {
     pub fn new(config: Config, store: Store, host: Arc<dyn Host>) -> Self {
         let feed = Feed::new(&config, host.now());
-        let gauges = Gauges { source: feed.source.current(), apply_rate: 0, rebuild: None };
+        let gauges = Gauges {
+            source: feed.source.current(),
+            source_commit: None,
+            apply_rate: 0,
+            rebuild: None,
+        };
         Self(Arc::new(Shared {
             peers: Mutex::new(Peers::new(&config)),
             feed: Mutex::new(feed),
@@ -109,6 +115,7 @@ impl Projection {
             feed.tick(shared, now, effects);
             let mut gauges = shared.gauges.lock();
             (gauges.source, gauges.apply_rate) = (feed.source.current(), feed.rate.per_second());
+            gauges.source_commit = feed.source_commit;
         }
     }
 
@@ -180,7 +187,7 @@ impl Projection {
         let shared = &*self.0;
         let durable = shared.store.durable();
         let desk = shared.desk.lock();
-        let Gauges { source, apply_rate, rebuild } = *shared.gauges.lock();
+        let Gauges { source, apply_rate, rebuild, .. } = *shared.gauges.lock();
         let tip = desk.view().tip();
         Status {
             state: desk.state().clone(),

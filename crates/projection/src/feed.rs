@@ -20,6 +20,8 @@ pub(crate) struct Feed {
     running: Option<u64>,
     /// While a peer's files are being copied, nothing is applied.
     pub suspended: bool,
+    /// The source's own commit point, once it has sent one.
+    pub source_commit: Option<Position>,
     reported_at: Time,
     unreported_bytes: usize,
     pub rate: ApplyRate,
@@ -31,6 +33,7 @@ impl Feed {
             source: Source::new(config, now),
             running: None,
             suspended: false,
+            source_commit: None,
             reported_at: now,
             unreported_bytes: 0,
             rate: ApplyRate::default(),
@@ -62,6 +65,7 @@ impl Feed {
     pub fn offered(&mut self, shared: &Shared, now: Time, log: LogId, effects: &mut Vec<Effect>) {
         let old = self.source.current();
         if self.source.offered(now, log) {
+            self.source_commit = None;
             let ended = self.running.take();
             effects.extend(ended.map(|feed| Effect::ToLog(old, ToLog::Unfollow { feed })));
             self.report(shared, now, effects);
@@ -127,6 +131,7 @@ impl Feed {
         let now = shared.host.now();
         if is_current {
             self.source.heard(now, commit, known);
+            self.source_commit = Some(commit);
         }
         if self.unreported_bytes >= shared.config.report_bytes {
             self.report(shared, now, effects);

@@ -196,7 +196,7 @@ impl Folder {
     }
 
     /// Drops what is known about a file's present copy.
-    fn forget(&self, id: FileId) {
+    pub fn forget(&self, id: FileId) {
         self.handles.remove(&id);
         self.damage.lock().remove(&id);
     }

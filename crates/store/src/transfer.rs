@@ -68,11 +68,16 @@ impl Export {
     }
 
     /// A chunk's bytes as they are on the disk. The importer checks them.
+    /// Fails once any of the files is known to be damaged.
     pub fn read(&self, chunk: Chunk) -> Result<Bytes> {
         let end = chunk.offset.saturating_add(chunk.length.into());
         let stored = self.files.get(&chunk.file).filter(|stored| end <= stored.file.bytes);
         let stored =
             stored.ok_or_else(|| bad_transfer(chunk.file, "the export has no such chunk"))?;
+        // The copy could not finish, and the importer would find out only on reaching that file.
+        if let Some(damage) = stored.folder.damage(|id| self.files.contains_key(&id)) {
+            return Err(damage);
+        }
         let mut bytes = vec![0; chunk.length as usize];
         stored.read_at(chunk.offset, &mut bytes)?;
         Ok(bytes.into())
@@ -237,6 +242,8 @@ impl Importer {
                 Ok(false) => Some(State::Present(check)),
                 Ok(true) => {
                     probe::reached("store-import-reused-file");
+                    // It has just been read whole, so any damage seen earlier has passed.
+                    stored.folder.forget(stored.file.id);
                     None
                 }
                 Err(_) => Some(State::Absent),

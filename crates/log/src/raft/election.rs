@@ -164,6 +164,11 @@ impl Election {
         tally
             .voters
             .insert(id, Voter { member, clock, granted: ballot.granted, blank: ballot.blank });
+        // With every vote in, no slow disk is left to wait for. Candidates try again in turn.
+        if ballot.poll.is_none() && tally.voters.len() == core.config.replicas - 1 {
+            let wait = core.config.timing.heartbeat * (2 + u32::from(core.config.id.0));
+            self.deadline = self.deadline.min(core.now.time + wait);
+        }
     }
 
     /// Asks for votes in the term just entered.

@@ -80,7 +80,9 @@ impl Rebuild {
             let sweep = serving && !std::mem::replace(&mut self.swept, true);
             return if sweep { shared.store.abandon_import() } else { Ok(()) };
         }
-        if self.damaged.is_none() && now < self.replay_until {
+        // A source with nothing more is about to be replaced, and copying would put that off.
+        let is_source_spent = shared.gauges.lock().source_commit.is_some_and(|it| it <= applied);
+        if self.damaged.is_none() && (now < self.replay_until || is_source_spent) {
             return Ok(());
         }
         self.standings.retain(|_, (heard, _)| now.since(*heard) < STANDING_LIFE);
