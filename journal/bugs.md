@@ -41,8 +41,10 @@ Eleven seeds missed a bound after healing. None gave a wrong answer. Causes were
 | 90077711 | A replica with a hole, needed for the election, had backed off to asking every 2 s while its peer was cut off | A poll cuts that wait to the shortest |
 | 90054216 | A split vote after several leaderless terms waited out a back-off of 0.8 to 1.6 s that is meant for slow disks | A candidate that has every answer tries again within a few heartbeats |
 | 90080715 | A damaged projection copied for 6 s from a donor that knew one of the lent files to be damaged, and then began again. | **Partly fixed:** such a donor refuses at once. The seed still fails: many damaged projections share donors limited to 100 kB/s, a copy takes over 10 s, and a damaged projection never drops a slow copy for a replay. |
-| 90050427 | **The log waits for ever.** Three replicas, none confirmed, so all are needed. One has a hole over 13 and 14, and knows that 13 committed. The others hold 13 without knowing that, and lack 14, so they send nothing; and a hole is never given up below the commit point. | **Open.** The peers need a way to prove 13 without the hash of 14, such as a last term no older than the asker's. By the old-disk rule, starting that replica with an empty folder should end the wait (not tried). |
+| 91003488, after the fixes above | A projection stayed for ever with a source that could not read the next entries, was cut off from the peers that could repair it, and kept sending heartbeats | A feed whose read fails goes silent, so the projection moves |
+| 90050427; 91002657 looks the same | **The log waits for ever.** Three replicas, none confirmed, so all are needed. One has a hole over 13 and 14, and knows that 13 committed. The others hold 13 without knowing that, and lack 14, so they send nothing; and a hole is never given up below the commit point. | **Open.** The peers need a way to prove 13 without the hash of 14, such as a last term no older than the asker's. By the old-disk rule, starting that replica with an empty folder should end the wait (not tried). |
 | 90062687; 91000475 after these fixes | An append from the lost leader, delayed 0.4 s past the healing, made a needed voter refuse polls for 412 ms more. In the first, a split vote followed. The old leader had committed just after the healing, so the bound ran from then. | **Open.** A follower cannot tell such an append from a fresh one. |
+| 91004813 | Not current in 1.02 s: no leader yet. It fails at 018cc8c too. | **Open,** not traced further |
 | 90039362 | The quorum needed a displaced replica, which takes 3 s. One entry committed at the healing, and the simulator allows those 3 s only before the first commit. | **Open.** The system did as documented; the check is unchanged. |
 
 ## Fuzzing

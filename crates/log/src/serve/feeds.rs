@@ -26,6 +26,8 @@ struct Feed {
     /// When to speak even with nothing to send.
     due: Time,
     told: Leadership,
+    /// The last read for this feed failed, and nothing has been sent since.
+    is_unreadable: bool,
 }
 
 impl Feeds {
@@ -37,7 +39,7 @@ impl Feeds {
         let feed = self.0.entry(client).or_default();
         if feed.id.replace(id) != Some(id) {
             feed.window.restart(after);
-            feed.due = now;
+            (feed.due, feed.is_unreadable) = (now, false);
         }
         feed.window.acknowledge(after);
         feed.heard_at = now;
@@ -57,6 +59,7 @@ impl Feeds {
     pub fn finish_read(&mut self, core: &Core, client: ClientId, stretch: Option<Stretch>) {
         reached("log-feed-from-disk");
         if let Some(feed) = self.0.get_mut(&client) {
+            feed.is_unreadable = stretch.is_none();
             feed.window.finish_read(core, stretch);
         }
     }
@@ -82,8 +85,10 @@ impl Feed {
             self.send(core, client, stretch, commit.position, leader);
         }
         // A stalled follower is sent nothing new, so it should not look like a live source.
+        // Nor should a replica that cannot read what comes next.
         let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
-        if self.told != leader || (core.now.time >= self.due && !is_cut_off) {
+        let is_silent = is_cut_off || self.is_unreadable;
+        if self.told != leader || (core.now.time >= self.due && !is_silent) {
             let is_ahead = self.window.sent() >= commit.position;
             if let Some(tip) = if is_ahead { Some(commit) } else { self.window.sent_tip(core) } {
                 let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
@@ -102,6 +107,7 @@ impl Feed {
     ) {
         let feed = self.id.expect("a feed is named when it is made");
         core.out.client(client, FromLog::Feed { feed, stretch, commit, leader });
+        self.is_unreadable = false;
         (self.due, self.told) = (core.now.time + core.config.timing.heartbeat, leader);
     }
 }
