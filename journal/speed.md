@@ -86,3 +86,12 @@ waits climb before the CPU runs out.
 Only a new design would double this: projections on one machine sharing one store, which removes eleven
 twelfths of applying, flushing and merging; and a thread for each core with `io_uring` in place of two
 system calls a request.
+
+## On separate machines, the tuning did not show
+
+The limit there is the lookups' slowest 1%, and the tunnel alone takes 5.5 ms of its 10. `baseline` met the limits at
+25,000 a second in four runs of four, and the tuned build, with every feature on, in two of five. I expected the
+opposite, after the leader's word took 3.7 ms off the median at 50,000. Suspects, none tested: the read log's batches,
+the comparison's scans, throttled merges that now run for longer, and other tenants. One projection also stalled for
+5 s. Only its connection to its source fell silent, which fits a worker thread blocked in a disk read, with that
+connection's task queued behind it. Direct plans read the store on the network threads, so a slow disk can do that.
