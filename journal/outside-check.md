@@ -24,6 +24,8 @@ would have had to fake silence, and would have hidden TCP's retransmission backo
 | 5 + 12 machines, 7 minutes | about b8530b4 | 914,669 | 332,383 | Power loss on 1, 2, 5 and all 17; a paused leader; partitions; packet loss; slow disks; clock jumps; old, empty and damaged disks; a destroyed leader; the operator's walk | Finding 1 |
 | The same machines, 3 minutes | The same | 767,602 | 277,570 | Full disks on the leader and two projections; pauses; clock jumps | Passed |
 | The same machines, 1 minute | The same | 93,450 | 31,289 | Full disks on all log replicas; all five paused for 12 s | Passed |
+| One shared machine, 17 processes, 31 minutes, the same seed | 49633e9, with the fixes | 2,054,910 | 846,005 | 15 kinds, 14 times each | Passed; no catch-up needed the slack |
+| 5 + 12 machines, 7 minutes | d5f1f83 | 922,186 | 355,380 | All those of the first run on separate machines, and full disks | Passed; the slowest catch-up took 0.51 s |
 
 No run lost a write or gave a wrong or stale answer.
 
@@ -31,9 +33,10 @@ No run lost a write or gave a wrong or stale answer.
 
 1. A write still losing conflicts at its wait limit got `40001`, although its client had seen no result.
    The documents promise `YD003`. It took slow disks, packet loss or a pause to show: 142 times in 7 minutes.
+   It now gets `YD003`.
 2. One catch-up in 2,352 missed its bound by more than the second of slack. A wiped projection replayed
    124,000 entries a second while it reported an apply rate of 126,000 to 313,000: 4.58 s against 3.46 s.
-   Eight more needed the slack.
+   Eight more needed the slack. The reported rate now counts waits for the source (303c015).
 3. A projection that meets a damaged file answers `XX001`, which no page listed. The checker was wrong to
    forbid it. It now allows it only where a file was damaged.
 
