@@ -12,7 +12,7 @@ use std::sync::Arc;
 mod real;
 mod sim;
 
-pub use real::RealDisk;
+pub use real::{RealDisk, Waiting};
 pub use sim::{SimDisk, WriteFault};
 
 pub trait Disk: Debug + Send + Sync {

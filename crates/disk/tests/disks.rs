@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+#[cfg(target_os = "linux")]
+use std::{fs, thread, time::Duration, time::Instant};
 
 use daybook_disk::{Disk, RealDisk, SimDisk};
 
@@ -61,4 +63,79 @@ fn a_retried_sync_does_not_bring_back_what_a_failed_one_dropped() {
         disk.read("log").unwrap().unwrap() != [7; 2048]
     });
     assert!(lost.count() > 0);
+}
+
+/// Whether this process still holds a file of `folder` whose name began with `name`.
+#[cfg(target_os = "linux")]
+fn is_held(folder: &tempfile::TempDir, name: &str) -> bool {
+    let start = folder.path().canonicalize().unwrap().join(name).display().to_string();
+    let links = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    links
+        .flat_map(|link| fs::read_link(link.path()))
+        .any(|to| to.display().to_string().starts_with(&start))
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_removed_file_is_freed_only_when_no_handle_or_other_name_is_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::new(folder.path()).unwrap();
+    let contents: Vec<u8> = (0..5_000_000u32).map(|at| (at % 251) as u8).collect();
+    for name in ["open", "linked", "unused"] {
+        disk.create(name).unwrap().write_at(0, &contents).unwrap();
+    }
+    let await_freeing = |name| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while is_held(&folder, name) {
+            assert!(Instant::now() < deadline, "{name} was never freed");
+            thread::sleep(Duration::from_millis(5));
+        }
+    };
+    let handle = disk.open("open").unwrap();
+    fs::hard_link(folder.path().join("linked"), folder.path().join("copy")).unwrap();
+    ["open", "linked", "unused"].into_iter().for_each(|name| disk.remove(name).unwrap());
+    assert_eq!(disk.list().unwrap(), ["copy"]);
+
+    // Files are taken in order, so the other two have had their turn.
+    await_freeing("unused");
+    let mut read = vec![0; contents.len()];
+    handle.read_at(0, &mut read).unwrap();
+    assert!(read == contents && disk.read("copy").unwrap().unwrap() == contents);
+    drop(handle);
+    await_freeing("open");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn only_a_read_that_misses_the_cache_announces_a_wait() {
+    use std::os::fd::AsRawFd;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    static WAITS: AtomicU32 = AtomicU32::new(0);
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::new(folder.path()).unwrap().waiting_with(|call| {
+        WAITS.fetch_add(1, Relaxed);
+        call();
+    });
+    let file = disk.create("a").unwrap();
+    file.write_at(0, &[7; 1 << 16]).unwrap();
+    file.sync().unwrap();
+    let waits_to_read = || {
+        let (before, mut bytes) = (WAITS.load(Relaxed), [0; 1 << 16]);
+        file.read_at(0, &mut bytes).unwrap();
+        assert_eq!(bytes, [7; 1 << 16]);
+        WAITS.load(Relaxed) - before
+    };
+    // A file system in memory refuses the first attempt, and has no cache to miss.
+    let has_cache = waits_to_read() == 0;
+    assert_eq!(waits_to_read(), 0);
+    let other = fs::File::open(folder.path().join("a")).unwrap();
+    // The attempt starts the read, and a quick disk can finish it in time.
+    let missed = (0..100).any(|_| {
+        // SAFETY: the descriptor is open, and no memory is passed.
+        unsafe { libc::posix_fadvise(other.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        waits_to_read() == 1
+    });
+    assert_eq!(missed, has_cache);
+    assert_eq!(file.read_at(1, &mut [0; 1 << 16]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
 }

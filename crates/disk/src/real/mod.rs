@@ -1,21 +1,26 @@
 //! A folder of the operating system's.
 
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+mod file;
+mod linux;
+mod reclaim;
+
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use self::file::{RealFile, wait_for};
 use crate::{Disk, File};
 
-/// A large file goes to the disk in pieces of this size as it is written. Left for its sync, it
-/// would go in one burst, and a log's syncs on the same disk would wait behind all of it.
-const WRITE_BACK_BYTES: u64 = 2 << 20;
+/// Runs a call that is about to wait for the disk. It must run it exactly once.
+pub type Waiting = fn(&mut dyn FnMut());
 
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
     is_writable: bool,
+    waiting: Option<Waiting>,
 }
 
 impl RealDisk {
@@ -32,7 +37,13 @@ impl RealDisk {
     /// Opens an existing folder, which nothing done through this value can then change.
     pub fn read_only(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        Ok(Self { folder: fs::File::open(&path)?, path, is_writable: false })
+        Ok(Self { folder: fs::File::open(&path)?, path, is_writable: false, waiting: None })
+    }
+
+    /// Sends through `waiting` the opening of a file, and each read that the system's cache cannot
+    /// answer. So a thread with other duties can hand them on first.
+    pub fn waiting_with(self, waiting: Waiting) -> Self {
+        Self { waiting: Some(waiting), ..self }
     }
 
     /// Excludes other processes that ask for the same lock, until this value is dropped.
@@ -50,7 +61,8 @@ impl RealDisk {
     fn open_with(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(self.is_writable).create_new(create).mode(0o600);
-        Ok(Arc::new(RealFile(options.open(self.path.join(name))?)))
+        let file = wait_for(self.waiting, || options.open(self.path.join(name)))?;
+        Ok(Arc::new(RealFile::new(file, self.waiting)))
     }
 }
 
@@ -67,7 +79,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.to_change(name)?)
+        reclaim::remove(&self.to_change(name)?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -90,47 +102,3 @@ impl Disk for RealDisk {
         if self.is_writable { self.folder.sync_all() } else { Ok(()) }
     }
 }
-
-#[derive(Debug)]
-struct RealFile(fs::File);
-
-impl File for RealFile {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)?;
-        let [start, end] =
-            [offset, offset + bytes.len() as u64].map(|at| at - at % WRITE_BACK_BYTES);
-        if start < end {
-            start_write_back(&self.0, start, end - start);
-        }
-        Ok(())
-    }
-
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
-    }
-
-    fn resize(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
-    }
-}
-
-/// Only a hint. It waits for nothing, so any failure is left for the next sync to report.
-#[cfg(target_os = "linux")]
-fn start_write_back(file: &fs::File, offset: u64, length: u64) {
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
-    // SAFETY: the descriptor is open, and no memory is passed.
-    unsafe {
-        libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE)
-    };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn start_write_back(_: &fs::File, _: u64, _: u64) {}
