@@ -7,6 +7,7 @@ use std::sync::Arc;
 use daybook_cluster::Peer;
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::ClusterId;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::NodeError;
 
@@ -20,6 +21,7 @@ pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>
         _ => NodeError::Folder { path: path.into(), cause },
     };
     let disk = RealDisk::new(path).map_err(failed)?;
+    let disk = if node.is_log() { disk } else { disk.waiting_with(step_aside) };
     disk.lock().map_err(failed)?;
 
     let role = if node.is_log() { "log replica" } else { "projection" };
@@ -34,4 +36,13 @@ pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>
         _ => disk.replace(LABEL, format!("{wanted}\n{wanted}\n").as_bytes()).map_err(failed)?,
     }
     Ok(Arc::new(disk))
+}
+
+/// Lookups and writes read the store on the threads that serve connections. Before one waits for
+/// the disk, another thread takes over its other connections.
+fn step_aside(wait: &mut dyn FnMut()) {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(wait),
+        _ => wait(),
+    }
 }
