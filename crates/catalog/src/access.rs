@@ -6,7 +6,7 @@ use daybook_format::Space;
 use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, Verifier};
+use crate::{Catalog, ClusterKey, Relation, Source, Verifier, View};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -107,11 +107,14 @@ pub struct Access {
     pub grants: BTreeMap<RoleId, Privileges>,
     /// The last name of a dropped table or view.
     pub dropped_as: Option<String>,
+    /// Whether it is a dropped view that had more than one query.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_replaced: bool,
 }
 
 impl Access {
     pub fn owned_by(owner: RoleId) -> Self {
-        Self { owner, grants: BTreeMap::new(), dropped_as: None }
+        Self { owner, grants: BTreeMap::new(), dropped_as: None, was_replaced: false }
     }
 }
 
@@ -161,6 +164,18 @@ impl Catalog {
         }
         let message = format!("permission denied for table {name}");
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// Whether `view`, from any position, may show what its grants no longer stand for.
+    pub fn has_replaced(&self, view: &View) -> bool {
+        let is_same = |today: &View| {
+            let ids = |source: &Source| source.id;
+            today.sql == view.sql && today.sources.iter().map(ids).eq(view.sources.iter().map(ids))
+        };
+        match self.relation_by_id(view.id).and_then(Relation::as_view) {
+            Some(today) => today.was_replaced && !is_same(today),
+            None => self.access(view.id).is_some_and(|access| access.was_replaced),
+        }
     }
 
     /// Visits `role`, if it exists, and each role that it inherits, until `found` says to stop.

@@ -204,7 +204,9 @@ impl Catalog {
     pub fn remove_relation(&mut self, id: Space) {
         if let Some(old) = self.relations.remove(&id) {
             self.relation_names.remove(old.name());
-            self.access_mut(id).dropped_as = Some(old.name().to_owned());
+            let access = self.access_mut(id);
+            access.dropped_as = Some(old.name().to_owned());
+            access.was_replaced = old.as_view().is_some_and(|view| view.was_replaced);
         }
     }
 

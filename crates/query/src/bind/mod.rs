@@ -21,7 +21,7 @@ mod window;
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId, Table};
+use daybook_catalog::{Catalog, Privileges, RoleId, Table, View};
 use daybook_format::Space;
 use daybook_value::{Coercion, Result, SqlError, SqlState, Text, Type};
 use sqlparser::ast;
@@ -49,6 +49,7 @@ pub struct Binder<'a> {
     /// The tables given to [`Binder::add_table`].
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
+    expanded: Vec<Arc<View>>,
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
@@ -74,6 +75,8 @@ pub struct Bound {
     pub parameters: Vec<Type>,
     /// The tables and views read, not counting those given to [`Binder::add_table`].
     pub relations: Vec<RelationUse>,
+    /// The views among them, as they were defined at the position read.
+    pub views: Vec<Arc<View>>,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
 }
@@ -108,7 +111,19 @@ impl Bound {
         self.relations.iter().try_for_each(|used| {
             let reader = used.through.map_or(role, |view| today.owner(view));
             today.check(reader, used.id, &used.name, Privileges::SELECT)
-        })
+        })?;
+        // A grant on a view stands for today's query. An earlier one may have shown more.
+        for view in self.views.iter().filter(|view| today.has_replaced(view)) {
+            for source in &view.sources {
+                today.check(role, source.id, &source.name, Privileges::SELECT).map_err(|error| {
+                    error.with_detail(format!(
+                        "View {} has been replaced since the position read, so its grants do not cover it there.",
+                        view.name
+                    ))
+                })?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -130,6 +145,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             tables: Vec::new(),
             relations: Vec::new(),
+            expanded: Vec::new(),
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
@@ -242,7 +258,12 @@ impl<'a> Binder<'a> {
             ty.ok_or_else(|| SqlError::new(SqlState::INDETERMINATE_DATATYPE, message()))
         });
         let parameters = typed.collect::<Result<_>>()?;
-        Ok(Bound { parameters, relations: self.relations, virtual_tables: self.virtual_tables })
+        Ok(Bound {
+            parameters,
+            relations: self.relations,
+            views: self.expanded,
+            virtual_tables: self.virtual_tables,
+        })
     }
 
     fn assign(&mut self, value: Typed, ty: Type) -> Result<Expr> {

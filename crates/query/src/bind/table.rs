@@ -43,6 +43,7 @@ impl Binder<'_> {
             RelationUse { id: relation.id(), name: name.to_owned(), through: self.open_view() };
         if !self.relations.contains(&used) {
             self.relations.push(used);
+            self.expanded.extend(relation.as_view().cloned());
         }
         Some(relation)
     }
