@@ -9,6 +9,8 @@ from findings import Findings, Rule
 from record import LogRow
 
 GENESIS, ROSTER, LINK, TRANSACTION = range(4)
+#: By the entry's version.
+SALT_BYTES = {1: 0, 2: 12}
 
 
 @dataclass(slots=True)
@@ -43,8 +45,10 @@ class _Reader:
 
 def decode(data: bytes) -> Entry:
     reader = _Reader(data)
-    if reader.take(1) != b"\x01":
-        raise ValueError("the entry's version is not 1")
+    version = reader.take(1)[0]
+    if version not in SALT_BYTES:
+        raise ValueError("the entry's version is not 1 or 2")
+    reader.take(SALT_BYTES[version])
     position, _term = reader.varint(), reader.varint()
     time, kind = int.from_bytes(reader.take(8), "little", signed=True), reader.take(1)[0]
     if kind == GENESIS:

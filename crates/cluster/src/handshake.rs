@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::{Address, ClusterError, Lane, Membership, Peer, frame, tls};
 
 /// Covers every message between members. Nodes of different versions refuse each other.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Opens every connection between members. No SQL, HTTP or TLS client starts with its first byte.
 pub const MAGIC: [u8; 8] = *b"\xDBdaybook";

@@ -4,7 +4,12 @@ use crate::codec::{DecodeError, Decoder, put_bytes, put_varint};
 use crate::key::{HORIZON, horizon_from};
 use crate::{ClusterId, Incarnation, LinkName, Position, Space, Term, Timestamp};
 
-pub const ENTRY_VERSION: u8 = 1;
+/// Entries of the first release, and each genesis.
+const UNSALTED_VERSION: u8 = 1;
+const SALTED_VERSION: u8 = 2;
+
+/// Random bytes in an entry, so that its hash, which anyone may see, confirms no guess about it.
+pub type Salt = [u8; 12];
 
 /// The largest body, and so the largest transaction.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -165,8 +170,19 @@ impl<'a> Entry<'a> {
 
 impl Header {
     /// Appends the header to `out`. An encoded body after it completes the entry.
+    pub fn encode_salted(&self, salt: &Salt, out: &mut Vec<u8>) {
+        out.push(SALTED_VERSION);
+        out.extend_from_slice(salt);
+        self.encode_fields(out);
+    }
+
+    /// The same with no salt, for an entry that holds no record.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(ENTRY_VERSION);
+        out.push(UNSALTED_VERSION);
+        self.encode_fields(out);
+    }
+
+    fn encode_fields(&self, out: &mut Vec<u8>) {
         put_varint(out, self.position.get());
         put_varint(out, self.term.0);
         out.extend_from_slice(&self.time.0.to_le_bytes());
@@ -202,9 +218,10 @@ impl Header {
     /// Splits an entry into its header and its encoded body, which is not checked.
     pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let mut input = Decoder(bytes);
-        let version = input.byte()?;
-        if version != ENTRY_VERSION {
-            return Err(DecodeError::UnknownVersion(version));
+        match input.byte()? {
+            UNSALTED_VERSION => {}
+            SALTED_VERSION => _ = input.take(size_of::<Salt>())?,
+            version => return Err(DecodeError::UnknownVersion(version)),
         }
         let position = Position::new(input.varint()?);
         let term = Term(input.varint()?);

@@ -19,7 +19,7 @@ mod time;
 pub use batch::{Batch, BatchBuilder};
 pub use chain::{Hash, Tip};
 pub use codec::DecodeError;
-pub use entry::{Body, ENTRY_VERSION, Entry, Header, Kind, Label, MAX_BODY_BYTES, Op, Write};
+pub use entry::{Body, Entry, Header, Kind, Label, MAX_BODY_BYTES, Op, Salt, Write};
 pub use key::{KeyHash, KeyRange, Space};
 pub use names::{ClusterId, Incarnation, LinkName, LogId, ProjectionId, Term};
 pub use position::Position;

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use daybook_format::{ClusterId, LogId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// The most log replicas that a cluster can have.
 pub const MAX_REPLICAS: usize = 9;
@@ -17,6 +19,8 @@ pub struct Config {
     pub boot: u128,
     /// Incarnations are drawn from it, so it must be fresh and random at every start.
     pub seed: u64,
+    /// Entries' salts are drawn from it, so it must be secret, and fresh at every start.
+    pub salt_key: [u8; 32],
     pub timing: Timing,
     pub sizes: Sizes,
 }
@@ -30,6 +34,7 @@ impl Config {
             replicas,
             boot,
             seed,
+            salt_key: ChaCha8Rng::seed_from_u64(!seed).random(),
             timing: Timing::default(),
             sizes: Sizes::default(),
         }

@@ -69,6 +69,7 @@ impl LogHandle {
     ) -> Result<(Self, Driver), NodeError> {
         let replicas = membership.roster().logs().count();
         let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
+        let config = Config { salt_key: rand::random(), ..config };
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let replica = Arc::new(Mutex::new(replica.map_err(NodeError::Log)?));
         let (local, locals) = mpsc::unbounded_channel();

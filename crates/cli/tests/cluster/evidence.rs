@@ -198,3 +198,23 @@ async fn a_projection_with_a_forged_row_stops_and_stays_stopped_until_it_is_empt
     .await;
     assert_eq!(value(&cluster, "proj3", "SELECT drug FROM rx").await, "warfarin");
 }
+
+#[tokio::test]
+async fn no_two_entries_have_the_same_salt_across_restarts_and_clusters() {
+    let mut salts = Vec::new();
+    for _ in 0..2 {
+        let mut cluster = Cluster::up(1, 2).await;
+        prescribe(&cluster).await;
+        cluster.signal("log1", Signal::KILL).await;
+        cluster.start("log1");
+        cluster.await_whole().await;
+        cluster.sql("proj1", "UPDATE rx SET drug = 'aspirin'").await;
+        let sql = "SELECT encode(bytes, 'hex') FROM daybook.log WHERE position > 1";
+        for row in cluster.sql("proj1", sql).await.rows {
+            let entry = row[0].as_ref().unwrap().strip_prefix("02").expect("version 2");
+            salts.push(entry[..24].to_owned());
+        }
+    }
+    let distinct: std::collections::BTreeSet<_> = salts.iter().collect();
+    assert!(salts.len() >= 10 && distinct.len() == salts.len(), "{salts:?}");
+}

@@ -76,7 +76,7 @@ impl Leader {
             asks: VecDeque::new(),
             borrowing_ask: core.rng.random(),
             clock,
-            pen: Pen::default(),
+            pen: Pen::new(core),
             desk: Desk::new(last, &core.config.sizes),
             handover_ends: None,
             next_handover: now + core.config.timing.election,

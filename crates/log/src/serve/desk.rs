@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
-    Body, Header, Kind, LinkName, MAX_BODY_BYTES, Position, Proposal, Refusal, Timestamp,
+    Body, Header, Kind, LinkName, MAX_BODY_BYTES, Position, Proposal, Refusal, Salt, Timestamp,
 };
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 
 use super::certifier::Certifier;
 use super::ranges::RangeSet;
@@ -15,19 +17,29 @@ use crate::core::Core;
 use crate::{ClientId, Counters, Sizes};
 
 /// Gives entries their headers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Pen {
     /// For the next entries. Never below the last entry's.
     pub time: Timestamp,
     header: Vec<u8>,
+    salts: ChaCha12Rng,
 }
 
 impl Pen {
+    /// For one term, which has salts of its own.
+    pub fn new(core: &Core) -> Self {
+        let mut salts = ChaCha12Rng::from_seed(core.config.salt_key);
+        salts.set_stream(core.term().0);
+        Self { time: Timestamp::default(), header: Vec::new(), salts }
+    }
+
     pub fn append(&mut self, core: &mut Core, kind: Kind, body: &[u8]) -> Position {
         let position = core.storage.last().position.next();
         let header = Header { position, term: core.term(), time: self.time, kind };
         self.header.clear();
-        header.encode(&mut self.header);
+        let mut salt = Salt::default();
+        self.salts.fill_bytes(&mut salt);
+        header.encode_salted(&salt, &mut self.header);
         core.storage.append(&header, &self.header, body);
         position
     }
