@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::node::Role;
 use crate::{Node, control, http};
 
 /// Thousands of clients may reconnect at once.
@@ -88,7 +89,7 @@ impl Front {
     async fn route(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
         let Some(protocol) = sniff(&socket).await else { return };
         _ = socket.set_nodelay(true);
-        // Boxed, so that each of thousands of SQL connections is not as large as all of these.
+        // Boxed, so that each connection is not as large as all of these.
         match protocol {
             Protocol::Member => Box::pin(self.member(socket, from)).await,
             Protocol::Http => Box::pin(http::plain(socket, self.routes.clone())).await,
@@ -96,8 +97,8 @@ impl Front {
                 Box::pin(http::secure(socket, &self.node, self.routes.clone())).await
             }
             Protocol::Sql => {
-                if let Some(sql) = self.node.role.sql() {
-                    sql.connection(socket).await;
+                if let Role::Projection(projection) = &self.node.role {
+                    projection.serve_sql(socket);
                 }
             }
         }

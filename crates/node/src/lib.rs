@@ -5,6 +5,7 @@
 
 pub mod advice;
 pub mod bundle;
+mod client_threads;
 mod clock;
 mod console;
 mod control;

@@ -18,8 +18,7 @@ static IS_CROWDED: AtomicBool = AtomicBool::new(false);
 static NAPS: AtomicBool = AtomicBool::new(false);
 
 /// Call it on each tick, with the writes that wait and those proposed since the last.
-pub(crate) fn note_load(pending: usize, proposed: usize) {
-    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+pub(crate) fn note_load(pending: usize, proposed: usize, threads: usize) {
     IS_CROWDED.store(pending >= CROWD, Relaxed);
     NAPS.store(pending >= CROWD && proposed >= PROPOSALS_A_THREAD_A_TICK * threads, Relaxed);
 }

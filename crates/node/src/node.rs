@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::log_driver::LogHandle;
 use crate::projection_driver::ProjectionHandle;
 use crate::report::{NodeState, Process, Report, RoleReport};
-use crate::{NodeError, folder, front, marker, naps, process};
+use crate::{NodeError, client_threads, folder, front, marker, process};
 
 /// A killed predecessor may take this long to let go of the data folder.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
@@ -72,18 +72,10 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
 
 /// A log replica's sockets and core share one thread, so no message waits for another to wake.
 fn runtime(options: &Options) -> std::io::Result<Runtime> {
-    let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let threads =
-        if options.name.is_log() { 1 } else { options.threads.unwrap_or_else(cores).get() };
-    let mut builder =
-        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    builder
-        .worker_threads(threads)
-        .on_thread_park(naps::before_waiting)
-        .thread_name("sql")
-        .thread_stack_size(8 << 20)
-        .enable_all()
-        .build()
+    match options.name.is_log() {
+        true => Builder::new_current_thread().enable_all().build(),
+        false => client_threads::runtime(),
+    }
 }
 
 async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), NodeError> {
@@ -101,8 +93,10 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
             (Role::Log(log), driver)
         }
         Peer::Projection(id) => {
+            let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+            let threads = options.threads.unwrap_or_else(cores);
             let (projection, driver) =
-                ProjectionHandle::start(id, &membership, disk, &network, events)?;
+                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
             (Role::Projection(projection), driver)
         }
         Peer::Operator => unreachable!("the roster does not list the operator"),
@@ -178,13 +172,6 @@ async fn reload(membership: Arc<Membership>) {
 }
 
 impl Role {
-    pub fn sql(&self) -> Option<&daybook_wire::Server> {
-        match self {
-            Self::Log(_) => None,
-            Self::Projection(projection) => Some(&projection.server),
-        }
-    }
-
     pub async fn query(&self, query: Query) -> Option<Answer> {
         match self {
             Self::Log(log) => log.query(query).await,

@@ -24,6 +24,19 @@ pub enum Input {
     LogBusy(LogId, Duration),
 }
 
+impl Input {
+    /// The bytes of entries that it brings. `None` if it never waits for a stretch that another
+    /// thread is applying.
+    pub fn feed_bytes(&self) -> Option<usize> {
+        match self {
+            Self::FromLog(_, FromLog::Feed { stretch, .. }) => Some(stretch.entries.0.len()),
+            Self::FromLog(_, FromLog::Answer { .. }) => Some(0),
+            Self::FromLog(..) => None,
+            Self::Tick | Self::LogDisconnected(_) | Self::LogBusy(..) => Some(0),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
     ToLog(LogId, ToLog),
@@ -78,9 +91,15 @@ impl Projection {
         }))
     }
 
-    /// Handles one input, then flushes. It does no I/O. Applying a stretch of entries takes
-    /// up to a few milliseconds, during which clients and [`Projection::flush`] go on.
+    /// Handles one input, then flushes.
     pub fn step(&self, input: Input, effects: &mut Vec<Effect>) {
+        self.handle(input, effects);
+        self.flush(effects);
+    }
+
+    /// Handles one input; call [`Projection::flush`] soon. It does no I/O. Applying a stretch of
+    /// entries takes up to a few milliseconds, during which clients and flushes go on.
+    pub fn handle(&self, input: Input, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
         let now = shared.host.now();
         match input {
@@ -93,7 +112,6 @@ impl Projection {
                 shared.desk.lock().disconnected(log);
             }
         }
-        self.flush(effects);
     }
 
     /// Handles one input about other projections. It reads and writes files, so a node calls

@@ -5,6 +5,7 @@
 //! [`workers`].
 
 use std::convert::Infallible;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -22,17 +23,22 @@ use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
 use daybook_store::{Options, Store, StoreError};
 use daybook_wire::{Server, Tls};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
+use crate::client_threads::ClientThreads;
 use crate::node::{Condition, Driver};
 use crate::pacer::Pacer;
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
+mod applier;
 mod comparison;
 mod workers;
 
+use applier::Applier;
 use comparison::Comparison;
 pub(crate) use workers::StoreHealth;
 
@@ -45,6 +51,7 @@ pub(crate) struct ProjectionHandle {
     pub server: Server,
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
+    threads: ClientThreads,
 }
 
 #[derive(Default)]
@@ -65,6 +72,7 @@ impl ProjectionHandle {
         id: ProjectionId,
         membership: &Arc<Membership>,
         disk: Arc<dyn Disk>,
+        threads: NonZeroUsize,
         network: &Network,
         events: mpsc::Receiver<Event>,
     ) -> Result<(Self, Driver), NodeError> {
@@ -99,13 +107,21 @@ impl ProjectionHandle {
         let driver = ProjectionDriver {
             projection: projection.clone(),
             network: network.clone(),
+            applier: Applier::start(&projection, network, waker.clone()),
             peers,
             comparison: comparison.clone(),
+            threads,
         };
+        let threads = ClientThreads::start(threads)?;
         Ok((
-            Self { projection, engine, server, health, comparison },
+            Self { projection, engine, server, health, comparison, threads },
             tokio::spawn(driver.run(events, waker)),
         ))
+    }
+
+    pub fn serve_sql(&self, socket: TcpStream) {
+        let server = self.server.clone();
+        self.threads.serve(socket, async move |socket| server.connection(socket).await);
     }
 
     pub fn condition(&self, address: &Address) -> Condition {
@@ -207,8 +223,10 @@ async fn follow_certificate(membership: Arc<Membership>, server: Server) {
 struct ProjectionDriver {
     projection: Projection,
     network: Network,
+    applier: Applier,
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
+    threads: NonZeroUsize,
 }
 
 impl ProjectionDriver {
@@ -227,7 +245,9 @@ impl ProjectionDriver {
             tokio::select! {
                 Some(event) = events.recv() => {
                     self.network.announce_work(event.bytes()).await;
-                    self.hear(event, &mut effects);
+                    if let Some(input) = self.hear(event) {
+                        self.step(input, &mut effects).await;
+                    }
                 }
                 () = waker.0.notified(), if !woken => {
                     woken = true;
@@ -240,7 +260,7 @@ impl ProjectionDriver {
                     self.projection.flush(&mut effects);
                 }
                 _ = ticks.tick() => {
-                    self.projection.step(Input::Tick, &mut effects);
+                    self.step(Input::Tick, &mut effects).await;
                     self.review(&mut told, std::mem::take(&mut proposed));
                 }
             }
@@ -251,35 +271,34 @@ impl ProjectionDriver {
         }
     }
 
-    fn hear(&self, event: Event, effects: &mut Vec<Effect>) {
-        let (from, heard) = match event {
+    async fn step(&self, input: Input, effects: &mut Vec<Effect>) {
+        if let Some(input) = self.applier.offer(input).await {
+            self.projection.step(input, effects);
+        }
+    }
+
+    /// Passes on a message from another projection, and returns what is for the core.
+    fn hear(&self, event: Event) -> Option<Input> {
+        match event {
             Event::Message { from: sender @ Peer::Log(from), message } => {
-                let step = |message| self.projection.step(Input::FromLog(from, message), effects);
-                (sender, frame::decode(&message).map(step))
+                Some(Input::FromLog(from, decode(sender, &message)?))
             }
             Event::Message { from: sender @ Peer::Projection(from), message } => {
-                let pass = |message| match message {
+                match decode(sender, &message)? {
                     PeerMessage::Compare(message) => self.comparison.hear(from, &message),
                     message => _ = self.peers.try_send(PeerInput::FromPeer(from, message)),
-                };
-                (sender, frame::decode(&message).map(pass))
+                }
+                None
             }
-            Event::Busy(Peer::Log(log), limit) => {
-                return self.projection.step(Input::LogBusy(log, limit), effects);
-            }
-            Event::Disconnected(Peer::Log(log)) => {
-                return self.projection.step(Input::LogDisconnected(log), effects);
-            }
-            _ => return,
-        };
-        if let Err(error) = heard {
-            tracing::warn!(%from, %error, "dropped a bad message");
+            Event::Busy(Peer::Log(log), limit) => Some(Input::LogBusy(log, limit)),
+            Event::Disconnected(Peer::Log(log)) => Some(Input::LogDisconnected(log)),
+            _ => None,
         }
     }
 
     fn review(&self, told: &mut State, proposed: usize) {
         let status = self.projection.status();
-        crate::naps::note_load(status.pending_writes, proposed);
+        crate::naps::note_load(status.pending_writes, proposed, self.threads.get());
         if status.state != *told {
             let position = status.replayed.get();
             match &status.state {
@@ -290,6 +309,11 @@ impl ProjectionDriver {
             *told = status.state;
         }
     }
+}
+
+fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
+    let warn = |error: &_| tracing::warn!(%from, %error, "dropped a bad message");
+    frame::decode(message).inspect_err(warn).ok()
 }
 
 fn proposals(effect: &Effect) -> usize {
