@@ -1,5 +1,6 @@
 //! What all the sessions of one projection share.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -42,6 +43,8 @@ pub struct Options {
     pub name: String,
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
+    /// Where the read log keeps what has not committed, in case the process is killed.
+    pub folder: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -56,6 +59,7 @@ impl Default for Options {
             receipt_key: None,
             name: String::new(),
             read_log_bytes: 64 << 20,
+            folder: None,
         }
     }
 }
@@ -100,7 +104,7 @@ impl Engine {
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
             transaction_memory: Budget::new(options.transaction_memory_bytes),
             witness: Witness::default(),
-            read_log: ReadLog::new(options.read_log_bytes),
+            read_log: ReadLog::new(&options),
             projection,
             options,
             key,

@@ -44,7 +44,7 @@ impl Engine {
                 }
             }
         };
-        let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.options.name);
+        let read_log = self.0.read_log.deliver(&self.0.projection);
         tokio::join!(read_log, retention, sweeps);
     }
 

@@ -82,3 +82,28 @@ async fn each_read_is_recorded_once_while_leaders_die() {
     tokio::join!(reading, killing);
     assert_eq!(recorded(&cluster).await, answered.get());
 }
+
+#[tokio::test]
+async fn a_killed_projection_commits_its_records_when_it_starts_again() {
+    let mut cluster = Cluster::up(1, 2).await;
+    cluster.sql("proj1", SCHEMA).await;
+    let mut answered = 0;
+    for (reads, is_log_away) in [(50, false), (30_000, true), (1, false)] {
+        let (log, pid) = (cluster.pid("log1").await, cluster.pid("proj1").await);
+        let client = cluster.connect("proj1").await;
+        look(&client, "SELECT k FROM t", 1).await;
+        let position = daybook_client::position(&client).await.unwrap().unwrap();
+        if is_log_away {
+            kill_process(log, Signal::STOP).unwrap();
+        }
+        let script =
+            format!("SELECT k FROM t AS OF POSITION {position} WHERE k = 1;").repeat(reads);
+        answered += 1 + daybook_client::run(&client, &script).await.unwrap().len();
+        kill_process(pid, Signal::KILL).unwrap();
+        kill_process(log, Signal::CONT).unwrap();
+        cluster.start("proj1");
+        let all = async || Some(recorded(&cluster).await).filter(|&count| count >= answered);
+        assert_eq!(until("the records to commit", all).await, answered);
+        cluster.await_whole().await;
+    }
+}

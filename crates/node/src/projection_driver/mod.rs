@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -71,7 +72,7 @@ impl ProjectionHandle {
     pub fn start(
         id: ProjectionId,
         membership: &Arc<Membership>,
-        disk: Arc<dyn Disk>,
+        (disk, folder): (Arc<dyn Disk>, &Path),
         threads: NonZeroUsize,
         network: &Network,
         events: mpsc::Receiver<Event>,
@@ -96,6 +97,7 @@ impl ProjectionHandle {
         let options = daybook_session::Options {
             receipt_key,
             name: membership.me().to_string(),
+            folder: Some(folder.into()),
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
@@ -160,7 +162,7 @@ impl ProjectionHandle {
         }
         if timeout(DRAIN_LIMIT, self.engine.flush_read_log()).await.is_err() {
             let bytes = self.engine.stats().read_log_bytes;
-            tracing::error!(bytes, "the log is away, so the last records of reads are lost");
+            tracing::warn!(bytes, "the log is away, so records of reads wait in the data folder");
         }
     }
 }

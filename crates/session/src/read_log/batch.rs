@@ -11,6 +11,7 @@ use daybook_format::{DecodeError, KeyRange, Position, Space, Timestamp};
 use foldhash::HashMap;
 
 const VERSION: u8 = 1;
+pub const KEY_BYTES: usize = Space::PREFIX_BYTES + 3 * 8;
 /// Invariant: a record's time is not before its batch's, and less than this after it.
 const SPAN_MICROS: i64 = 10_000_000;
 
@@ -89,7 +90,9 @@ impl Packer {
         (0..SPAN_MICROS).contains(&(time.0 - self.first.0))
     }
 
-    pub fn push(&mut self, time: Timestamp, record: &Record<'_>) {
+    /// Returns the bytes that it added.
+    pub fn push(&mut self, time: Timestamp, record: &Record<'_>) -> &[u8] {
+        let start = self.records.len();
         assert!(self.covers(time), "{time:?} is outside the batch of {:?}", self.first);
         let position = record.position.map(Position::get);
         if let Some(position) = position {
@@ -103,6 +106,7 @@ impl Packer {
             self.put_text(text);
         }
         put_bytes(&mut self.records, record.parameters);
+        &self.records[start..]
     }
 
     fn put_text(&mut self, text: &str) {
@@ -115,16 +119,27 @@ impl Packer {
         put_bytes(&mut self.records, text.as_bytes());
     }
 
-    /// The key and the value. `process` and `sequence` together name no other batch.
-    pub fn finish(&self, projection: &str, process: u64, sequence: u64) -> (Vec<u8>, Vec<u8>) {
-        let mut key = key_at(self.first.0);
-        key.extend([process, sequence].map(u64::to_be_bytes).as_flattened());
-        let mut value = vec![VERSION];
-        put_varint(&mut value, self.positions.0);
-        put_varint(&mut value, self.positions.1);
-        put_bytes(&mut value, projection.as_bytes());
-        value.extend_from_slice(&self.records);
-        (key, value)
+    /// The key, of [`KEY_BYTES`], and then the value. `process` and `sequence` together name no
+    /// other batch.
+    pub fn finish(&self, projection: &str, process: u64, sequence: u64) -> Vec<u8> {
+        let mut stored = self.start(projection, [process, sequence], self.positions);
+        stored.extend_from_slice(&self.records);
+        stored
+    }
+
+    /// What makes the same batch of any records that follow it, claiming every position.
+    pub fn opening(&self, projection: &str, process: u64, sequence: u64) -> Vec<u8> {
+        self.start(projection, [process, sequence], (0, u64::MAX))
+    }
+
+    fn start(&self, projection: &str, name: [u64; 2], positions: (u64, u64)) -> Vec<u8> {
+        let mut out = key_at(self.first.0);
+        out.extend(name.map(u64::to_be_bytes).as_flattened());
+        out.push(VERSION);
+        put_varint(&mut out, positions.0);
+        put_varint(&mut out, positions.1);
+        put_bytes(&mut out, projection.as_bytes());
+        out
     }
 }
 
@@ -210,7 +225,8 @@ mod tests {
         let later = Record { position: Some(Position::new(9)), ..LOOKUP };
         packer.push(Timestamp(256), &LOOKUP);
         packer.push(Timestamp(259), &later);
-        let (key, value) = packer.finish("p", 1, 2);
+        let stored = packer.finish("p", 1, 2);
+        let (key, value) = stored.split_at(KEY_BYTES);
         assert_eq!(key, b"\0\0\0\x04\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x02");
         let expected: [&[u8]; 3] = [
             b"\x01\0\x09\x01p",
@@ -219,7 +235,7 @@ mod tests {
         ];
         assert_eq!(value, expected.concat());
 
-        let mut batch = Unpacker::new(&key, &value).unwrap();
+        let mut batch = Unpacker::new(key, value).unwrap();
         assert_eq!(batch.next(), Ok(Some((Timestamp(256), LOOKUP))));
         assert_eq!(batch.next(), Ok(Some((Timestamp(259), later))));
         assert_eq!(batch.next(), Ok(None));
@@ -229,8 +245,8 @@ mod tests {
     #[test]
     fn a_search_by_time_finds_the_batch_of_its_first_and_last_possible_record() {
         let packer = Packer::new(Timestamp(SPAN_MICROS * 3));
-        let (key, _) = packer.finish("", u64::MAX, u64::MAX);
-        let finds = |micros: i64| keys_during(&(micros..=micros)).contains(&key);
+        let key = &packer.finish("", u64::MAX, u64::MAX)[..KEY_BYTES];
+        let finds = |micros: i64| keys_during(&(micros..=micros)).contains(key);
         assert!(finds(SPAN_MICROS * 3) && finds(SPAN_MICROS * 4 - 1));
         assert!(!finds(SPAN_MICROS * 3 - 1) && !finds(SPAN_MICROS * 5));
         assert!(!packer.covers(Timestamp(SPAN_MICROS * 4)));

@@ -2,15 +2,17 @@
 //!
 //! Sessions add records to a queue of batches in memory, and one task commits the batches in
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
+//! Each batch has a copy in the spool, which the next process commits if this one is killed.
 
 mod batch;
+mod spool;
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_format::{Label, Position};
+use daybook_format::{Label, Position, Timestamp};
 use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
 use daybook_value::Result;
@@ -19,9 +21,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use self::batch::Packer;
+use self::batch::{KEY_BYTES, Packer};
 pub use self::batch::{Kind, Record, Unpacker, keys_during, put_parameter};
-use crate::engine::wall_clock;
+use self::spool::{Sheet, Spool};
+use crate::engine::{Options, wall_clock};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
@@ -43,6 +46,10 @@ pub enum Room {
 }
 
 pub struct ReadLog {
+    /// The projection's.
+    name: String,
+    /// With a batch's ticket, names it for good.
+    process: u64,
     queue: Mutex<Queue>,
     /// Of the batches in `queue` and the one being committed.
     waiting_bytes: AtomicUsize,
@@ -56,16 +63,44 @@ pub struct ReadLog {
 #[derive(Default)]
 struct Queue {
     /// Oldest first. Records are added to the last.
-    batches: VecDeque<Packer>,
+    batches: VecDeque<Batch>,
     newest: Ticket,
+    spool: Spool,
+    /// What earlier processes may not have committed.
+    inherited: Vec<Sheet>,
+}
+
+struct Batch {
+    packer: Packer,
+    /// Invariant: it holds the packer's opening, and then all its records.
+    copy: Option<Sheet>,
+}
+
+impl Batch {
+    fn push(&mut self, time: Timestamp, record: &Record<'_>) -> usize {
+        let added = self.packer.push(time, record);
+        copy_to(&mut self.copy, added);
+        added.len()
+    }
+}
+
+/// A copy that cannot grow stays on the disk as it is.
+fn copy_to(copy: &mut Option<Sheet>, bytes: &[u8]) {
+    if let Some(Err(error)) = copy.as_mut().map(|sheet| sheet.append(bytes)) {
+        tracing::warn!(%error, "a long record of a read is kept only in memory until it commits");
+        *copy = None;
+    }
 }
 
 impl ReadLog {
-    pub fn new(limit_bytes: usize) -> Self {
+    pub fn new(options: &Options) -> Self {
+        let (spool, inherited) = options.folder.as_deref().map(Spool::open).unwrap_or_default();
         Self {
-            queue: Mutex::default(),
-            waiting_bytes: AtomicUsize::new(0),
-            limit_bytes,
+            name: options.name.clone(),
+            process: rand::random(),
+            waiting_bytes: AtomicUsize::new(inherited.iter().map(|s| s.contents().len()).sum()),
+            queue: Mutex::new(Queue { spool, inherited, ..Queue::default() }),
+            limit_bytes: options.read_log_bytes,
             committed: watch::Sender::default(),
             has_records: Notify::new(),
             is_urgent: Notify::new(),
@@ -83,16 +118,16 @@ impl ReadLog {
     pub fn add(&self, record: &Record<'_>) -> Ticket {
         let mut queue = self.queue.lock();
         let now = wall_clock();
-        if !queue.batches.back().is_some_and(|last| last.covers(now) && last.bytes() < BATCH_BYTES)
-        {
-            queue.batches.push_back(Packer::new(now));
+        let has_room = |last: &Batch| last.packer.covers(now) && last.packer.bytes() < BATCH_BYTES;
+        if !queue.batches.back().is_some_and(has_room) {
             queue.newest.0 += 1;
+            let (packer, mut copy) = (Packer::new(now), queue.spool.take());
+            copy_to(&mut copy, &packer.opening(&self.name, self.process, queue.newest.0));
+            queue.batches.push_back(Batch { packer, copy });
             if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
         }
         let batch = queue.batches.back_mut().expect("there is a batch to add to");
-        let before = batch.bytes();
-        batch.push(now, record);
-        self.waiting_bytes.fetch_add(batch.bytes() - before, Relaxed);
+        self.waiting_bytes.fetch_add(batch.push(now, record), Relaxed);
         queue.newest
     }
 
@@ -119,23 +154,27 @@ impl ReadLog {
     }
 
     /// Commits batches for ever. Run it once.
-    pub async fn deliver(&self, projection: &Projection, name: &str) {
-        let process = rand::random();
+    pub async fn deliver(&self, projection: &Projection) {
+        let inherited = std::mem::take(&mut self.queue.lock().inherited);
+        for sheet in inherited {
+            commit(projection, sheet.contents()).await;
+            self.waiting_bytes.fetch_sub(sheet.contents().len(), Relaxed);
+            self.committed.send_modify(|_| {});
+            sheet.remove();
+        }
         for sequence in 1.. {
-            let batch = self.next_batch().await;
-            let (key, value) = batch.finish(name, process, sequence);
-            while !commit(projection, &key, &value).await.unwrap_or_else(|error| {
-                tracing::debug!(%error, "a batch of the read log must be sent again");
-                false
-            }) {
-                sleep(RETRY_PAUSE).await;
-            }
-            self.waiting_bytes.fetch_sub(batch.bytes(), Relaxed);
+            let Batch { packer, copy } = self.next_batch().await;
+            commit(projection, &packer.finish(&self.name, self.process, sequence)).await;
+            let surplus = copy.and_then(|sheet| self.queue.lock().spool.give_back(sheet));
+            self.waiting_bytes.fetch_sub(packer.bytes(), Relaxed);
             self.committed.send_replace(Ticket(sequence));
+            if let Some(sheet) = surplus {
+                tokio::task::spawn_blocking(move || sheet.remove());
+            }
         }
     }
 
-    async fn next_batch(&self) -> Packer {
+    async fn next_batch(&self) -> Batch {
         while self.queue.lock().batches.is_empty() {
             self.has_records.notified().await;
         }
@@ -146,9 +185,20 @@ impl ReadLog {
     }
 }
 
+/// Returns once a batch, given as its key and then its value, is in the log.
+async fn commit(projection: &Projection, batch: &[u8]) {
+    let (key, value) = batch.split_at(KEY_BYTES);
+    while !try_commit(projection, key, value).await.unwrap_or_else(|error| {
+        tracing::debug!(%error, "a batch of the read log must be sent again");
+        false
+    }) {
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
 /// Whether the batch is now in the log. It reads no key but its own, so it conflicts with no
 /// other batch, and one whose fate was unknown is not written twice.
-async fn commit(projection: &Projection, key: &[u8], value: &[u8]) -> Result<bool> {
+async fn try_commit(projection: &Projection, key: &[u8], value: &[u8]) -> Result<bool> {
     let mut attempts = projection.attempts(ATTEMPT_LIMIT);
     let mut txn = attempts.begin(Position::ORIGIN).await.map_err(read_error)?;
     if txn.get(key)?.is_some() {
