@@ -4,6 +4,7 @@
 //! verifying values of `sslmode`.
 
 use std::error::Error;
+use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ pub use tokio_postgres::{self as postgres, Client};
 use tokio_postgres::{Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-mod tls;
+pub mod tls;
 
 /// For each host, unless the URL has a `connect_timeout`.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -104,7 +105,7 @@ impl FromStr for Target {
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_LIMIT);
         }
-        let tls = tls::config(roots.as_deref(), mode == "verify-full")?;
+        let tls = tls::config(roots.as_deref().map(Path::new), mode == "verify-full")?;
         Ok(Self { url: url.into(), config, tls: MakeRustlsConnect::new(tls) })
     }
 }

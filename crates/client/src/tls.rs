@@ -1,5 +1,6 @@
 //! libpq's three degrees of trust in a server's certificate.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -13,7 +14,7 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, Signatur
 use crate::ClientError;
 
 /// As in libpq, the issuer is checked if there are `roots`, and the host's name only on request.
-pub fn config(roots: Option<&str>, check_name: bool) -> Result<ClientConfig, ClientError> {
+pub fn config(roots: Option<&Path>, check_name: bool) -> Result<ClientConfig, ClientError> {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
     let provider = rustls::crypto::ring::default_provider();
     let algorithms = provider.signature_verification_algorithms;
@@ -24,7 +25,7 @@ pub fn config(roots: Option<&str>, check_name: bool) -> Result<ClientConfig, Cli
     Ok(builder.dangerous().with_custom_certificate_verifier(Arc::new(trust)).with_no_client_auth())
 }
 
-fn read_roots(path: &str) -> Result<RootCertStore, ClientError> {
+fn read_roots(path: &Path) -> Result<RootCertStore, ClientError> {
     let read = || -> Result<_, Box<dyn std::error::Error>> {
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_file_iter(path)? {
@@ -32,7 +33,10 @@ fn read_roots(path: &str) -> Result<RootCertStore, ClientError> {
         }
         Ok(roots)
     };
-    read().map_err(|why| ClientError::Roots { path: path.into(), reason: why.to_string() })
+    read().map_err(|why| ClientError::Roots {
+        path: path.display().to_string(),
+        reason: why.to_string(),
+    })
 }
 
 #[derive(Debug)]
