@@ -25,6 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = home.config()?;
     let authority = Authority::open(&home, config.cluster)?;
     authority.renew_operator()?;
+    authority.save_browser_certificate(&config.roster)?;
     let operator = Membership::load(&home, Peer::Operator)?;
     let members = &config.roster.node;
     let renewed =

@@ -1,9 +1,13 @@
 //! The operator's side of the keys: founding a cluster, enrolling nodes, renewing certificates.
 
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
 use daybook_format::ClusterId;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PublicKeyData,
+    SerialNumber, SubjectPublicKeyInfo,
 };
 use time::{Duration, OffsetDateTime};
 
@@ -86,7 +90,20 @@ impl Authority {
     /// Signs a changed roster as the next generation.
     pub fn seal(&self, roster: &mut Roster) -> Result<(), ClusterError> {
         roster.seal(self.cluster, &self.home.secret(Peer::Operator, KeyFile::Signing)?);
-        Ok(())
+        self.save_browser_certificate(roster)
+    }
+
+    /// Writes the authority's certificate again, good only for this roster's projections. A
+    /// browser trusts an imported certificate for every site that it does not rule out. `ca.crt`
+    /// cannot be so limited, because it must cover members that are yet to be added.
+    pub fn save_browser_certificate(&self, roster: &Roster) -> Result<(), ClusterError> {
+        let projections = roster.node.iter().filter(|member| !member.name.is_log());
+        let names = projections.flat_map(|node| self.names(node.name, Some(&node.address)));
+        let mut params = authority_params(self.cluster);
+        params.name_constraints = Some(only(&names.collect()));
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let certificate = params.self_signed(self.issuer.key())?;
+        Home::write(&self.home.browser_certificate_path(), certificate.pem().as_bytes())
     }
 
     /// Writes and returns a new certificate for a node's key, which need not be on this machine.
@@ -114,6 +131,16 @@ impl Authority {
         Ok((key.subject_public_key_info(), signing))
     }
 
+    fn names(&self, name: Peer, address: Option<&Address>) -> Vec<String> {
+        let mut names = vec![tls::certified_name(self.cluster, name)];
+        if let Some(address) = address {
+            let aliases = if address.is_loopback() { &["localhost", "127.0.0.1"][..] } else { &[] };
+            let aliases = aliases.iter().copied().filter(|&alias| alias != address.host());
+            names.extend(aliases.chain([address.host()]).map(String::from));
+        }
+        names
+    }
+
     fn certify(
         &self,
         name: Peer,
@@ -121,13 +148,7 @@ impl Authority {
         key: &impl PublicKeyData,
         days: u16,
     ) -> Result<String, ClusterError> {
-        let mut names = vec![tls::certified_name(self.cluster, name)];
-        if let Some(address) = address {
-            let aliases = if address.is_loopback() { &["localhost", "127.0.0.1"][..] } else { &[] };
-            let aliases = aliases.iter().copied().filter(|&alias| alias != address.host());
-            names.extend(aliases.chain([address.host()]).map(String::from));
-        }
-        let mut params = params(name.to_string(), names, days.into())?;
+        let mut params = params(name.to_string(), self.names(name, address), days.into())?;
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -137,6 +158,30 @@ impl Authority {
         self.home.save_key(name, KeyFile::Certificate, &pem)?;
         Ok(pem)
     }
+}
+
+/// Constraints that allow these host names and IP addresses, and as little else as X.509 can.
+fn only(names: &BTreeSet<String>) -> NameConstraints {
+    let subnet = |ip, bits| GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, bits));
+    let (mut permitted_subtrees, mut excluded_subtrees) = (Vec::new(), Vec::new());
+    for name in names {
+        if let Ok(ip) = name.parse::<IpAddr>() {
+            permitted_subtrees.push(subnet(ip, if ip.is_ipv4() { 32 } else { 128 }));
+            continue;
+        }
+        permitted_subtrees.push(GeneralSubtree::DnsName(name.clone()));
+        // A name permits all below it, and a host may be called `app`, like a top-level domain.
+        let below = format!(".{name}");
+        if !names.iter().any(|other| other.ends_with(&below)) {
+            excluded_subtrees.push(GeneralSubtree::DnsName(below));
+        }
+    }
+    // A kind of name that is not mentioned is not constrained.
+    if !names.iter().any(|name| name.parse::<IpAddr>().is_ok()) {
+        let everywhere = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+        excluded_subtrees.extend(everywhere.map(|ip| subnet(ip, 0)));
+    }
+    NameConstraints { permitted_subtrees, excluded_subtrees }
 }
 
 fn authority_params(cluster: ClusterId) -> CertificateParams {
@@ -158,4 +203,49 @@ fn params(
     params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
     params.not_after = OffsetDateTime::now_utc() + Duration::days(days);
     Ok(params)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::RootCertStore;
+    use rustls::client::verify_server_cert_signed_by_trust_anchor;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::server::ParsedCertificate;
+
+    use super::*;
+
+    /// Whether a browser accepts what the authority signs for `address`.
+    fn accepts(authority: &Authority, member: &Member, address: &str) -> bool {
+        let member = Member { address: address.parse().unwrap(), ..member.clone() };
+        let leaf = CertificateDer::from_pem_slice(authority.renew(&member, 1).unwrap().as_bytes());
+        let root = CertificateDer::from_pem_file(authority.home.browser_certificate_path());
+        let (leaf, mut roots) = (leaf.unwrap(), RootCertStore::empty());
+        roots.add(root.unwrap()).unwrap();
+        #[allow(deprecated, reason = "the provider that the product uses")]
+        let all = rustls::crypto::ring::default_provider().signature_verification_algorithms.all;
+        let leaf = ParsedCertificate::try_from(&leaf).unwrap();
+        verify_server_cert_signed_by_trust_anchor(&leaf, &roots, &[], UnixTime::now(), all).is_ok()
+    }
+
+    #[test]
+    fn a_browser_trusts_the_authority_for_the_projections_alone() {
+        for own in [["app:1", "db.example.org:1"], ["127.0.0.1:1", "[fd00::5]:1"]] {
+            let folder = tempfile::tempdir().unwrap();
+            let home = Home::in_folder(folder.path()).unwrap();
+            let projections = own.map(|address| address.parse().unwrap()).to_vec();
+            let layout = Layout { logs: vec!["log:1".parse().unwrap()], projections };
+            let Config { cluster, mut roster, .. } =
+                Authority::found(&home, &layout, None).unwrap();
+            let authority = Authority::open(&home, cluster).unwrap();
+            let member = roster.node.last().unwrap().clone();
+            assert!(own.iter().all(|address| accepts(&authority, &member, address)));
+            for other in ["bank.app:1", "example.org:1", "10.0.0.1:1", "[fd00::6]:1", "new:1"] {
+                assert!(!accepts(&authority, &member, other), "{other}");
+            }
+            roster.admit(authority.enrol(member.name, "new:1".parse().unwrap()).unwrap());
+            authority.seal(&mut roster).unwrap();
+            assert!(accepts(&authority, &member, "new:1"));
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! cluster.toml       the members and settings
 //! admin.url          how the administrator connects
 //! keys/ca.crt        the certificate that nodes and SQL clients trust
+//! keys/console.crt   the same for a browser, limited to the projections' addresses
 //! keys/operator/     the authority's key, and the originals of the shared keys
 //! keys/NAME/         one node's secrets
 //! NAME/              one node's data
@@ -86,6 +87,10 @@ impl Home {
 
     pub fn ca_path(&self) -> PathBuf {
         self.folder().join("keys/ca.crt")
+    }
+
+    pub fn browser_certificate_path(&self) -> PathBuf {
+        self.folder().join("keys/console.crt")
     }
 
     pub fn keys_folder(&self, owner: Peer) -> PathBuf {

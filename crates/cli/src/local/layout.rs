@@ -81,6 +81,7 @@ impl LocalArgs {
             move_ports(home, &authority, &mut config, base)?;
         }
         renew_if_due(home, &authority, &config)?;
+        authority.save_browser_certificate(&config.roster)?;
         // The folder may have moved, and the URL names a file in it.
         home.save_admin_url(&config)?;
         Ok(config)
