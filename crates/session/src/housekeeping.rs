@@ -89,6 +89,7 @@ fn delete_some(
             return Ok((deleted, record.key.to_vec()));
         }
         if record.position <= last_expired
+            && !request::is_permanent(record.key)
             && let Some(old) = txn.get(record.key)?
         {
             txn.delete(record.key.to_vec(), old.value).map_err(daybook_write::write_error)?;

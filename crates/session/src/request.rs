@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_catalog::{RoleId, spaces};
-use daybook_format::{DecodeError, Position, Timestamp};
+use daybook_format::{DecodeError, Position, Space, Timestamp};
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, Type, Value, binary};
 use daybook_write::Stamp;
@@ -25,6 +25,12 @@ const RECORD_VERSION: u8 = 1;
 
 pub fn key(role: RoleId, id: &str) -> Vec<u8> {
     [&spaces::REQUESTS.prefix(), &role.0.to_be_bytes(), id.as_bytes()].concat()
+}
+
+/// Whether a key's id is one of `daybook import`'s. Those are all that tells it, however much
+/// later, that a file has been loaded.
+pub fn is_permanent(key: &[u8]) -> bool {
+    key[Space::PREFIX_BYTES + size_of::<u32>()..].starts_with(b"import/1/")
 }
 
 /// Stands for a statement and its arguments. It is keyed, since a statement may hold a password
@@ -143,7 +149,8 @@ impl Record {
     ) -> Result<Option<(Self, Position)>> {
         let Some(found) = reader.get(key)? else { return Ok(None) };
         let now = reader.stamp(reader.position())?.time;
-        if reader.stamp(found.position)?.time < expired_before(now, lifetime) {
+        if reader.stamp(found.position)?.time < expired_before(now, lifetime) && !is_permanent(key)
+        {
             return Ok(None);
         }
         Ok(Some((Self::decode(&found.value)?, found.position)))

@@ -196,7 +196,8 @@ impl Loader<'_> {
     }
 }
 
-/// The 1 is the version of this naming, and of how parts are cut.
+/// The 1 is the version of this naming, and of how parts are cut. The server never forgets an id
+/// that starts so.
 fn request_id(series: &str, part: usize) -> String {
     format!("import/1/{series}/{part}")
 }

@@ -51,6 +51,20 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
 }
 
 #[tokio::test]
+async fn the_id_of_an_import_never_expires() {
+    let cluster =
+        Cluster::with(Options { request_id_lifetime: Duration::ZERO, ..Options::default() });
+    let session = &mut cluster.session(0, "admin").await;
+    say(session, "CREATE TABLE t (k INT)").await;
+    for _ in 0..2 {
+        say(session, "SET daybook.request_id = 'import/1/x/0'; INSERT INTO t VALUES (1)").await;
+        say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+        assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(0));
+    }
+    assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 1"]);
+}
+
+#[tokio::test]
 async fn a_live_request_id_is_not_deleted() {
     let cluster = Cluster::start();
     say(
