@@ -220,6 +220,21 @@ impl Caller {
 }
 
 impl Job {
+    /// Records a write whose count of rows is leaving with no version in the log to show for it.
+    pub fn witness_count(&self, at: Option<Position>) {
+        let (caller, Action::Planned(source)) = (&*self.caller, self.call.action()) else { return };
+        let mode = self.shared().local_catalog().map(|today| caller.read_log_mode(&today));
+        if source.copies_rows || !source.is_shared || mode == Ok(ReadLogMode::Off) {
+            return;
+        }
+        let parameters = &self.call.asking(source).parameters(&self.context());
+        let read = caller.record(Kind::Read);
+        let record = Record { statement: &source.sql, parameters, position: at, ..read };
+        // One that is too long to record whole keeps its statement.
+        let fits = source.sql.len() + parameters.len() <= MAX_READ_BYTES;
+        caller.read_log().add(&if fits { record } else { Record { parameters: &[], ..record } });
+    }
+
     /// Records a read. Unless `may_block`, the caller has just seen that no wait is needed.
     pub fn witness_read(
         &self,

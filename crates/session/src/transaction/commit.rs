@@ -131,7 +131,7 @@ impl Work {
             })?;
             Box::pin(self.follow_up(position, settings)).await?;
         }
-        self.hand_over(released);
+        self.hand_over(released, true);
         Ok(())
     }
 
@@ -250,7 +250,7 @@ impl Work {
             error = self.confirm().await.err().unwrap_or(error);
         }
         if !is_transient(&error) && self.is_fresh {
-            self.hand_over(released);
+            self.hand_over(released, false);
         }
         let was_in_block = self.steps.get(self.seen).map(|step| step.order.is_in_block);
         let call = self.steps.get(self.seen).map(|step| step.order.job.call.clone());

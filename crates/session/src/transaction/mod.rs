@@ -240,14 +240,18 @@ impl Work {
             self.steps[self.seen + early].result = Err(run::stamp_too_early());
             return Err(run::stamp_too_early());
         }
-        self.hand_over(released);
+        self.hand_over(released, false);
         Ok(())
     }
 
     /// Gives the results that have not been seen, up to the first error. They must be final.
-    fn hand_over(&mut self, released: &mut Vec<Outcome>) {
+    fn hand_over(&mut self, released: &mut Vec<Outcome>, has_committed: bool) {
+        let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         for step in &self.steps[self.seen..] {
             let Ok(effect) = &step.result else { break };
+            if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
+                step.order.job.witness_count(self.run.as_ref().map(Run::position));
+            }
             released.extend(effect.streamed.is_none().then(|| effect.outcome.clone()));
             self.seen += 1;
         }

@@ -47,6 +47,14 @@ impl Effect {
         Self { streamed: Some(digest), ..Self::default() }
     }
 
+    /// The count of an UPDATE or DELETE that shows nothing else of its rows.
+    pub fn rows_matched(&self) -> Option<u64> {
+        let tag =
+            self.outcome.tag.as_ref().filter(|t| matches!(&*t.command, "UPDATE" | "DELETE"))?;
+        let columns = self.outcome.table.as_ref().map_or(0, |table| table.layout.columns.len());
+        tag.count.filter(|_| columns == self.stamps.len())
+    }
+
     pub fn is_identical(&self, other: &Self) -> bool {
         self.streamed == other.streamed && self.outcome.is_identical(&other.outcome)
     }

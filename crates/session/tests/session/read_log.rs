@@ -74,7 +74,6 @@ async fn a_write_that_shows_or_copies_rows_is_a_read_even_if_rolled_back() {
     cluster.deliver();
     for script in [
         "UPDATE rx SET drug = 'x' WHERE id = 'a' RETURNING _position",
-        "DELETE FROM rx WHERE id = 'none'",
         "BEGIN; DELETE FROM rx RETURNING drug; ROLLBACK",
         "INSERT INTO rx SELECT id || id, drug FROM rx",
     ] {
@@ -85,6 +84,30 @@ async fn a_write_that_shows_or_copies_rows_is_a_read_even_if_rolled_back() {
         of_ann(&mut admin, "DISTINCT statement", "kind = 'read' ORDER BY 1").await,
         ["| DELETE FROM rx RETURNING drug", "| INSERT INTO rx SELECT id || id, drug FROM rx"]
     );
+}
+
+#[tokio::test]
+async fn a_count_of_rows_is_a_read_unless_the_log_has_their_versions() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let probe = |id: &str| format!("UPDATE rx SET drug = 'x' WHERE id IN ('a', '{id}')");
+    for script in [
+        probe("written"),
+        format!("BEGIN; {}; COMMIT", probe("written")),
+        format!("BEGIN; {}; ROLLBACK", probe("undone")),
+        format!("BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; DELETE FROM rx; COMMIT", probe("saved")),
+        "INSERT INTO rx VALUES ('a', 'x'); DELETE FROM rx WHERE id = 'absent'".into(),
+        format!("{}; SELECT 1 / 0", probe("failed")),
+    ] {
+        say(&mut ann, &script).await;
+    }
+    cluster.flush().await;
+    let mut found = Vec::new();
+    for id in ["written", "undone", "saved", "absent", "failed"] {
+        let names_it = format!("statement || parameters::text LIKE '%{id}%' AND kind = 'read'");
+        found.extend(of_ann(&mut admin, "count(*)", &names_it).await);
+    }
+    assert_eq!(found, ["| 0", "| 1", "| 1", "| 1", "| 1"]);
 }
 
 #[tokio::test]
