@@ -1,13 +1,14 @@
 //! Starting with holes in the open segments: filling them from peers before taking part.
 //!
 //! Damaged is not absent. A hole is given up, with everything after it, only when the entry
-//! at its end is known never to have committed.
+//! at its end is known never to have committed. Committed entries that go with it are on a peer,
+//! and the replica then starts unconfirmed, like any other whose disk has forgotten something.
 
 use std::collections::BTreeMap;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{LogId, Term, Time, Tip};
+use daybook_format::{LogId, Position, Term, Time, Tip};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -33,8 +34,8 @@ struct Question {
     /// The hole is filled up to here.
     filled: Tip,
     fetcher: Fetcher,
-    /// The peers that could not help, and whether each is sure that it lacks the entries.
-    refusals: BTreeMap<LogId, bool>,
+    /// The peers that could not help, with where its log ends for each that lacks the entries.
+    refusals: BTreeMap<LogId, Option<Position>>,
 }
 
 impl Mending {
@@ -106,8 +107,9 @@ impl Mending {
                 max_bytes,
             )));
         }
-        let found =
-            holds.map_or(Found::Damaged, |_| Found::Absent { committed_term: Term::default() });
+        let absent =
+            Found::Absent { committed_term: Term::default(), last: self.scan.last.position };
+        let found = holds.map_or(Found::Damaged, |_| absent);
         out.peer(peer, Message::Fetched { ask: fetch.ask, found });
     }
 
@@ -119,19 +121,25 @@ impl Mending {
         let filled = question.filled;
         let is_superseded = match found {
             Found::Entries(patch) => return self.take_patch(filled, hole, &patch),
-            Found::Absent { committed_term } => {
-                question.refusals.insert(from, true);
+            Found::Absent { committed_term, last } => {
+                question.refusals.insert(from, Some(last));
                 committed_term > hole.term
             }
             Found::Damaged => {
-                question.refusals.insert(from, false);
+                question.refusals.insert(from, None);
                 false
             }
         };
-        let lacking = question.refusals.values().filter(|&&lacks| lacks).count();
+        let lacking = question.refusals.values().flatten();
         let nobody_has_it = question.refusals.len() == self.config.replicas - 1
-            && lacking >= self.config.majority();
-        if (is_superseded || nobody_has_it) && filled.position >= self.scan.commit {
+            && lacking.clone().count() >= self.config.majority();
+        let commit = self.scan.commit;
+        if (is_superseded || nobody_has_it) && filled.position >= commit {
+            self.give_up(hole);
+        } else if nobody_has_it && commit < hole.last.position && lacking.max() >= Some(&commit) {
+            // No peer can prove the committed part, since none knows that it committed, and the
+            // only hash to check it by is the hole's last. The election will find it.
+            reached("log-hole-left-to-peers");
             self.give_up(hole);
         }
         Ok(())

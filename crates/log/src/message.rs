@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Hash, Incarnation, Position, Term, Timestamp, Tip};
+use daybook_format::{Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 /// A message from one replica to another. The transport authenticates the sender.
@@ -56,6 +56,8 @@ pub(crate) struct Canvass {
     pub poll: Option<u64>,
     pub last_term: Term,
     pub last: Position,
+    /// The least that the monotonic clock of this term's leader can show, if one was heard.
+    pub leader_clock: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ pub(crate) struct Ballot {
 pub(crate) struct Append {
     /// Rises within a term. An answer that echoes it was sent after the round began.
     pub round: u64,
+    /// The leader's monotonic clock.
+    pub sent: Time,
     /// Rises each time that the leader rewinds this follower, so that one gap costs one rewind.
     pub attempt: u64,
     pub commit: Position,
@@ -129,9 +133,11 @@ pub(crate) struct Fetch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Found {
     Entries(Stretch),
-    /// The peer does not have them. It has committed an entry of `committed_term`.
+    /// The peer does not have them. It has committed an entry of `committed_term`, and its log
+    /// ends at `last`.
     Absent {
         committed_term: Term,
+        last: Position,
     },
     /// The peer may have had them, but cannot read them.
     Damaged,

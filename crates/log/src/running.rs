@@ -119,7 +119,10 @@ impl Running {
         if last > after {
             return self.answer_with_entries(Reader::Fetch { peer, ask }, after, last);
         }
-        let found = Found::Absent { committed_term: storage.committed_term() };
+        let found = Found::Absent {
+            committed_term: storage.committed_term(),
+            last: storage.last().position,
+        };
         self.core.out.peer(peer, Message::Fetched { ask, found });
     }
 

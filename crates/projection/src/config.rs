@@ -25,6 +25,9 @@ pub struct Config {
     pub report_bytes: usize,
     /// The longest that a damaged projection waits for a donor before it replays the whole log.
     pub donor_wait: Duration,
+    /// How long a damaged projection copies its peers before it asks whether replaying the whole
+    /// log would be quicker.
+    pub repair_trial: Duration,
     /// The least backlog, in entries, at which copying a peer is weighed against replaying.
     pub rebuild_backlog: u64,
     /// The most that this projection sends to rebuilding peers, in bytes a second.
@@ -42,6 +45,7 @@ impl Config {
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
             donor_wait: Duration::from_secs(10),
+            repair_trial: Duration::from_secs(3),
             rebuild_backlog: 1_000_000,
             donor_bytes_per_second: 1 << 30,
         }

@@ -25,6 +25,8 @@ pub struct Profile {
     pub freshness: Duration,
     pub rebuild_backlog: u64,
     pub donor_bytes_per_second: u64,
+    /// In place of the default, for a story about a copy that is slower than replaying.
+    pub repair_trial: Option<Duration>,
     pub wait_limit: Duration,
     pub weather: Weather,
     /// The usual time of one disk job.
@@ -62,6 +64,7 @@ impl Profile {
             freshness: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
             donor_bytes_per_second: 1 << 30,
+            repair_trial: None,
             wait_limit: Duration::from_secs(5),
             weather: Weather::CALM,
             disk_time: Duration::from_micros(300),

@@ -8,12 +8,10 @@ use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
 
 use super::clock::Reading;
+use super::pulse::Pulse;
 use crate::Trouble;
 use crate::core::{Core, Member, ignores_incarnations};
-use crate::message::{Ballot, Canvass, Says};
-
-/// The wait for a vote doubles at most this often, for disks that are slow to save one.
-const MAX_DOUBLINGS: u32 = 5;
+use crate::message::{Append, Ballot, Canvass, Says};
 
 type Candidate = (LogId, Incarnation);
 
@@ -39,6 +37,7 @@ pub struct Election {
     deadline: Time,
     /// This term's leader and when it last spoke, unless it is thought to have gone.
     heard: Option<(LogId, Time)>,
+    pulse: Option<Pulse>,
     poll: Option<Tally>,
     /// Stays open during the next poll, since a late vote is still good.
     votes: Option<Tally>,
@@ -46,8 +45,10 @@ pub struct Election {
     failed_poll: Option<BTreeMap<LogId, Voter>>,
     /// A vote was given, and may be sent once it is on disk.
     owes_vote: bool,
-    has_deferred: bool,
-    terms_without_leader: u32,
+    /// Until then, a vote that was just sent may be electing a leader.
+    deciding_until: Time,
+    /// When it last made way for each other replica's poll.
+    deferred: BTreeMap<LogId, Time>,
 }
 
 impl Election {
@@ -65,11 +66,27 @@ impl Election {
         self.poll.is_some() || self.votes.is_some()
     }
 
+    /// A late append counts from when it was due, so that a lost leader's last messages do not
+    /// put off the election.
+    pub fn hear_append(&mut self, core: &mut Core, leader: LogId, append: &Append) {
+        let (now, slack) = (core.now.time, core.config.timing.heartbeat / 5);
+        let is_excused = self.heard.is_some_and(|(_, at)| at > now);
+        let pulse = match self.pulse.filter(|_| !is_excused) {
+            Some(pulse) => pulse.after(now, append.sent, append.piece.len(), slack),
+            None => Some(Pulse::on_time(now, append.sent)),
+        };
+        let Some(pulse) = pulse else { return };
+        self.pulse = Some(pulse);
+        if self.heard.is_some() || now.since(pulse.due) < patience(core) {
+            self.hear_leader(core, leader, pulse.due);
+        }
+    }
+
     /// Counts the leader's silence from `at`.
     pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
         let deadline = at + core.config.timing.election + stagger(core, leader);
-        let (heard, owes_vote) = (Some((leader, at)), self.owes_vote);
-        *self = Self { deadline, heard, owes_vote, ..Self::default() };
+        let (heard, pulse, owes_vote) = (Some((leader, at)), self.pulse, self.owes_vote);
+        *self = Self { deadline, heard, pulse, owes_vote, ..Self::default() };
     }
 
     pub fn suspect(&mut self, core: &mut Core, peer: LogId) {
@@ -80,15 +97,13 @@ impl Election {
     }
 
     pub fn enter_term(&mut self, core: &mut Core) {
-        let terms_without_leader = self.terms_without_leader + 1;
-        *self = Self { deadline: self.deadline, terms_without_leader, ..Self::default() };
+        *self = Self::default();
         self.wait_for_leader(core);
     }
 
     /// Gives an election in progress time to finish.
     pub fn wait_for_leader(&mut self, core: &mut Core) {
-        let doublings = self.terms_without_leader.saturating_sub(1).min(MAX_DOUBLINGS);
-        let least = core.config.timing.heartbeat * (2 << doublings);
+        let least = core.config.timing.heartbeat * 2;
         self.deadline = core.now.time + core.rng.random_range(least..=least * 2);
     }
 
@@ -109,11 +124,16 @@ impl Election {
 
         let is_fit = term == core.term() && theirs >= ours && !is_leading;
         if canvass.poll.is_some() {
-            let patience = core.config.timing.election * 3 / 4;
-            let has_leader = self.heard.is_some_and(|(_, at)| core.now.time.since(at) < patience);
-            let granted = is_fit && !has_leader;
+            if let Some(clock) = canvass.leader_clock.filter(|_| term == core.term()) {
+                self.compare_pulse(core, clock);
+            }
+            let now = core.now.time;
+            let has_leader = self.heard.is_some_and(|(_, at)| now.since(at) < patience(core));
+            // Slow disks need no longer timeout: no new term can start until they have voted.
+            let is_deciding = self.is_saving(core) || now < self.deciding_until;
+            let granted = is_fit && !has_leader && !is_deciding;
             if granted && (self.poll.is_none() || theirs > ours || from.0 < core.config.id) {
-                self.defer(core);
+                self.defer(core, from.0);
             }
             return send_ballot(core, from, canvass.poll, granted);
         }
@@ -132,11 +152,29 @@ impl Election {
         self.owes_vote = true;
     }
 
-    /// Makes way for another's poll, but only once: that replica may be unable to win.
-    fn defer(&mut self, core: &Core) {
-        if !std::mem::replace(&mut self.has_deferred, true) {
+    /// Another replica may know that the append which this one took for news was a late one.
+    fn compare_pulse(&mut self, core: &mut Core, leader_clock: Time) {
+        let now = core.now.time;
+        if let Some((leader, _)) = self.heard.filter(|&(_, at)| at <= now)
+            && let Some(pulse) = &mut self.pulse
+            && pulse.compare(now, leader_clock)
+        {
+            let due = pulse.due;
+            self.hear_leader(core, leader, due);
+        }
+    }
+
+    fn is_saving(&self, core: &Core) -> bool {
+        core.me.vote.choice.is_some() && !core.storage.has_saved(core.me.vote)
+    }
+
+    /// Makes way for another's poll, but not for every one: that replica may be unable to win.
+    fn defer(&mut self, core: &Core, to: LogId) {
+        let (now, timing) = (core.now.time, &core.config.timing);
+        if self.deferred.get(&to).is_none_or(|&at| now.since(at) >= timing.election) {
+            self.deferred.insert(to, now);
             self.poll = None;
-            self.deadline = core.now.time + core.config.timing.heartbeat * 2;
+            self.deadline = now + timing.heartbeat * 2 + stagger(core, to);
         }
     }
 
@@ -145,6 +183,8 @@ impl Election {
             self.owes_vote = false;
             if let Some(candidate) = core.me.vote.choice {
                 send_ballot(core, candidate, None, true);
+                self.deciding_until = core.now.time + core.config.timing.heartbeat;
+                self.wait_until(core.now.time + core.config.timing.heartbeat * 2);
             }
         }
     }
@@ -164,29 +204,25 @@ impl Election {
         tally
             .voters
             .insert(id, Voter { member, clock, granted: ballot.granted, blank: ballot.blank });
-        // With every vote in, no slow disk is left to wait for. Candidates try again in turn.
-        if ballot.poll.is_none() && tally.voters.len() == core.config.replicas - 1 {
-            let wait = core.config.timing.heartbeat * (2 + u32::from(core.config.id.0));
-            self.deadline = self.deadline.min(core.now.time + wait);
-        }
     }
 
     /// Asks for votes in the term just entered.
     pub fn stand(&mut self, core: &mut Core) {
         core.storage.counters.elections_started += 1;
         core.me.vote.choice = Some((core.config.id, core.me.incarnation));
-        self.votes.insert(Tally::new(None)).canvass_if_due(core);
+        self.votes.insert(Tally::new(None)).canvass_if_due(core, None);
     }
 
     pub fn canvass_if_due(&mut self, core: &mut Core) {
-        let is_saving = !core.storage.has_saved(core.me.vote) && core.me.vote.choice.is_some();
-        if core.now.time >= self.deadline && !is_saving {
+        if core.now.time >= self.deadline && !self.is_saving(core) {
             self.heard = None;
             self.deadline = core.now.time + core.config.timing.election;
             let failed = self.poll.replace(Tally::new(Some(core.rng.random())));
             self.failed_poll = failed.map(|tally| tally.voters).or(self.failed_poll.take());
         }
-        self.poll.iter_mut().chain(&mut self.votes).for_each(|tally| tally.canvass_if_due(core));
+        for tally in self.poll.iter_mut().chain(&mut self.votes) {
+            tally.canvass_if_due(core, self.pulse);
+        }
     }
 
     /// A blank replica polls only to learn what to report.
@@ -234,16 +270,18 @@ impl Tally {
         Self { poll, voters: BTreeMap::new(), resend_at: Time::default() }
     }
 
-    fn canvass_if_due(&mut self, core: &mut Core) {
+    fn canvass_if_due(&mut self, core: &mut Core, pulse: Option<Pulse>) {
         if core.now.time < self.resend_at {
             return;
         }
         self.resend_at = core.now.time + core.config.timing.heartbeat;
         let (last_term, last) = log_rank(core);
+        let leader_clock = pulse.map(|pulse| pulse.leader_clock(core.now.time));
+        let canvass = Canvass { poll: self.poll, last_term, last, leader_clock };
         for peer in core.config.peers() {
             // A poll's refusal may not last. A vote's does.
             if self.voters.get(&peer).is_none_or(|voter| !voter.granted && self.poll.is_some()) {
-                core.say(peer, Says::Canvass(Canvass { poll: self.poll, last_term, last }));
+                core.say(peer, Says::Canvass(canvass));
             }
         }
     }
@@ -264,6 +302,11 @@ fn own_vote(core: &Core) -> Voter {
     let clock = Reading::new(core.now.time, core.now.wall);
     let blank = core.storage.last().position == Position::ORIGIN;
     Voter { member: core.member(), clock, granted: true, blank }
+}
+
+/// A replica refuses polls for this long after it has heard its leader.
+fn patience(core: &Core) -> Duration {
+    core.config.timing.election * 3 / 4
 }
 
 /// The greater log is the more complete.

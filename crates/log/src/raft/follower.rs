@@ -17,7 +17,7 @@ pub struct Follower {
     /// because what lies beyond may be an old leader's.
     matched: Position,
     leader_commit: Position,
-    pub round: u64,
+    round: u64,
     /// The pieces so far of the batch that ends at this tip.
     pieces: Option<(Tip, Vec<u8>)>,
     /// The leader's latest attempt.

@@ -8,28 +8,39 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use daybook_format::{LogId, Time};
+use daybook_format::{LogId, Term, Time};
 
-/// How long a retired incarnation must answer, with no word from any other.
-const PROBATION: Duration = Duration::from_secs(3);
+/// How long a retired incarnation must answer alone, while the cluster can do without it.
+pub const PROBATION: Duration = Duration::from_secs(3);
 
 /// A longer silence starts the probation again.
 const MAX_GAP: Duration = Duration::from_secs(1);
 
-/// For each such replica, its first and its latest answer.
+/// The term of a message, and the round if it answers one. It shows up a late message.
+pub type Moment = (Term, Option<u64>);
+
 #[derive(Debug, Default)]
-pub struct Ghosts(BTreeMap<LogId, (Time, Time)>);
+pub struct Ghosts(BTreeMap<LogId, Ghost>);
+
+#[derive(Debug)]
+struct Ghost {
+    first: Time,
+    first_moment: Moment,
+    latest: Time,
+}
 
 impl Ghosts {
-    pub fn hear_living(&mut self, id: LogId) {
-        self.0.remove(&id);
+    pub fn hear_living(&mut self, id: LogId, (term, round): Moment) {
+        let moment = (term, round.or(Some(u64::MAX)));
+        self.0.retain(|&of, ghost| of != id || moment < ghost.first_moment);
     }
 
-    /// Notes an answer from a retired incarnation. Returns whether to invite it back.
-    pub fn hear_retired(&mut self, id: LogId, now: Time) -> bool {
-        let recent = self.0.get(&id).filter(|(_, latest)| now.since(*latest) < MAX_GAP);
-        let first = recent.map_or(now, |&(first, _)| first);
-        self.0.insert(id, (first, now));
-        now.since(first) >= PROBATION
+    /// Notes an answer from a retired incarnation. Returns how long it has answered alone.
+    pub fn hear_retired(&mut self, id: LogId, now: Time, moment: Moment) -> Duration {
+        self.0.retain(|_, ghost| now.since(ghost.latest) < MAX_GAP);
+        let new = Ghost { first: now, first_moment: moment, latest: now };
+        let ghost = self.0.entry(id).or_insert(new);
+        ghost.latest = now;
+        now.since(ghost.first)
     }
 }

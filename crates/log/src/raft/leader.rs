@@ -1,6 +1,7 @@
 //! Leading one term: committing, confirming reads, and knowing when to stop.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, Stretch, ToLog};
@@ -253,21 +254,28 @@ impl Leader {
         }
     }
 
-    fn is_live(core: &Core, report: &Report) -> bool {
-        let timing = &core.config.timing;
-        core.now.time.since(report.heard_at) < timing.election + timing.heartbeat * 3
+    /// How long a follower may be silent.
+    fn patience(core: &Core) -> Duration {
+        core.config.timing.election + core.config.timing.heartbeat * 3
     }
 
-    /// Whether a quorum still answers, counting those that will be confirmed once they catch up.
-    fn is_in_touch(&self, core: &Core) -> bool {
+    /// Whether a quorum has answered lately, counting those that will be confirmed once they
+    /// catch up.
+    pub fn has_heard_quorum(&self, core: &Core, within: Duration) -> bool {
         let hopeful = |Report { member, .. }| {
             let named_at = core.storage.roster.named_at(member.id, member.incarnation);
             let confirmed =
                 member.confirmed || named_at.is_some_and(|at| at <= core.storage.commit());
             Member { confirmed, ..member }
         };
-        let live = self.reports(core).filter(|report| Self::is_live(core, report));
-        let is_in_touch = core.now.time < self.excused_until || core.is_quorum(live.map(hopeful));
+        let live =
+            self.reports(core).filter(|report| core.now.time.since(report.heard_at) < within);
+        core.is_quorum(live.map(hopeful))
+    }
+
+    fn is_in_touch(&self, core: &Core) -> bool {
+        let is_in_touch =
+            core.now.time < self.excused_until || self.has_heard_quorum(core, Self::patience(core));
         if !is_in_touch {
             reached("log-leader-lost-quorum");
         }
@@ -284,7 +292,8 @@ impl Leader {
             self.handover_ends = None;
             return true;
         }
-        let is_fit = |it: &Report| !it.stalled && core.counts(it.member) && Self::is_live(core, it);
+        let is_live = |it: &Report| now.since(it.heard_at) < Self::patience(core);
+        let is_fit = |it: &Report| !it.stalled && core.counts(it.member) && is_live(it);
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let heir = reports.filter(is_fit).max_by_key(|report| (report.durable, report.round));
         let is_better = heir.is_some_and(|heir| heir.durable > storage.durable().position);

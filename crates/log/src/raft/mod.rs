@@ -8,6 +8,7 @@ mod follower;
 mod ghosts;
 mod leader;
 mod progress;
+mod pulse;
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use crate::storage::vote::Vote;
 use crate::{LogError, Role, Trouble};
 use election::Election;
 use follower::Follower;
-use ghosts::Ghosts;
+use ghosts::{Ghosts, PROBATION};
 
 /// No replica misses this many elections. Terms never fall, so one absurd term that was believed
 /// could leave the cluster none to elect a leader in.
@@ -83,7 +84,7 @@ impl Raft {
         says: Says,
     ) -> Result<(), LogError> {
         let is_absurd = term.0.saturating_sub(core.term().0) > MAX_TERM_JUMP;
-        if is_absurd || !self.is_heeded(core, from, incarnation, &says) {
+        if is_absurd || !self.is_heeded(core, from, term, incarnation, &says) {
             return Ok(());
         }
         if term > core.term() {
@@ -106,10 +107,7 @@ impl Raft {
                 return Err(LogError::Forked { position: append.roster_at });
             }
             Says::Append(append) => {
-                // A straggler from an earlier round is no sign that the leader still lives.
-                if append.round >= self.follower.round {
-                    self.election.hear_leader(core, from, core.now.time);
-                }
+                self.election.hear_append(core, from, &append);
                 self.follower.receive(core, (from, incarnation), append)?;
             }
             Says::Ack(ack) => {
@@ -134,25 +132,37 @@ impl Raft {
         &mut self,
         core: &mut Core,
         from: LogId,
+        term: Term,
         incarnation: Incarnation,
         says: &Says,
     ) -> bool {
-        let to = match says {
-            Says::Ballot(ballot) => Some(ballot.to),
-            Says::Ack(ack) => Some(ack.to),
-            Says::Canvass(_) => None,
+        let (to, round) = match says {
+            Says::Ballot(ballot) => (Some(ballot.to), None),
+            Says::Ack(ack) => (Some(ack.to), Some(ack.round)),
+            Says::Canvass(_) => (None, None),
             _ => return true,
         };
         let is_unchecked = planted("no-incarnation-in-votes") && !matches!(says, Says::Ack(_));
         if core.has_retired(from, incarnation) {
             reached("log-retired-incarnation-ignored");
-            if to.is_some() && self.ghosts.hear_retired(from, core.now.time) {
+            let alone = to.map(|_| self.ghosts.hear_retired(from, core.now.time, (term, round)));
+            if alone >= Some(self.probation(core)) {
                 core.say(from, Says::Retired(incarnation));
             }
             return is_unchecked;
         }
-        self.ghosts.hear_living(from);
+        self.ghosts.hear_living(from, (term, round));
         to.is_none_or(|to| to == core.me.incarnation) || is_unchecked || ignores_incarnations()
+    }
+
+    /// How long a retired incarnation must answer alone. While nothing can commit, not long.
+    fn probation(&self, core: &Core) -> Duration {
+        let brief = core.config.timing.heartbeat * 4;
+        let is_needed = match &self.leader {
+            Some(leader) => !leader.has_heard_quorum(core, brief),
+            None => self.election.leader().is_none(),
+        };
+        if is_needed { brief } else { PROBATION }
     }
 
     /// That peer, if it was the leader, has probably gone.

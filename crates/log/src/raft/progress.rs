@@ -151,6 +151,7 @@ impl Progress {
     ) {
         let append = Append {
             round: notice.round,
+            sent: core.now.time,
             attempt: self.attempt,
             commit: notice.commit,
             roster_at: notice.roster_at,

@@ -167,7 +167,7 @@ impl Scan {
         (found.position == tip.position).then_some(found == tip)
     }
 
-    /// Ends the log at `last`, the start of a hole whose entries can never commit.
+    /// Ends the log at `last`, the start of a hole whose last entry can never commit.
     pub fn end_at(&mut self, last: Tip) {
         let first_dropped = last.position.next();
         self.recent.split_off(&first_dropped);

@@ -1,11 +1,13 @@
 //! Sealed segments: compressed frames, then a footer, then the footer's offset.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use daybook_disk::{Disk, File};
 use daybook_format::protocol::Stretch;
 use daybook_format::{Header, MAX_BODY_BYTES, Position, Term, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use super::frame::{self, Slice, Stamp};
 use super::segment::{Index, Segment, read_span, sync_folder};
@@ -19,6 +21,13 @@ const ZSTD_LEVEL: i32 = 1;
 
 /// More than any block holds, so that a bad length cannot cause a huge allocation.
 const MAX_BLOCK_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+thread_local! {
+    // Making either asks the processor what it supports, which a virtual machine is slow to say.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// All that recovery needs of the log up to one entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,7 +50,8 @@ pub fn salt(after: Position) -> u64 {
 
 pub fn decompress(block: &[u8]) -> Option<Vec<u8>> {
     let length = zstd::zstd_safe::get_frame_content_size(block).ok()??;
-    zstd::bulk::decompress(block, (length as usize).min(MAX_BLOCK_BYTES)).ok()
+    DECOMPRESSOR
+        .with_borrow_mut(|it| it.decompress(block, (length as usize).min(MAX_BLOCK_BYTES)).ok())
 }
 
 /// The footer, or `None` if it is damaged or another segment's.
@@ -58,7 +68,6 @@ pub fn read_footer(segment: &Segment, file: &dyn File) -> Result<Option<Footer>,
 pub struct Draft {
     disk: Arc<dyn Disk>,
     file: Arc<dyn File>,
-    compressor: zstd::bulk::Compressor<'static>,
     after: Position,
     index: Index,
     last_block: Option<Stretch>,
@@ -73,9 +82,7 @@ impl std::fmt::Debug for Draft {
 impl Draft {
     pub fn new(disk: Arc<dyn Disk>, after: Position) -> Result<Self, LogError> {
         let file = disk.create(DRAFT).map_err(LogError::io("create", DRAFT))?;
-        let compressor =
-            zstd::bulk::Compressor::new(ZSTD_LEVEL).map_err(LogError::io("compress", DRAFT))?;
-        Ok(Self { disk, file, compressor, after, index: Index::default(), last_block: None })
+        Ok(Self { disk, file, after, index: Index::default(), last_block: None })
     }
 
     pub fn last(&self) -> Position {
@@ -88,8 +95,8 @@ impl Draft {
         if self.last_block.as_ref().is_some_and(|last| last.after != block.before) {
             return Err(LogError::Forked { position: self.last() });
         }
-        let packed =
-            self.compressor.compress(&block.entries.0).map_err(LogError::io("compress", DRAFT))?;
+        let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(&block.entries.0));
+        let packed = packed.map_err(LogError::io("compress", DRAFT))?;
         let (offset, mut bytes) = (self.index.bytes, Vec::new());
         let entries = Slice { bytes: &packed, ..Slice::of(&block) };
         frame::encode(&mut bytes, salt(self.after), offset, Stamp::default(), entries);

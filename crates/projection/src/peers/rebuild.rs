@@ -1,7 +1,8 @@
 //! Deciding to copy a peer, choosing which, and installing the copy.
 //!
 //! A projection copies a peer when its own files are damaged, or when that is quicker than
-//! replaying the log. A damaged one with no peer empties itself and replays from position 1.
+//! replaying the log. A damaged one with no peer, or only slow ones, empties itself and replays
+//! from position 1.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -34,6 +35,7 @@ const REPLAY_FOR: Duration = Duration::from_secs(30);
 pub(super) struct Rebuild {
     /// Set while the store is damaged: when a donor was last in sight.
     damaged: Option<Time>,
+    damage_found: Time,
     surveyed: Time,
     standings: BTreeMap<ProjectionId, (Time, Standing)>,
     /// How often each donor has let a copy down. The least tried goes first.
@@ -59,7 +61,7 @@ impl Rebuild {
         let now = shared.host.now();
         if self.damaged.is_none() && shared.store.damage().is_some() {
             reached("store-damage-found");
-            self.damaged = Some(now);
+            (self.damaged, self.damage_found) = (Some(now), now);
             shared.feed.lock().suspended = true;
             shared.desk.lock().begin_repair();
         }
@@ -67,6 +69,12 @@ impl Rebuild {
             reached("rebuild-slower-than-replay");
             self.replay_until = now + REPLAY_FOR;
             self.end_transfer(shared, true, effects);
+        }
+        if self.is_repair_slower_than_replay(shared, now) {
+            reached("repair-slower-than-replay");
+            self.replay_until = now + REPLAY_FOR;
+            self.end_transfer(shared, true, effects);
+            return self.replace_store(shared, || shared.store.reset());
         }
         if self.transfer.is_some() {
             return self.advance(shared, Ok(()), effects);
@@ -122,6 +130,19 @@ impl Rebuild {
         let left = || self.progress(now).and_then(|progress| progress.time_left);
         spent >= (self.replay_time / 10).clamp(*TRIAL.start(), *TRIAL.end())
             && spent.max(left().unwrap_or_default()) > self.replay_time
+    }
+
+    /// Whether a damaged store's copies, however many donors they have been through, have taken
+    /// longer than replaying the whole log would, and this one still has longer to go.
+    fn is_repair_slower_than_replay(&self, shared: &Shared, now: Time) -> bool {
+        if self.damaged.is_none() || self.transfer.is_none() {
+            return false;
+        }
+        let commit = shared.desk.lock().commit();
+        let replay = replay_time(shared, commit.get());
+        let left = self.progress(now).and_then(|progress| progress.time_left);
+        now.since(self.damage_found) >= replay.max(shared.config.repair_trial)
+            && left.is_none_or(|left| left > replay)
     }
 
     fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {

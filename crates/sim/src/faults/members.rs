@@ -48,7 +48,7 @@ impl World {
     }
 
     /// Starts a replica under the same name on a new machine, and returns that machine.
-    fn start_successor(&mut self, index: usize, with_copy_of_disk: bool) -> Node {
+    pub fn start_successor(&mut self, index: usize, with_copy_of_disk: bool) -> Node {
         let old = &mut self.logs[index];
         let mut new = LogNode::blank(&mut self.rng, &self.profile, old.id);
         if with_copy_of_disk {

@@ -24,6 +24,7 @@ impl Story<'_> {
                     self.world.network.clogged.entry(route).or_default();
                 }
             }
+            "deliver" => self.routes(command).into_iter().for_each(|it| self.world.unclog(it)),
             "weather" => {
                 let weather = &mut self.world.network.weather;
                 weather.duplication = command.number("duplicate").unwrap_or(0.0);
@@ -88,12 +89,16 @@ impl Story<'_> {
                 world.swap_disk(node, &disk, command.text("marker") != Some("kept"));
                 world.start(node);
             }
+            "double" => {
+                let Node::Log(index) = node else { panic!("only a log replica can be doubled") };
+                world.start_successor(index, false);
+            }
             _ => assert!(world.replace_replica(node), "only a log replica can be replaced"),
         }
     }
 }
 
-const NODE_FAULTS: [&str; 13] = [
+const NODE_FAULTS: [&str; 14] = [
     "start",
     "kill",
     "power-off",
@@ -107,6 +112,7 @@ const NODE_FAULTS: [&str; 13] = [
     "copy-disk",
     "swap-disk",
     "replace",
+    "double",
 ];
 
 /// Flips one bit in each file whose name has `files` in it: anywhere, or the share `at` into it.

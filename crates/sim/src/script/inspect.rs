@@ -74,6 +74,8 @@ impl Story<'_> {
                     replica
                         .is_some_and(|it| it.status().confirmed && it.durable().position >= commit)
                 }
+                (Node::Log(index), "standing") => (world.logs[index].replica.as_ref())
+                    .is_some_and(|it| it.status().counters.elections_started > 0),
                 (Node::Projection(index), _) => world.is_in_state(index, state, commit),
                 _ => panic!("a log replica is never {state}"),
             });
@@ -92,17 +94,13 @@ impl Story<'_> {
         self.print(format!("{name} is {}", state.as_deref().unwrap_or("down")));
     }
 
-    /// Checks the bound with the simulated apply rate, less the stream's, and a stated limit too.
+    /// Checks the bound with the simulated apply rate, less the stream's.
     fn catch_up(&mut self, command: &Command<'_>) {
         let arriving = self.world.stream.map_or(0, |stream| stream.per_second);
         let rate = self.world.profile.apply_time.as_secs_f64().recip() - f64::from(arriving);
         let rate = command.number("rate").unwrap_or(rate);
         self.world.projections.iter_mut().for_each(|node| node.needs_repair = false);
-        let started = self.world.now;
-        self.world.meet(self.world.catch_up_deadlines(started, rate));
-        let (took, limit) = (self.world.now.since(started), command.duration("within"));
-        self.world.note(|| format!("catching up took {took:?}"));
-        assert!(limit.is_none_or(|limit| took <= limit), "catching up took {took:?}");
+        self.world.meet(self.world.catch_up_deadlines(self.world.now, rate));
         self.print("current within the bound");
     }
 

@@ -55,6 +55,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         keys: cluster.number("rows").unwrap_or(calm.keys),
         rebuild_backlog: cluster.number("rebuild_backlog").unwrap_or(calm.rebuild_backlog),
         donor_bytes_per_second: cluster.number("donor_rate").unwrap_or(calm.donor_bytes_per_second),
+        repair_trial: cluster.duration("repair_trial"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
         ..calm
     }
@@ -78,8 +79,12 @@ impl<'w> Story<'w> {
 
     fn run(&mut self, command: &Command<'_>) -> Vec<String> {
         self.world.note(|| format!("SCRIPT {}", command.line));
+        let started = self.world.now;
         let known = self.run_client(command) || self.run_fault(command) || self.inspect(command);
         assert!(known, "`{}` is not a command", command.line);
+        let (took, limit) = (self.world.now.since(started), command.duration("within"));
+        self.world.note(|| format!("SCRIPT took {took:?}"));
+        assert!(limit.is_none_or(|limit| took <= limit), "`{}` took {took:?}", command.line);
         command.expect_all_used();
         std::mem::take(&mut self.printed)
     }
@@ -88,14 +93,17 @@ impl<'w> Story<'w> {
         self.printed.push(line.into());
     }
 
-    /// The machine that now goes by a name such as `log2` or `proj1`.
+    /// The machine that now goes by a name such as `log2` or `proj1`. `old2` is the
+    /// machine that `log2` replaced.
     fn node(&self, name: &str) -> Node {
         let index = |prefix| name.strip_prefix(prefix)?.parse::<usize>().ok()?.checked_sub(1);
         let machine = |id: usize| {
             self.world.replicas().into_iter().find(|&it| self.world.logs[it].id == LogId(id as u8))
         };
         let projection = index("proj").filter(|&index| index < self.world.projections.len());
-        let node = index("log").and_then(machine).map(Node::Log);
+        let replaced =
+            index("old").filter(|&it| self.world.logs.get(it).is_some_and(|it| it.replaced));
+        let node = index("log").and_then(machine).or(replaced).map(Node::Log);
         node.or(projection.map(Node::Projection)).unwrap_or_else(|| panic!("no node is {name}"))
     }
 

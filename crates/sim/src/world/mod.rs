@@ -188,6 +188,11 @@ impl World {
     /// Opens a route again, and delivers what a clog had kept.
     pub fn mend_route(&mut self, route: Route) {
         self.network.cut.remove(&route);
+        self.unclog(route);
+    }
+
+    /// Delivers what a clog had kept, even if the route has been cut since.
+    pub fn unclog(&mut self, route: Route) {
         for work in self.network.clogged.remove(&route).unwrap_or_default() {
             self.machine(route.0).heard_until = self.machine(route.0).heard_until.max(self.now);
             self.schedule(Duration::ZERO, Event::Work { node: route.1, life: None, work });

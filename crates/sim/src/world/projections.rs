@@ -104,6 +104,7 @@ impl World {
         let mut config = Config::new(node.id, profile.logs, peers, self.rng.random());
         (config.freshness, config.rebuild_backlog) = (profile.freshness, profile.rebuild_backlog);
         config.donor_bytes_per_second = profile.donor_bytes_per_second;
+        config.repair_trial = profile.repair_trial.unwrap_or(config.repair_trial);
         if profile.feed_from_leader {
             config.feed_from = FeedFrom::Leader;
         }
