@@ -51,7 +51,7 @@ impl Feed {
             self.source.heard(now, commit, commit);
             return self.stop(effects);
         }
-        for log in self.source.probe(now, leader, ask) {
+        for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
             let query = Query::Entries { after: commit, last: commit };
             effects.push(Effect::ToLog(log, ToLog::Query { ask, query }));

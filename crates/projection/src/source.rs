@@ -28,6 +28,10 @@ pub(crate) struct Source {
     healthy_at: Option<Time>,
     /// The highest commit point known when it was last heard. It must have that by next time.
     owed: Position,
+    /// The highest commit point that it has sent.
+    commit: Position,
+    /// It has committed nothing since the leader changed. Every leader commits something.
+    is_doubted: bool,
     patience: Duration,
     probed_at: Time,
     probe: Option<u64>,
@@ -43,6 +47,8 @@ impl Source {
             current: LogId((config.id.index() % usize::from(config.logs)) as u8),
             healthy_at: Some(now),
             owed: Position::ORIGIN,
+            commit: Position::ORIGIN,
+            is_doubted: false,
             patience: PATIENCE,
             probed_at: now,
             probe: None,
@@ -66,6 +72,9 @@ impl Source {
     pub fn heard(&mut self, now: Time, commit: Position, known: Position) {
         if commit >= self.owed {
             (self.healthy_at, self.owed) = (Some(now), known);
+        }
+        if commit > self.commit {
+            (self.commit, self.is_doubted) = (commit, false);
         }
         // It speaks, so no large entry is in the way.
         self.patience = PATIENCE;
@@ -92,9 +101,21 @@ impl Source {
         self.healthy_at.is_none_or(|healthy| now.since(healthy) >= self.patience)
     }
 
-    /// The replicas to probe now, under the number `ask`.
-    pub fn probe(&mut self, now: Time, leader: Option<LogId>, ask: u64) -> Vec<LogId> {
-        let leader_moved = std::mem::replace(&mut self.leader, leader) != leader;
+    /// The replicas to probe now, under the number `ask`, for the commit point `known`.
+    pub fn probe(
+        &mut self,
+        now: Time,
+        leader: Option<LogId>,
+        known: Position,
+        ask: u64,
+    ) -> Vec<LogId> {
+        let old_leader = std::mem::replace(&mut self.leader, leader);
+        let leader_moved = old_leader != leader;
+        self.is_doubted |= leader_moved && old_leader.is_some();
+        // It has probably been left behind with the old leader, so patience would be wasted.
+        if self.is_doubted && known > self.commit {
+            (self.healthy_at, self.owed, self.is_doubted) = (None, known, false);
+        }
         let idle = now.since(self.probed_at);
         let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
         let targets: Vec<LogId> = if !self.is_troubled(now) {

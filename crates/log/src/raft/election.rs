@@ -29,6 +29,7 @@ struct Tally {
     poll: Option<u64>,
     voters: BTreeMap<LogId, Voter>,
     resend_at: Time,
+    sends: u32,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +50,8 @@ pub struct Election {
     deciding_until: Time,
     /// When it last made way for each other replica's poll.
     deferred: BTreeMap<LogId, Time>,
+    /// Whether it has done so since it last began a poll of its own.
+    has_deferred: bool,
 }
 
 impl Election {
@@ -168,14 +171,24 @@ impl Election {
         core.me.vote.choice.is_some() && !core.storage.has_saved(core.me.vote)
     }
 
-    /// Makes way for another's poll, but not for every one: that replica may be unable to win.
+    /// Makes way for another's poll, but leaves time for its own: the others may be unable to win.
     fn defer(&mut self, core: &Core, to: LogId) {
         let (now, timing) = (core.now.time, &core.config.timing);
         if self.deferred.get(&to).is_none_or(|&at| now.since(at) >= timing.election) {
             self.deferred.insert(to, now);
-            self.poll = None;
-            self.deadline = now + timing.heartbeat * 2 + stagger(core, to);
+            self.end_poll();
+            self.deadline = if std::mem::replace(&mut self.has_deferred, true) {
+                self.deadline.max(now + timing.heartbeat)
+            } else {
+                now + timing.heartbeat * 2 + stagger(core, to)
+            };
         }
+    }
+
+    /// Keeps the answers, unless the poll was too brief to have had them all.
+    fn end_poll(&mut self) {
+        let failed = self.poll.take().filter(|poll| poll.sends > 2).map(|poll| poll.voters);
+        self.failed_poll = failed.or(self.failed_poll.take());
     }
 
     pub fn send_owed_vote(&mut self, core: &mut Core) {
@@ -217,8 +230,8 @@ impl Election {
         if core.now.time >= self.deadline && !self.is_saving(core) {
             self.heard = None;
             self.deadline = core.now.time + core.config.timing.election;
-            let failed = self.poll.replace(Tally::new(Some(core.rng.random())));
-            self.failed_poll = failed.map(|tally| tally.voters).or(self.failed_poll.take());
+            self.end_poll();
+            (self.poll, self.has_deferred) = (Some(Tally::new(Some(core.rng.random()))), false);
         }
         for tally in self.poll.iter_mut().chain(&mut self.votes) {
             tally.canvass_if_due(core, self.pulse);
@@ -267,7 +280,7 @@ impl Election {
 
 impl Tally {
     fn new(poll: Option<u64>) -> Self {
-        Self { poll, voters: BTreeMap::new(), resend_at: Time::default() }
+        Self { poll, voters: BTreeMap::new(), resend_at: Time::default(), sends: 0 }
     }
 
     fn canvass_if_due(&mut self, core: &mut Core, pulse: Option<Pulse>) {
@@ -275,6 +288,7 @@ impl Tally {
             return;
         }
         self.resend_at = core.now.time + core.config.timing.heartbeat;
+        self.sends += 1;
         let (last_term, last) = log_rank(core);
         let leader_clock = pulse.map(|pulse| pulse.leader_clock(core.now.time));
         let canvass = Canvass { poll: self.poll, last_term, last, leader_clock };

@@ -9,6 +9,8 @@ use super::waiter::{Reply, Waiter};
 
 /// The longest gap between asks, so that lag and a lost leader are noticed soon.
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// The same once an ask has gone unanswered for that long, so that a new leader is found soon.
+const SEARCH_EVERY: Duration = Duration::from_millis(30);
 /// Further clients share the next ask, instead of each sending one.
 const MAX_IN_FLIGHT: usize = 4;
 const MAX_REMEMBERED: usize = 256;
@@ -75,7 +77,8 @@ impl CommitPoints {
     /// The number of an ask to send now, if one is due.
     pub fn ask(&mut self, now: Time, applied: Position) -> Option<u64> {
         let wanted = self.waiters.back().is_some_and(|(first, _)| *first == self.next);
-        let due = self.last_sent.is_none_or(|sent| now.since(sent) >= ASK_EVERY);
+        let gap = if self.silence(now) < ASK_EVERY { ASK_EVERY } else { SEARCH_EVERY };
+        let due = self.last_sent.is_none_or(|sent| now.since(sent) >= gap);
         let urgent = wanted && self.unanswered.len() < MAX_IN_FLIGHT;
         if !due && !urgent {
             return None;
