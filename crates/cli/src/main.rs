@@ -3,6 +3,8 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use daybook_memory::Counting;
+use mimalloc::MiMalloc;
 
 mod backup;
 mod common;
@@ -25,7 +27,7 @@ mod up;
 mod verify;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counting<MiMalloc> = Counting(MiMalloc);
 
 /// An auditable records database that speaks the PostgreSQL protocol.
 #[derive(Parser)]

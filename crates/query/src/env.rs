@@ -1,4 +1,4 @@
-//! One execution's surroundings, and its accounts of time and memory.
+//! One execution's surroundings, and its account of time.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,7 +45,6 @@ pub struct Env<'a> {
     /// The first check, which is soon after the start. A lookup never reads the clock.
     started: OnceLock<Instant>,
     checks: AtomicUsize,
-    memory_bytes: AtomicUsize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +75,6 @@ impl<'a> Env<'a> {
             stamps: StampCache::default(),
             started: OnceLock::new(),
             checks: AtomicUsize::new(0),
-            memory_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -94,8 +92,9 @@ impl<'a> Env<'a> {
         }
     }
 
-    /// Fails if the statement was cancelled or has had its time.
+    /// Fails if the statement was cancelled or has had its time or its memory.
     pub fn check(&self) -> Result<()> {
+        daybook_memory::check()?;
         let cancelled = |why| {
             SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {why}"))
         };
@@ -118,74 +117,5 @@ impl<'a> Env<'a> {
     /// Whether a brief execution ended because it was not brief.
     pub(crate) fn gave_up(&self) -> bool {
         self.checks.load(Relaxed) > BRIEF_CHECKS
-    }
-
-    pub(crate) fn reservation(&self) -> Reservation<'_> {
-        Reservation { statement: &self.memory_bytes, limits: &self.context.limits, bytes: 0 }
-    }
-}
-
-impl Drop for Env<'_> {
-    #[inline]
-    fn drop(&mut self) {
-        // What is left was kept for the results of subqueries.
-        let kept = *self.memory_bytes.get_mut();
-        if kept > 0 {
-            PROCESS_MEMORY_BYTES.fetch_sub(kept, Relaxed);
-        }
-    }
-}
-
-static PROCESS_MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-/// Memory that counts against the limits until this is dropped.
-pub(crate) struct Reservation<'a> {
-    statement: &'a AtomicUsize,
-    limits: &'a Limits,
-    bytes: usize,
-}
-
-impl Reservation<'_> {
-    /// Growth below this is not reported, so that threads seldom touch the shared counters.
-    const STEP_BYTES: usize = 64 << 10;
-
-    /// Raises the reservation to `bytes` in all.
-    #[inline]
-    pub fn cover(&mut self, bytes: usize) -> Result<()> {
-        if bytes < self.bytes + Self::STEP_BYTES { Ok(()) } else { self.grow(bytes) }
-    }
-
-    /// Lets the memory count until the execution ends.
-    pub fn keep(mut self) {
-        self.bytes = 0;
-    }
-
-    #[cold]
-    fn grow(&mut self, bytes: usize) -> Result<()> {
-        let more = bytes - std::mem::replace(&mut self.bytes, bytes);
-        let statement = self.statement.fetch_add(more, Relaxed) + more;
-        let process = PROCESS_MEMORY_BYTES.fetch_add(more, Relaxed) + more;
-        let Limits { memory_bytes, process_memory_bytes, .. } = *self.limits;
-        if statement > memory_bytes {
-            let message =
-                format!("the statement needs more than its {memory_bytes} bytes of memory");
-            return Err(SqlError::limit(message)
-                .with_hint("Sort, group or join fewer rows or columns, or raise the limit."));
-        }
-        if process > process_memory_bytes.max(memory_bytes) {
-            let message =
-                format!("running statements need more than {process_memory_bytes} bytes of memory");
-            return Err(SqlError::limit(message).with_hint("Try later, or on another projection."));
-        }
-        Ok(())
-    }
-}
-
-impl Drop for Reservation<'_> {
-    fn drop(&mut self) {
-        if self.bytes > 0 {
-            self.statement.fetch_sub(self.bytes, Relaxed);
-            PROCESS_MEMORY_BYTES.fetch_sub(self.bytes, Relaxed);
-        }
     }
 }

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use daybook_memory::{Account, Allowance};
 use daybook_value::{Result, SqlError, Value};
 
 pub const MAX_STATEMENT_BYTES: usize = 16 << 20;
@@ -32,8 +33,8 @@ pub const MAX_TERMS: usize = 1_000_000;
 /// The values of one row that is being computed, or the arguments of one call.
 pub const MAX_ROW_BYTES: usize = 128 << 20;
 
-/// Computed operands that wait, at every depth of one expression, for later ones.
-pub const MAX_WAITING_BYTES: usize = 256 << 20;
+/// Allocating and filling this much takes a millisecond or two.
+const BRIEF_TURNOVER_BYTES: usize = 2 << 20;
 
 /// Holds one list of values to [`MAX_ROW_BYTES`] as they are computed, one by one.
 #[derive(Default)]
@@ -48,7 +49,7 @@ impl RowBytes {
     #[inline]
     pub fn count(&mut self, value: &Value) -> Result<()> {
         self.0 += value.heap_bytes();
-        if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(()) }
+        if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(daybook_memory::check()?) }
     }
 
     #[cold]
@@ -62,7 +63,7 @@ impl RowBytes {
 /// The limits that an operator or a session may change. None of them changes an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// For one statement's sorts, hash tables and groups.
+    /// For all that one statement holds at once, while it is parsed, bound or run.
     pub memory_bytes: usize,
     /// The same, for all of this process's statements together.
     pub process_memory_bytes: usize,
@@ -72,13 +73,34 @@ pub struct Limits {
     pub time: Duration,
 }
 
+impl Limits {
+    /// An account for one statement. The caller runs the statement under it.
+    #[inline]
+    pub fn account(&self) -> Account {
+        self.account_with(usize::MAX)
+    }
+
+    /// The same for a thread that others need back. Work that passes its turnover is to be done
+    /// again elsewhere.
+    #[inline]
+    pub fn brief_account(&self) -> Account {
+        self.account_with(BRIEF_TURNOVER_BYTES)
+    }
+
+    #[inline]
+    fn account_with(&self, turnover_bytes: usize) -> Account {
+        let (bytes, process_bytes) = (self.memory_bytes, self.process_memory_bytes);
+        Account::new(Allowance { bytes, process_bytes: process_bytes.max(bytes), turnover_bytes })
+    }
+}
+
 pub(crate) static MACHINE_CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            memory_bytes: 1 << 30,
+            memory_bytes: 1536 << 20,
             process_memory_bytes: 2 << 30,
             cores: *MACHINE_CORES,
             time: Duration::from_secs(15 * 60),

@@ -137,5 +137,5 @@ fn is_simple(query: &Branch) -> bool {
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);
-    query.node.nodes().all(is_plain) && !exprs.any(Expr::has_subquery)
+    query.node.nodes().all(is_plain) && !exprs.any(Expr::may_be_slow)
 }

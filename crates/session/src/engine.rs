@@ -98,7 +98,7 @@ impl Engine {
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
             catalogs: CatalogCache::default(),
-            sources: Sources::default(),
+            sources: Sources::new(options.limits),
             callers: Callers::default(),
             turnstiles: Turnstiles::default(),
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),

@@ -75,9 +75,9 @@ impl Job {
         catalog: &Arc<Catalog>,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
-        let planned = match pace == Pace::Brief && source.is_long() {
-            true => source.cached_plan(catalog),
-            false => Some(source.plan(catalog)?),
+        let planned = match pace {
+            Pace::Brief => source.plan_briefly(catalog)?,
+            Pace::Patient => Some(source.plan(catalog)?),
         };
         if let (Some(planned), false) = (&planned, self.call.accepts_any_columns) {
             self.check_columns(planned)?;
@@ -169,19 +169,21 @@ impl Job {
             let (asked, at) = (self.call.asking(source), (sight.reader.position(), sight.today));
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
-                let Some(result) = plan.query.try_direct(&env, sink).transpose() else {
+                let account = context.limits.brief_account();
+                let result = account.charge(|| plan.query.try_direct(&env, sink)).transpose();
+                let Some(result) = result.filter(|_| !account.is_past_turnover()) else {
                     return Ok(false);
                 };
                 return self.witness_read(asked, at, false).and(result).map(|_| true);
             }
             self.witness_read(asked, at, true)?;
-            match plan.explain {
+            context.limits.account().charge(|| match plan.explain {
                 None => plan.query.execute(&env, sink).map(|_| true),
                 Some(explain) => {
                     let lines = plan.query.explain(&env, explain == Explain::Analyze)?;
                     lines.into_iter().try_for_each(|line| sink(&[line.into()])).map(|()| true)
                 }
-            }
+            })
         })
     }
 
@@ -195,7 +197,7 @@ impl Job {
         let Target { txn, catalog, drawn, is_alone } = target;
         check_role(&self.caller, catalog)?;
         self.within(&txn.snapshot().clone(), catalog, |context| {
-            work(&mut Run {
+            let mut run = Run {
                 writer: &self.shared().writer,
                 txn,
                 role: self.caller.role,
@@ -205,7 +207,8 @@ impl Job {
                 drawn,
                 alone: is_alone,
                 wait_limit: self.settings.wait_limit,
-            })
+            };
+            context.limits.account().charge(|| work(&mut run))
         })
     }
 

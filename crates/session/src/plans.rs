@@ -1,10 +1,13 @@
 //! Parsed statements and their plans, shared by every session.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_query::{Binder, Bound, OutputColumn, Parsed, ast};
+use daybook_memory::Account;
+use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ast};
 use daybook_value::{Result, SqlError, Type};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
@@ -30,8 +33,28 @@ pub struct Source {
     /// A write that may take values from other rows than its target's.
     pub copies_rows: bool,
     declared: Vec<Option<Type>>,
+    limits: Limits,
     /// Oldest first.
-    plans: RwLock<Vec<Arc<Planned>>>,
+    plans: RwLock<Vec<(Arc<Planned>, Surplus)>>,
+}
+
+/// What a kept plan takes beyond what its text suggests, as when it expands views.
+struct Surplus(usize);
+
+static SURPLUS_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+impl Surplus {
+    /// `None` if all the plans' surpluses would be more than the cache itself.
+    fn take(bytes: usize) -> Option<Self> {
+        let grown = |all: usize| Some(all + bytes).filter(|&all| all as u64 <= CACHE_BYTES);
+        SURPLUS_BYTES.fetch_update(Relaxed, Relaxed, grown).ok().map(|_| Self(bytes))
+    }
+}
+
+impl Drop for Surplus {
+    fn drop(&mut self) {
+        SURPLUS_BYTES.fetch_sub(self.0, Relaxed);
+    }
 }
 
 /// A statement bound against one catalog. It depends on no role or setting.
@@ -85,22 +108,20 @@ impl Weighter<Key, Arc<Source>> for ByMemory {
     }
 }
 
-pub struct Sources(Cache<Key, Arc<Source>, ByMemory>);
+pub struct Sources(Cache<Key, Arc<Source>, ByMemory>, Limits);
 
-impl Default for Sources {
-    fn default() -> Self {
+impl Sources {
+    pub fn new(limits: Limits) -> Self {
         // Few shards, because a statement that is larger than a shard is not kept.
         let mut options = quick_cache::OptionsBuilder::new();
         options.shards(4).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES);
         let options = options.build().expect("the cache's options are complete");
-        Self(Cache::with_options(options, ByMemory, Default::default(), Default::default()))
+        Self(Cache::with_options(options, ByMemory, Default::default(), Default::default()), limits)
     }
-}
 
-impl Sources {
     /// `sql` is one statement. `Unknown` in `declared` leaves a type to be inferred.
     pub fn get(&self, sql: &str, declared: &[Type]) -> Result<Arc<Source>> {
-        let parse = |is_shared| Source::parse(sql, declared, is_shared).map(Arc::new);
+        let parse = |is_shared| Source::parse(sql, declared, is_shared, self.1).map(Arc::new);
         if !syntax::is_shareable(sql) {
             return parse(false);
         }
@@ -113,8 +134,10 @@ impl Sources {
 }
 
 impl Source {
-    fn parse(sql: &str, declared: &[Type], is_shared: bool) -> Result<Self> {
-        let [parsed] = daybook_query::parse(sql)?
+    fn parse(sql: &str, declared: &[Type], is_shared: bool, limits: Limits) -> Result<Self> {
+        let [parsed] = limits
+            .account()
+            .charge(|| daybook_query::parse(sql))?
             .try_into()
             .map_err(|_| SqlError::syntax("expected one statement"))?;
         let mut declared = declared.iter().map(|&ty| (ty != Type::Unknown).then_some(ty)).collect();
@@ -129,16 +152,13 @@ impl Source {
             is_shared,
             copies_rows: is_write && is_shared && syntax::draws_on_tables(sql),
             declared,
+            limits,
             plans: RwLock::default(),
         })
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.sql.len() * MEMORY_PER_SQL_BYTE + 4096
-    }
-
-    pub fn is_long(&self) -> bool {
-        self.sql.len() > LONG_SQL_BYTES
     }
 
     /// The parameters' types, as far as they are known without a catalog.
@@ -148,22 +168,45 @@ impl Source {
         (0..count).map(|place| declared(place).unwrap_or(Type::Unknown)).collect()
     }
 
-    pub fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
-        let version = catalog.version();
-        self.plans.read().iter().rev().find(|plan| plan.catalog_version == version).cloned()
+    fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
+        let (plans, version) = (self.plans.read(), catalog.version());
+        plans
+            .iter()
+            .rev()
+            .map(|(plan, _)| plan)
+            .find(|plan| plan.catalog_version == version)
+            .cloned()
     }
 
+    /// It may take long.
     pub fn plan(&self, catalog: &Arc<Catalog>) -> Result<Arc<Planned>> {
-        if let Some(planned) = self.cached_plan(catalog) {
-            return Ok(planned);
+        self.cached_plan(catalog).map_or_else(|| self.new_plan(catalog, &self.limits.account()), Ok)
+    }
+
+    /// `None` if that would hold up the other sessions of this thread.
+    pub fn plan_briefly(&self, catalog: &Arc<Catalog>) -> Result<Option<Arc<Planned>>> {
+        let cached = self.cached_plan(catalog);
+        if cached.is_some() || self.sql.len() > LONG_SQL_BYTES {
+            return Ok(cached);
         }
-        let planned = Arc::new(self.bind(catalog)?);
-        if catalog.version() != Position::UNCOMMITTED {
+        let account = self.limits.brief_account();
+        match self.new_plan(catalog, &account) {
+            Err(_) if account.is_past_turnover() => Ok(None),
+            planned => planned.map(Some),
+        }
+    }
+
+    fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
+        let planned = Arc::new(account.charge(|| self.bind(catalog))?);
+        if catalog.version() != Position::UNCOMMITTED
+            && let Some(surplus) =
+                Surplus::take(account.bytes().saturating_sub(self.memory_bytes()))
+        {
             let mut plans = self.plans.write();
             if plans.len() >= PLANS_PER_SOURCE {
                 plans.remove(0);
             }
-            plans.push(Arc::clone(&planned));
+            plans.push((Arc::clone(&planned), surplus));
         }
         Ok(planned)
     }

@@ -2,14 +2,17 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
 
+use daybook_memory::Held;
 use daybook_value::{Result, SqlError, Value};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::Instant;
 
 use crate::errors;
+use crate::job::Job;
 use crate::outcome::check_kept_size;
 use crate::{Layout, Outcome, Rows, Tag};
 
@@ -17,23 +20,62 @@ use crate::{Layout, Outcome, Rows, Tag};
 const BATCH_BYTES: usize = 256 << 10;
 
 enum Batch {
-    More(Rows),
+    More(Parcel),
     Last(Rows),
+}
+
+/// Rows that have been sent. They go back to be freed by the query, whose account they are in.
+type Returns = parking_lot::Mutex<Vec<Rows>>;
+
+#[derive(Default)]
+struct Parcel {
+    rows: Rows,
+    /// A client that does not read keeps these rows, and their encoding, after its query has ended.
+    _held: Held,
+    returns: Weak<Returns>,
+}
+
+impl Deref for Parcel {
+    type Target = Rows;
+
+    fn deref(&self) -> &Rows {
+        &self.rows
+    }
+}
+
+impl From<Rows> for Parcel {
+    fn from(rows: Rows) -> Self {
+        Self { rows, _held: Held::default(), returns: Weak::new() }
+    }
+}
+
+impl Drop for Parcel {
+    fn drop(&mut self) {
+        if let Some(returns) = self.returns.upgrade() {
+            returns.lock().push(mem::take(&mut self.rows));
+        }
+    }
 }
 
 /// The query's end of a stream. It blocks while the client is a batch behind.
 pub(crate) struct RowSender {
     channel: mpsc::Sender<Result<Batch>>,
     rows: Rows,
+    returns: Arc<Returns>,
+    process_memory_bytes: usize,
     deadline: Instant,
 }
 
 /// The client's end, before it is known whether the result is long.
 pub(crate) struct RowReceiver(mpsc::Receiver<Result<Batch>>);
 
-pub(crate) fn channel(deadline: Instant) -> (RowSender, RowReceiver) {
-    let (channel, receiver) = mpsc::channel(1);
-    (RowSender { channel, rows: Rows::default(), deadline }, RowReceiver(receiver))
+pub(crate) fn channel(job: &Job) -> (RowSender, RowReceiver) {
+    let ((channel, receiver), (rows, returns)) = (mpsc::channel(1), Default::default());
+    let process_memory_bytes = job.shared().options.limits.process_memory_bytes;
+    (
+        RowSender { channel, rows, returns, process_memory_bytes, deadline: job.deadline() },
+        RowReceiver(receiver),
+    )
 }
 
 impl RowSender {
@@ -42,8 +84,13 @@ impl RowSender {
         if self.rows.memory_bytes() < BATCH_BYTES {
             return Ok(());
         }
-        let batch = Batch::More(mem::take(&mut self.rows));
-        self.send(Ok(batch))
+        let mut held = Held::default();
+        held.cover(2 * self.rows.memory_bytes(), self.process_memory_bytes)?;
+        let (rows, returns) = (mem::take(&mut self.rows), Arc::downgrade(&self.returns));
+        self.send(Ok(Batch::More(Parcel { rows, _held: held, returns })))?;
+        let returned = mem::take(&mut *self.returns.lock());
+        drop(returned);
+        Ok(())
     }
 
     pub fn finish(mut self, result: Result<()>) {
@@ -76,7 +123,7 @@ impl RowReceiver {
                 let queue = Queue { receiver: self, early: VecDeque::new() };
                 let rest = Some(Rest(Arc::new(Mutex::new(queue))));
                 let (layout, tag) = (layout.clone(), Tag::counted(command, 0));
-                Start::Long(RowStream { layout, tag, rows, next: 0, rest })
+                Start::Long(RowStream { layout, tag, rows, next: 0, rest, shared: None })
             }
         })
     }
@@ -129,10 +176,13 @@ impl Rest {
 pub struct RowStream {
     layout: Layout,
     tag: Tag,
-    rows: Rows,
+    rows: Parcel,
     next: usize,
     /// `None` once `rows` is the last batch.
     rest: Option<Rest>,
+    /// Batches whose values the last [`RowStream::collect`] shares. They go back once its outcome
+    /// is likely to be gone, so that the query is the one to free them.
+    shared: Option<Vec<Parcel>>,
 }
 
 impl RowStream {
@@ -149,20 +199,26 @@ impl RowStream {
     pub async fn next(&mut self) -> Result<Option<&[Value]>> {
         while self.next == self.rows.len() {
             let Some(rest) = &self.rest else { return Ok(None) };
-            (self.rows, self.next) = match rest.next().await? {
-                Batch::More(rows) => (rows, 0),
+            let rows = match rest.next().await? {
+                Batch::More(rows) => rows,
                 Batch::Last(rows) => {
                     self.rest = None;
-                    (rows, 0)
+                    rows.into()
                 }
             };
+            let spent = mem::replace(&mut self.rows, rows);
+            if let Some(shared) = &mut self.shared {
+                shared.push(spent);
+            }
+            self.next = 0;
         }
         self.next += 1;
         Ok(Some(self.rows.row(self.next - 1)))
     }
 
-    /// Reads up to `limit` more rows into memory.
+    /// Reads up to `limit` more rows into memory. Use either this or [`RowStream::next`].
     pub async fn collect(&mut self, limit: u64) -> Result<Outcome> {
+        self.shared = Some(Vec::new());
         let mut rows = Rows::default();
         while (rows.len() as u64) < limit
             && let Some(row) = self.next().await?
@@ -185,6 +241,6 @@ impl From<Outcome> for RowStream {
             None => (Layout { columns: [].into(), context: Default::default() }, Rows::default()),
         };
         let tag = outcome.tag.unwrap_or(Tag::counted("SELECT", 0));
-        Self { layout, tag, rows, next: 0, rest: None }
+        Self { layout, tag, rows: rows.into(), next: 0, rest: None, shared: None }
     }
 }

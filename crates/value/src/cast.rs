@@ -4,7 +4,7 @@ use crate::datetime::parse::mentions_clock;
 use crate::datetime::{DAY, round_micros};
 use crate::numeric::Rounding;
 use crate::text::{self, float};
-use crate::value::unpadded;
+use crate::value::{check_size, guarded, unpadded};
 use crate::{
     Context, Dependence, Interval, Json, Numeric, Result, SqlError, SqlState, TimeOfDay, Timestamp,
     Type, Value,
@@ -131,7 +131,9 @@ impl Cast {
     /// NULL stays NULL.
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
-        apply_modifier(convert(value, self.from, self.to, context)?, self.to, self.coercion)
+        guarded(value.own_bytes(), || {
+            apply_modifier(convert(value, self.from, self.to, context)?, self.to, self.coercion)
+        })
     }
 }
 
@@ -155,7 +157,12 @@ fn convert(value: Value, from: Type, to: Type, context: &Context) -> Result<Valu
         }
         (Value::Array(items), Type::Array(to)) => {
             let from = from.element().unwrap_or(from);
-            let items = items.iter().map(|item| convert(item.clone(), from, to.get(), context));
+            let mut bytes = 0;
+            let items = items.iter().map(|item| {
+                let item = convert(item.clone(), from, to.get(), context)?;
+                bytes += item.heap_bytes();
+                check_size(bytes).map(|()| item)
+            });
             Ok(Value::Array(items.collect::<Result<_>>()?))
         }
         (Value::Jsonb(json), _) => match (&**json, to == Type::Bool) {

@@ -5,7 +5,9 @@ use daybook_format::codec::{Decoder, put_varint};
 use daybook_format::row::{self, Cell};
 
 use crate::numeric::small_power;
-use crate::{Date, Json, Numeric, Precision, Result, Timestamp, Type, Value, binary};
+use crate::{
+    Date, Json, Numeric, Precision, Result, SqlError, SqlState, Timestamp, Type, Value, binary,
+};
 
 /// A `NUMERIC` of up to this many digits is stored as a scaled integer.
 const MAX_SCALED_DIGITS: u16 = 18;
@@ -69,6 +71,14 @@ fn decimal(bytes: &[u8]) -> Result<Numeric> {
     }
 }
 
+/// A statement that runs out of memory here has not found damage.
+fn json(text: &str) -> Result<Json> {
+    text.parse().map_err(|error: SqlError| match error.code {
+        SqlState::PROGRAM_LIMIT_EXCEEDED => error,
+        _ => DecodeError::Invalid("jsonb").into(),
+    })
+}
+
 /// The value that an integer stands for in a cell or key of this type.
 #[inline]
 pub(crate) fn from_integer(ty: Type, number: i64) -> Result<Value> {
@@ -98,7 +108,7 @@ pub fn get(ty: Type, cell: Cell<'_>) -> Result<Value> {
         },
         Type::Uuid => Value::Uuid(bytes.try_into().map_err(|_| DecodeError::Invalid("uuid"))?),
         Type::Bytea => Value::bytes(bytes),
-        Type::Jsonb => text()?.parse::<Json>().map_err(|_| DecodeError::Invalid("jsonb"))?.into(),
+        Type::Jsonb => json(text()?)?.into(),
         _ => binary::parse(ty, bytes)?,
     })
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::{Deref, DerefMut};
 
 use daybook_format::DecodeError;
+use daybook_memory::Exceeded;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -270,5 +271,15 @@ impl From<DecodeError> for SqlError {
     fn from(error: DecodeError) -> Self {
         Self::new(SqlState::DATA_CORRUPTED, format!("a stored value is damaged: {error}"))
             .with_hint("Stop this projection and run `daybook verify` on its data folder.")
+    }
+}
+
+impl From<Exceeded> for SqlError {
+    #[cold]
+    fn from(exceeded: Exceeded) -> Self {
+        Self::limit(exceeded.to_string()).with_hint(match exceeded {
+            Exceeded::Process(_) => "Try later, or on another projection.",
+            _ => "Use fewer rows or smaller values, or raise query_memory_mib.",
+        })
     }
 }

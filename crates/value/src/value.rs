@@ -102,15 +102,29 @@ impl Value {
         if let Self::Array(items) = self { Some(items) } else { None }
     }
 
-    /// Roughly the memory that the value holds outside itself, for memory limits.
+    /// Roughly the memory that the value holds outside itself, or that its text would.
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Jsonb(json) => json.heap_bytes(),
+            Self::Array(items) => array_bytes(items),
+            _ => self.own_bytes(),
+        }
+    }
+
+    /// The same, leaving out what would take a walk through a tree or a list.
+    #[inline]
+    pub(crate) fn own_bytes(&self) -> usize {
+        /// `1e-16000` fits in a few bytes, but its text does not.
+        const SHORT_SCALE: u16 = 20;
         match self {
             Self::Text(text) if text.is_heap_allocated() => text.len(),
             Self::Padded(text) | Self::Json(text) => text.len(),
             Self::Bytes(bytes) => bytes.len(),
-            Self::Numeric(number) => number.heap_bytes(),
-            Self::Jsonb(json) => json.heap_bytes(),
-            Self::Array(items) => items.iter().map(|v| size_of::<Self>() + v.heap_bytes()).sum(),
+            Self::Numeric(number) => {
+                number.heap_bytes() + usize::from(number.scale().saturating_sub(SHORT_SCALE))
+            }
+            Self::Array(items) => size_of_val(&**items),
             _ => 0,
         }
     }
@@ -168,6 +182,10 @@ impl Value {
     }
 }
 
+fn array_bytes(items: &[Value]) -> usize {
+    items.iter().map(|item| size_of::<Value>() + item.heap_bytes()).sum()
+}
+
 /// Bits that sort as PostgreSQL sorts floats: the two zeros are equal, and NaN is greatest.
 pub(crate) fn float_rank(value: f64) -> u64 {
     let bits = if value.is_nan() { i64::MAX as u64 } else { (value + 0.0).to_bits() };
@@ -178,12 +196,42 @@ pub(crate) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
 }
 
-/// Refuses to build a value of more than [`MAX_VALUE_BYTES`].
+/// Refuses to build a value of more than [`MAX_VALUE_BYTES`], or to go on building one once the
+/// statement has had its memory.
+#[inline]
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_BYTES {
         return Err(SqlError::limit(format!("a value may have at most {MAX_VALUE_BYTES} bytes")));
     }
-    Ok(())
+    Ok(daybook_memory::check()?)
+}
+
+/// Makes a value whose size is known beforehand, if there is room for it.
+pub(crate) fn build<T: Into<Value>>(bytes: usize, make: impl FnOnce() -> T) -> Result<Value> {
+    check_size(bytes)?;
+    let _copy = daybook_memory::book(bytes)?;
+    Ok(make().into())
+}
+
+/// Runs a function or a cast within the statement's memory.
+#[inline(always)]
+pub(crate) fn guarded(input_bytes: usize, call: impl FnOnce() -> Result<Value>) -> Result<Value> {
+    /// What smaller input can grow to is checked as it is built.
+    const LARGE_BYTES: usize = 16 << 10;
+    /// Most results are no larger than their input, and are copied once.
+    const ROOM_PER_BYTE: usize = 2;
+
+    if input_bytes < LARGE_BYTES {
+        daybook_memory::check()?;
+        return call();
+    }
+    let _room = daybook_memory::book(ROOM_PER_BYTE * input_bytes)?;
+    let value = call()?;
+    if value.own_bytes() > input_bytes {
+        check_size(value.own_bytes()).map(|()| value)
+    } else {
+        Ok(value)
+    }
 }
 
 impl Ord for Value {

@@ -201,7 +201,7 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
         ..Default::default()
     };
     options.limits.process_memory_bytes = settings.query_memory_mib << 20;
-    options.limits.memory_bytes = options.limits.process_memory_bytes / 2;
+    options.limits.memory_bytes = options.limits.process_memory_bytes / 4 * 3;
     options.limits.time = Duration::from_secs(settings.query_limit_seconds);
     options
 }

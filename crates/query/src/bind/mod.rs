@@ -295,7 +295,7 @@ impl<'a> Binder<'a> {
                 "the statement expands to more than {MAX_TERMS} terms"
             )));
         }
-        Ok(())
+        Ok(daybook_memory::check()?)
     }
 
     /// A copy that counts against the limit, since copies of copies grow exponentially.

@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::records::{Records, head_of, put_sort_keys, values_in};
 use super::sort::{Pile, pile_up};
 use super::{Halt, Row, Stream};
-use crate::env::Reservation;
 use crate::tree::{AggregateCall, Grouping, SortKey};
 use crate::{Env, Expr, Slot};
 
@@ -101,7 +100,7 @@ fn total_in_order(
     row: &mut Row,
     env: &Env,
 ) -> Result<Vec<Value>> {
-    let mut feeds: Vec<_> = grouping.calls.iter().map(|(_, call)| Feed::new(call, env)).collect();
+    let mut feeds: Vec<_> = grouping.calls.iter().map(|(_, call)| Feed::new(call)).collect();
     Halt::finish(input.in_order(carried, row, env, &mut |row| {
         Ok(feeds.iter_mut().try_for_each(|feed| feed.add(row, env))?)
     }))?;
@@ -109,20 +108,23 @@ fn total_in_order(
 }
 
 /// One thread's groups. Group `n` has record `n`, which holds `n` and the keys' values.
-struct Groups<'a> {
-    records: Records<'a>,
+#[derive(Default)]
+struct Groups {
+    records: Records,
     numbers: HashTable<(u64, usize)>,
     accumulators: Vec<Accumulator>,
-    memory: Reservation<'a>,
     key: Vec<u8>,
 }
 
-impl Groups<'_> {
+impl Groups {
     #[inline]
     fn add(&mut self, grouping: &Grouping, part: usize, row: &Row, env: &Env) -> Result<()> {
-        let Self { records, numbers, accumulators, memory, key } = self;
+        let Self { records, numbers, accumulators, key } = self;
         key.clear();
-        values_in(&grouping.keys, row).for_each(|value| key::put(key, value));
+        for value in values_in(&grouping.keys, row) {
+            key::put(key, value);
+            daybook_memory::check()?;
+        }
         let hash = xxh3_64(key);
         let found = numbers.find(hash, |&(known, number)| {
             known == hash && records.record(&records.entries[number]).key == key.as_slice()
@@ -141,7 +143,6 @@ impl Groups<'_> {
                 )?;
                 numbers.insert_unique(hash, (hash, number), |(hash, _)| *hash);
                 accumulators.extend(start(grouping));
-                memory.cover(size_of_val(accumulators.as_slice()) + numbers.allocation_size())?;
                 number
             }
         };
@@ -156,19 +157,11 @@ fn by_hash<'a>(
     row: &Row,
     env: &'a Env,
 ) -> Result<Stream<'a>> {
-    let fresh = || Groups {
-        records: Records::new(env),
-        numbers: HashTable::new(),
-        accumulators: Vec::new(),
-        memory: env.reservation(),
-        key: Vec::new(),
-    };
-    let threads =
-        input.fold(row, env, fresh, |groups, part, row| groups.add(grouping, part, row, env))?;
-    let (records, partials): (_, Vec<_>) = threads
-        .into_iter()
-        .map(|groups| (groups.records, (groups.accumulators, groups.memory)))
-        .unzip();
+    let threads = input.fold(row, env, Groups::default, |groups, part, row| {
+        groups.add(grouping, part, row, env)
+    })?;
+    let (records, partials): (_, Vec<_>) =
+        threads.into_iter().map(|groups| (groups.records, groups.accumulators)).unzip();
     let calls = grouping.calls.len();
     Pile(records).into_stream(env, move |pile, entries, row, out| {
         for group in pile.groups(entries) {
@@ -178,7 +171,7 @@ fn by_hash<'a>(
             for entry in group.iter().rev() {
                 let mut record = pile.record(entry);
                 let number = record.next_value().as_int().unwrap_or_default() as usize;
-                parts.push(&partials[entry.owner as usize].0[number * calls..][..calls]);
+                parts.push(&partials[entry.owner as usize][number * calls..][..calls]);
                 record.unpack(&grouping.keys, row);
             }
             for (place, (slot, _)) in grouping.calls.iter().enumerate() {
@@ -205,7 +198,7 @@ fn by_sort<'a>(
         env,
         move |pile, entries, row, out| {
             let mut feeds: Vec<_> =
-                grouping.calls.iter().map(|(_, call)| Feed::new(call, env)).collect();
+                grouping.calls.iter().map(|(_, call)| Feed::new(call)).collect();
             for group in pile.groups(entries) {
                 for entry in group {
                     row.tick(env)?;
@@ -231,32 +224,22 @@ struct Feed<'a> {
     accumulator: Accumulator,
     /// For DISTINCT or ORDER BY, each row's sort key and arguments, until the group ends.
     held: Vec<(Vec<u8>, SmallVec<[Value; 1]>)>,
-    held_bytes: usize,
     /// How many rows may be held before duplicates are next thrown out.
     tidy_at: usize,
-    memory: Reservation<'a>,
 }
 
 impl<'a> Feed<'a> {
     const FIRST_TIDYING: usize = 4_096;
 
-    fn new(call: &'a AggregateCall, env: &'a Env) -> Self {
-        let (accumulator, memory) = (call.function.start(), env.reservation());
-        Self {
-            call,
-            accumulator,
-            held: Vec::new(),
-            held_bytes: 0,
-            tidy_at: Self::FIRST_TIDYING,
-            memory,
-        }
+    fn new(call: &'a AggregateCall) -> Self {
+        let accumulator = call.function.start();
+        Self { call, accumulator, held: Vec::new(), tidy_at: Self::FIRST_TIDYING }
     }
 
     fn add(&mut self, row: &[Value], env: &Env) -> Result<()> {
         let AggregateCall { args, distinct, filter, order, function: _ } = self.call;
         if !distinct && order.is_empty() {
-            accumulate(&mut self.accumulator, args, filter.as_ref(), row, env)?;
-            return self.memory.cover(self.accumulator.heap_bytes());
+            return accumulate(&mut self.accumulator, args, filter.as_ref(), row, env);
         }
         if let Some(filter) = filter
             && !filter.is_true(row, env)?
@@ -268,14 +251,12 @@ impl<'a> Feed<'a> {
         for arg in args {
             held.1.push(arg.eval(row, env)?);
         }
-        self.held_bytes += bytes_of(&held);
         self.held.push(held);
         if *distinct && self.held.len() >= self.tidy_at {
             self.tidy();
-            self.held_bytes = self.held.iter().map(bytes_of).sum();
             self.tidy_at = Self::FIRST_TIDYING.max(4 * self.held.len());
         }
-        self.memory.cover(self.held_bytes)
+        Ok(daybook_memory::check()?)
     }
 
     fn tidy(&mut self) {
@@ -290,14 +271,9 @@ impl<'a> Feed<'a> {
     /// The group's result. The feed is then ready for the next group.
     fn finish(&mut self, env: &Env) -> Result<Value> {
         self.tidy();
-        self.held_bytes = 0;
         self.held
             .drain(..)
             .try_for_each(|(_, args)| self.accumulator.update(&args, env.context.settings))?;
         std::mem::replace(&mut self.accumulator, self.call.function.start()).finish()
     }
-}
-
-fn bytes_of(held: &(Vec<u8>, SmallVec<[Value; 1]>)) -> usize {
-    size_of_val(held) + held.0.len() + held.1.iter().map(Value::heap_bytes).sum::<usize>()
 }

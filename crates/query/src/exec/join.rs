@@ -10,7 +10,7 @@ use super::merge::Merge;
 use super::records::{Entry, Records, values_in};
 use super::sort::Pile;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
-use crate::env::{Mode, Reservation};
+use crate::env::Mode;
 use crate::expr::all_true;
 use crate::limits::RowBytes;
 use crate::plan::{JoinStep, Method};
@@ -55,8 +55,7 @@ pub(super) fn open<'a>(
             })
         }
         (Method::Merge, Some(scan)) => Stream::new(outer.parts, move |part, row, out| {
-            let mut merge =
-                Merge::new(scan, matches!(join.kind, JoinKind::Inner | JoinKind::Semi), env);
+            let mut merge = Merge::new(scan, matches!(join.kind, JoinKind::Inner | JoinKind::Semi));
             (outer.run)(part, row, &mut |row| {
                 pair(join, row, env, out, |row, found| merge.matches(row, env, found))
             })
@@ -138,17 +137,16 @@ fn put_keys(key: &mut Vec<u8>, keys: &[Expr], row: &[Value], env: &Env) -> Resul
 }
 
 /// The inner side of a hash join, in shards that are built side by side.
-struct Table<'a> {
-    pile: Pile<'a>,
+struct Table {
+    pile: Pile,
     /// Their number is a power of two.
-    shards: Vec<Shard<'a>>,
+    shards: Vec<Shard>,
 }
 
-struct Shard<'a> {
+struct Shard {
     /// Sorted, so that one key's rows are together and in their order.
     entries: Vec<Entry>,
     keys: HashTable<(u64, Range<u32>)>,
-    _memory: Reservation<'a>,
 }
 
 /// Uses bits of the hash that `HashTable` does not.
@@ -157,18 +155,18 @@ fn shard_of(hash: u64, shards: usize) -> usize {
     (hash >> 32) as usize & (shards - 1)
 }
 
-impl<'a> Table<'a> {
+impl Table {
     fn build(
         inner: &Stream,
         keys: &[Expr],
         carried: &[Slot],
         row: &Row,
-        env: &'a Env,
+        env: &Env,
     ) -> Result<Self> {
         let threads = inner.fold(
             row,
             env,
-            || (Records::new(env), Vec::new()),
+            || (Records::default(), Vec::new()),
             |(records, key), part, row| {
                 if !put_keys(key, keys, row, env)? {
                     return Ok(());
@@ -190,9 +188,7 @@ impl<'a> Table<'a> {
                 keys.insert_unique(hash, (hash, start..end), |(hash, _)| *hash);
                 start = end;
             }
-            let mut memory = env.reservation();
-            memory.cover(keys.allocation_size())?;
-            Ok(Shard { entries, keys, _memory: memory })
+            Ok(Shard { entries, keys })
         })?;
         Ok(Self { pile, shards })
     }

@@ -8,7 +8,6 @@ use daybook_value::Result;
 
 use super::{Flow, Out, Row, ScanPlan};
 use crate::Env;
-use crate::env::Reservation;
 
 /// Stepping over this many versions costs about as much as opening a cursor.
 const MOST_STEPS: usize = 64;
@@ -28,7 +27,6 @@ pub(super) struct Merge<'a> {
     /// False where rows without a match go on, since an outer join then empties those slots.
     keeps_slots: bool,
     wanted: Vec<u8>,
-    memory: Reservation<'a>,
 }
 
 #[derive(Default)]
@@ -70,7 +68,7 @@ impl Copies {
 }
 
 impl<'a> Merge<'a> {
-    pub fn new(scan: &'a ScanPlan, keeps_slots: bool, env: &'a Env) -> Self {
+    pub fn new(scan: &'a ScanPlan, keeps_slots: bool) -> Self {
         let (group, ahead) = Default::default();
         Self {
             scan,
@@ -82,7 +80,6 @@ impl<'a> Merge<'a> {
             outcome: None,
             keeps_slots,
             wanted: Vec::new(),
-            memory: env.reservation(),
         }
     }
 
@@ -161,7 +158,7 @@ impl<'a> Merge<'a> {
                 std::cmp::Ordering::Less => steps += 1,
                 std::cmp::Ordering::Equal => {
                     self.group.push(&version);
-                    self.memory.cover(self.group.bytes.len())?;
+                    daybook_memory::check()?;
                 }
                 std::cmp::Ordering::Greater => {
                     self.ahead.push(&version);

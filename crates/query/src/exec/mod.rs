@@ -57,7 +57,11 @@ impl Row {
     #[inline]
     pub fn tick(&mut self, env: &Env) -> Result<()> {
         self.ticks = self.ticks.wrapping_add(1);
-        if self.ticks.is_multiple_of(ROWS_PER_CHECK) { env.check() } else { Ok(()) }
+        if self.ticks.is_multiple_of(ROWS_PER_CHECK) {
+            env.check()
+        } else {
+            Ok(daybook_memory::check()?)
+        }
     }
 }
 

@@ -52,9 +52,12 @@ impl Permits {
     /// Runs `theirs` on each permitted thread and `ours` on this one, and waits for them all.
     fn run<T>(self, theirs: impl Fn() + Sync, ours: impl FnOnce() -> T) -> T {
         let Some(pool) = POOL.as_ref().filter(|_| self.0 > 0) else { return ours() };
-        pool.in_place_scope(|scope| {
-            (0..self.0).for_each(|_| scope.spawn(|_| theirs()));
-            ours()
+        daybook_memory::with_account(|account| {
+            let theirs = || account.map_or_else(&theirs, |account| account.charge(&theirs));
+            pool.in_place_scope(|scope| {
+                (0..self.0).for_each(|_| scope.spawn(|_| theirs()));
+                ours()
+            })
         })
     }
 }

@@ -5,23 +5,20 @@
 
 use daybook_value::{Date, Numeric, Result, Text, Timestamp, Value, key};
 
-use crate::env::Reservation;
 use crate::limits::RowBytes;
 use crate::tree::SortKey;
 use crate::{Env, Slot};
 
 /// One thread's records. Each is two lengths (of the key, and of its part that names a group),
 /// the key, and then values.
-pub(super) struct Records<'a> {
+#[derive(Default)]
+pub(super) struct Records {
     /// The chunk being filled, and the full ones. Growing one buffer would copy it again and again.
     bytes: Vec<u8>,
     chunks: Vec<Vec<u8>>,
     /// The values that have no packed form. A record holds their index.
     others: Vec<Value>,
-    /// Of `chunks` and `others`.
-    settled_bytes: usize,
     pub entries: Vec<Entry>,
-    memory: Reservation<'a>,
 }
 
 /// What is sorted in place of a record.
@@ -90,18 +87,7 @@ pub(super) fn put_sort_keys(
     Ok(())
 }
 
-impl<'a> Records<'a> {
-    pub fn new(env: &'a Env) -> Self {
-        Self {
-            bytes: Vec::new(),
-            chunks: Vec::new(),
-            others: Vec::new(),
-            settled_bytes: 0,
-            entries: Vec::new(),
-            memory: env.reservation(),
-        }
-    }
-
+impl Records {
     /// Adds a record. The first `group` bytes of `key` name its group.
     #[inline]
     pub fn push<'v>(
@@ -113,7 +99,6 @@ impl<'a> Records<'a> {
         values: impl IntoIterator<Item = &'v Value>,
     ) -> Result<()> {
         if self.bytes.len() >= CHUNK_BYTES {
-            self.settled_bytes += self.bytes.len();
             self.chunks.push(std::mem::replace(
                 &mut self.bytes,
                 Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 16),
@@ -124,8 +109,7 @@ impl<'a> Records<'a> {
         self.bytes.extend_from_slice(&((key.len() as u64) << 32 | group as u64).to_le_bytes());
         self.bytes.extend_from_slice(key);
         values.into_iter().for_each(|value| self.pack(value));
-        self.memory
-            .cover(self.bytes.len() + self.settled_bytes + size_of_val(self.entries.as_slice()))
+        Ok(daybook_memory::check()?)
     }
 
     #[inline]
@@ -156,7 +140,6 @@ impl<'a> Records<'a> {
             }
             other => {
                 put(tag::OTHER, &self.others.len().to_le_bytes());
-                self.settled_bytes += size_of::<Value>() + other.heap_bytes();
                 self.others.push(other.clone());
             }
         }

@@ -7,7 +7,6 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::decode::{Decoder, Held};
 use super::{Flow, Out, Row, Stream};
-use crate::env::Reservation;
 use crate::expr::{all_true, slots_of};
 use crate::plan::{Path, Tail};
 use crate::tree::{Scan, Versions};
@@ -199,20 +198,19 @@ impl ScanPlan {
     }
 
     /// The keys of the rows that an index points to, in order.
-    fn row_keys<'a>(
+    fn row_keys(
         &self,
         index: &Index,
         ranges: &[KeyRange],
         row: &mut Row,
-        env: &'a Env,
-    ) -> Result<Keys<'a>> {
-        let mut keys = Keys { bytes: Vec::new(), ends: Vec::new(), memory: env.reservation() };
+        env: &Env,
+    ) -> Result<Keys> {
+        let mut keys = Keys::default();
         let mut add = |entry_key: &[u8], entry_value: &[u8]| {
             let start = keys.bytes.len();
             self.scan.table.row_key(index, entry_key, entry_value, &mut keys.bytes)?;
             keys.ends.push((start, keys.bytes.len()));
-            row.tick(env)?;
-            keys.memory.cover(keys.bytes.len() + size_of_val(keys.ends.as_slice()))
+            row.tick(env)
         };
         for range in ranges {
             if self.path.is_unique {
@@ -227,7 +225,7 @@ impl ScanPlan {
                 add(entry.key, entry.value)?;
             }
         }
-        let Keys { bytes, ends, .. } = &mut keys;
+        let Keys { bytes, ends } = &mut keys;
         ends.sort_unstable_by(|a, b| bytes[a.0..a.1].cmp(&bytes[b.0..b.1]));
         Ok(keys)
     }
@@ -307,14 +305,14 @@ impl ScanPlan {
     }
 }
 
-struct Keys<'a> {
+#[derive(Default)]
+struct Keys {
     bytes: Vec<u8>,
     /// Where each key starts and ends in `bytes`.
     ends: Vec<(usize, usize)>,
-    memory: Reservation<'a>,
 }
 
-impl Keys<'_> {
+impl Keys {
     fn key(&self, (start, end): (usize, usize)) -> &[u8] {
         &self.bytes[start..end]
     }

@@ -134,17 +134,14 @@ pub(super) fn recurse(
     env: &Env,
     out: &mut Out,
 ) -> Flow {
-    let (mut seen, mut kept_bytes, mut memory) = (HashSet::new(), 0, env.reservation());
-    let mut branch = seed;
+    let (mut seen, mut branch) = (HashSet::new(), seed);
     loop {
-        let (mut found, mut bytes) = (Vec::new(), kept_bytes);
+        let mut found = Vec::new();
         project(&branch.step, &branch.outputs, row, env, &mut |values| {
             if !distinct || seen.insert(values.to_vec()) {
-                bytes +=
-                    2 * (size_of_val(values) + values.iter().map(Value::heap_bytes).sum::<usize>());
                 found.extend_from_slice(values);
             }
-            Ok(memory.cover(bytes)?)
+            Ok(())
         })?;
         if found.is_empty() {
             return Ok(());
@@ -154,7 +151,7 @@ pub(super) fn recurse(
             fill(slots, values, row);
             out(row)?;
         }
-        (branch, row[work.0], kept_bytes) = (round, found.into(), if distinct { bytes } else { 0 });
+        (branch, row[work.0]) = (round, found.into());
     }
 }
 
@@ -211,6 +208,7 @@ fn side_by_side(
     for function in functions {
         let own;
         (own, args) = args.split_at(function.args.len());
+        daybook_memory::check()?;
         sources.push(function.rows(own, env.context.settings)?.fuse());
     }
     let mut values = vec![Value::Null; sources.len()];

@@ -19,9 +19,9 @@ const MOST_BUCKETS: usize = 2_048;
 const SAMPLES_PER_BUCKET: usize = 8;
 
 /// Every thread's records.
-pub(super) struct Pile<'a>(pub Vec<Records<'a>>);
+pub(super) struct Pile(pub Vec<Records>);
 
-impl<'a> Pile<'a> {
+impl Pile {
     #[inline]
     pub fn record(&self, entry: &Entry) -> Record<'_> {
         self.0[entry.owner as usize].record(entry)
@@ -64,7 +64,7 @@ impl<'a> Pile<'a> {
     }
 
     /// Calls `give` with the sorted entries of each bucket. A group never spans two buckets.
-    pub fn into_stream(
+    pub fn into_stream<'a>(
         mut self,
         env: &'a Env,
         give: impl Fn(&Self, &[Entry], &mut Row, &mut Out) -> Flow + Send + Sync + 'a,
@@ -128,19 +128,19 @@ fn compare<'r>(a: &Entry, b: &Entry, key: impl Fn(&Entry) -> &'r [u8]) -> Orderi
 }
 
 /// Packs a stream's rows under `keys`, of which the first `group_keys` name a row's group.
-pub(super) fn pile_up<'a>(
+pub(super) fn pile_up(
     input: &Stream,
     keys: &[SortKey],
     group_keys: usize,
     carried: &[Slot],
     row: &Row,
-    env: &'a Env,
-) -> Result<Pile<'a>> {
+    env: &Env,
+) -> Result<Pile> {
     let (group, rest) = keys.split_at(group_keys);
     let piles = input.fold(
         row,
         env,
-        || (Records::new(env), Vec::new()),
+        || (Records::default(), Vec::new()),
         |(records, key), part, row| {
             key.clear();
             put_sort_keys(key, group, row, env)?;
@@ -180,23 +180,23 @@ pub(super) fn open<'a>(
 }
 
 /// One thread's least rows so far.
-struct Least<'a> {
-    records: Records<'a>,
+struct Least {
+    records: Records,
     /// Once enough rows are held, the greatest of their keys. Later rows must be below it.
     bar: Option<Vec<u8>>,
     key: Vec<u8>,
 }
 
 /// Like [`pile_up`], but each thread keeps only its `count` least rows.
-fn pile_up_least<'a>(
+fn pile_up_least(
     input: &Stream,
     keys: &[SortKey],
     carried: &[Slot],
     count: usize,
     row: &Row,
-    env: &'a Env,
-) -> Result<Pile<'a>> {
-    let start = || Least { records: Records::new(env), bar: None, key: Vec::new() };
+    env: &Env,
+) -> Result<Pile> {
+    let start = || Least { records: Records::default(), bar: None, key: Vec::new() };
     let piles = input.fold(row, env, start, |least, part, row| {
         least.key.clear();
         put_sort_keys(&mut least.key, keys, row, env)?;
@@ -211,7 +211,7 @@ fn pile_up_least<'a>(
             values_in(carried, row),
         )?;
         if least.records.entries.len() >= count.saturating_mul(2).max(256) {
-            least.trim(count, carried.len(), env)
+            least.trim(count, carried.len())
         } else {
             Ok(())
         }
@@ -219,10 +219,10 @@ fn pile_up_least<'a>(
     Ok(Pile(piles.into_iter().map(|least| least.records).collect()))
 }
 
-impl<'a> Least<'a> {
-    fn trim(&mut self, count: usize, width: usize, env: &'a Env) -> Result<()> {
+impl Least {
+    fn trim(&mut self, count: usize, width: usize) -> Result<()> {
         let mut entries = std::mem::take(&mut self.records.entries);
-        let old = std::mem::replace(&mut self.records, Records::new(env));
+        let old = std::mem::take(&mut self.records);
         let (_, last, _) = entries
             .select_nth_unstable_by(count - 1, |a, b| compare(a, b, |entry| old.record(entry).key));
         self.bar = Some(old.record(last).key.to_vec());

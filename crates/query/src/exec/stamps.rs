@@ -17,11 +17,8 @@ const BLOCK_ENTRIES: u64 = 128;
 /// A statement that reads fewer stamps than this reads each from the store.
 const UNCACHED_READS: usize = 1_024;
 
-/// The caches of all running statements together may be this share of one statement's memory
-/// limit. They then stop growing, which refuses nothing.
-const MEMORY_SHARE: usize = 4;
-
-static PROCESS_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The cache may take this share of the statement's memory. It then stops growing.
+const MEMORY_SHARE: usize = 8;
 
 /// An actor and a reason. Each is NULL if none was given.
 type Label = [Value; 2];
@@ -85,7 +82,7 @@ impl StampCache {
             blocks.get(number as usize).unwrap_or_else(|| &blocks[number as usize % blocks.len()]);
         let block = slot.get_or_init(|| {
             // After an error the stamp is read alone, which reports it if it matters.
-            let block = (PROCESS_BYTES.load(Relaxed) < budget)
+            let block = (self.bytes.load(Relaxed) < budget)
                 .then(|| Block::read(number, labelled, env).ok())??;
             let texts = block
                 .labels
@@ -94,19 +91,9 @@ impl StampCache {
                 .map(|text| size_of::<Value>() + text.heap_bytes());
             let bytes = size_of::<Block>() + texts.sum::<usize>();
             self.bytes.fetch_add(bytes, Relaxed);
-            PROCESS_BYTES.fetch_add(bytes, Relaxed);
             Some((number, block))
         });
         block.as_ref().filter(|(held, _)| *held == number).map(|(_, block)| &**block)
-    }
-}
-
-impl Drop for StampCache {
-    #[inline]
-    fn drop(&mut self) {
-        if let bytes @ 1.. = *self.bytes.get_mut() {
-            PROCESS_BYTES.fetch_sub(bytes, Relaxed);
-        }
     }
 }
 

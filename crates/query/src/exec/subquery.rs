@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::{Halt, Row, project};
-use crate::env::Reservation;
 use crate::expr::{SubqueryKind, sorted_set};
 use crate::plan::{Planned, Planner};
 use crate::tree::Branch;
@@ -57,10 +56,7 @@ impl Subquery {
     }
 
     fn only_answer<'e>(&self, env: &'e Env) -> Result<&'e Answer> {
-        let run = || {
-            let mut memory = env.reservation();
-            self.answer(&[], env, &mut memory).inspect(|_| memory.keep())
-        };
+        let run = || self.answer(&[], env);
         self.cached(env).answer.get_or_init(run).as_ref().map_err(Clone::clone)
     }
 
@@ -86,7 +82,7 @@ impl Subquery {
         let answer = if self.free.is_empty() {
             self.only_answer(env)?
         } else {
-            fresh = self.answer(row, env, &mut env.reservation())?;
+            fresh = self.answer(row, env)?;
             &fresh
         };
         Ok(match (answer, self.kind) {
@@ -101,7 +97,7 @@ impl Subquery {
         })
     }
 
-    fn answer(&self, outer: &[Value], env: &Env, memory: &mut Reservation) -> Result<Answer> {
+    fn answer(&self, outer: &[Value], env: &Env) -> Result<Answer> {
         env.check()?;
         let mut row = Row::new(self.width);
         self.free.iter().for_each(|slot| row[slot.0] = outer[slot.0].clone());
@@ -110,12 +106,10 @@ impl Subquery {
             SubqueryKind::Scalar => 2,
             SubqueryKind::Array | SubqueryKind::Any(_) => usize::MAX,
         };
-        let (mut values, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        let (mut values, mut rows) = (Vec::new(), 0);
         with_stack(|| {
             let Planned { step, outputs } = self.planned(env)?;
             Halt::finish(project(step, outputs, &mut row, env, &mut |found| {
-                bytes += size_of_val(found) + found.iter().map(Value::heap_bytes).sum::<usize>();
-                memory.cover(bytes)?;
                 values.extend(found.iter_mut().map(std::mem::take));
                 rows += 1;
                 if rows == most { Err(Halt::Enough) } else { Ok(()) }

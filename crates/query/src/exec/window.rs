@@ -32,9 +32,8 @@ pub(super) fn open<'a>(
     let pile = pile_up(&input, &keys, window.partition.len(), &slots, row, env)?;
     drop(input);
     pile.into_stream(env, move |pile, entries, row, out| {
-        let (mut results, mut peers, mut memory) = (Vec::new(), Vec::new(), env.reservation());
+        let (mut results, mut peers) = (Vec::new(), Vec::new());
         for entries in pile.groups(entries) {
-            memory.cover(entries.len() * (window.calls.len() + 1) * size_of::<Value>())?;
             peers.clear();
             peers.extend((0..entries.len()).filter(|&i| {
                 i == 0 || pile.record(&entries[i - 1]).key != pile.record(&entries[i]).key
@@ -68,7 +67,7 @@ pub(super) fn open<'a>(
 }
 
 struct Partition<'p> {
-    pile: &'p Pile<'p>,
+    pile: &'p Pile,
     entries: &'p [Entry],
     /// Where each group of peers starts, and then the number of rows.
     peers: &'p [usize],
@@ -107,6 +106,7 @@ impl Partition<'_> {
         let mut running = None;
         for (group, bounds) in self.peers.windows(2).enumerate() {
             for index in bounds[0]..bounds[1] {
+                daybook_memory::check()?;
                 results.push(self.result(call, Place { index, group }, &mut running)?);
             }
         }

@@ -6,7 +6,6 @@ use std::cmp::Ordering;
 use daybook_value::{Function, Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
-use super::held::{holding, own_bytes};
 use super::{Comparison, Constant, Expr, Test};
 use crate::Env;
 use crate::limits::RowBytes;
@@ -128,23 +127,17 @@ fn call(function: &Function, args: &[Expr], row: &[Value], env: &Env) -> Result<
     let settings = env.context.settings;
     match args {
         [only] => function.apply(std::slice::from_ref(&*only.value(row, env)?), settings),
-        [left, right] => {
-            let first = left.eval(row, env)?;
-            let second = holding(own_bytes(left, &first), || right.eval(row, env))?;
-            function.apply(&[first, second], settings)
-        }
+        [left, right] => function.apply(&[left.eval(row, env)?, right.eval(row, env)?], settings),
         _ => call_with_list(function, args, row, env),
     }
 }
 
 #[inline(never)]
 fn call_with_list(function: &Function, args: &[Expr], row: &[Value], env: &Env) -> Result<Value> {
-    let (mut bytes, mut waiting) = (RowBytes::default(), 0);
-    let mut values = SmallVec::<[Value; 4]>::with_capacity(args.len());
+    let (mut bytes, mut values) =
+        (RowBytes::default(), SmallVec::<[Value; 4]>::with_capacity(args.len()));
     for arg in args {
-        let value = bytes.add(holding(waiting, || arg.eval(row, env))?)?;
-        waiting += own_bytes(arg, &value);
-        values.push(value);
+        values.push(bytes.add(arg.eval(row, env)?)?);
     }
     function.apply(&values, env.context.settings)
 }

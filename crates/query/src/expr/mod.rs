@@ -3,7 +3,6 @@
 mod display;
 mod eval;
 mod fold;
-mod held;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -297,6 +296,17 @@ impl Expr {
 
     pub fn is_volatile(&self) -> bool {
         self.any(|term| matches!(term, Self::Host { function, .. } if function.volatile))
+    }
+
+    /// Whether one evaluation can take long, or give a large value, even from short values.
+    pub fn may_be_slow(&self) -> bool {
+        self.any(|term| match term {
+            Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
+                function.may_be_slow()
+            }
+            Self::Subquery { .. } => true,
+            _ => false,
+        })
     }
 
     /// How much of the settings the result may depend on, besides slots and parameters.

@@ -20,6 +20,10 @@ use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES};
 
 const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
 
+/// The parser cannot be stopped halfway, so this much is booked before it starts.
+const TOKEN_BYTES: usize = 2 * size_of::<TokenWithSpan>();
+const TREE_BYTES_PER_TOKEN: usize = 512;
+
 /// One statement, and the position that it asks to be read at.
 #[derive(Clone, Debug)]
 pub struct Parsed {
@@ -41,7 +45,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
             sql.len()
         )));
     }
-    shape::check_token_count(sql)?;
+    let _room = daybook_memory::book(shape::count_tokens(sql)? * TOKEN_BYTES)?;
     let tokens = Tokenizer::new(&DIALECT, sql)
         .tokenize_with_location()
         .map_err(|error| SqlError::syntax(format!("syntax error: {error}")))?;
@@ -108,6 +112,7 @@ fn parse_whole<T>(
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
     shape::check_shape(&tokens)?;
+    let _room = daybook_memory::book(tokens.len() * TREE_BYTES_PER_TOKEN)?;
     // Above anything that passed that check, since the parser may report it as a syntax error.
     let mut parser = Parser::new(&DIALECT)
         .with_recursion_limit(3 * MAX_NESTING + MAX_CHAIN)

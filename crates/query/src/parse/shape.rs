@@ -9,10 +9,7 @@ use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_TOKENS};
 
 /// A token takes about a hundred bytes and its tree several hundred, so they are counted before
 /// they are made. The count is rough: a word or a quoted string is one, as is any other byte.
-pub(super) fn check_token_count(sql: &str) -> Result<()> {
-    if sql.len() <= MAX_TOKENS {
-        return Ok(());
-    }
+pub(super) fn count_tokens(sql: &str) -> Result<usize> {
     let (mut count, mut in_word, mut in_string) = (0, false, false);
     for byte in sql.bytes() {
         let is_word = byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
@@ -25,7 +22,7 @@ pub(super) fn check_token_count(sql: &str) -> Result<()> {
             "the statement has more than {MAX_TOKENS} words, signs and spaces; split it or use COPY"
         )));
     }
-    Ok(())
+    Ok(count)
 }
 
 /// What is inside one pair of brackets, or between CASE and END.

@@ -86,6 +86,7 @@ impl<'a> Planner<'a> {
     }
 
     pub fn plan(self, node: Node, mut wanted: Wanted) -> Result<Step> {
+        daybook_memory::check()?;
         with_stack(|| match node {
             Node::Scan(scan) => self.scan(scan, wanted),
             Node::Generate(generator) => Ok(self.generate(generator, wanted.filter)),

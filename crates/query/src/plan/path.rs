@@ -139,6 +139,7 @@ impl Path {
                 return Ok(false);
             }
             key::put(prefix, &value);
+            daybook_memory::check()?;
         }
         Ok(true)
     }
@@ -160,7 +161,10 @@ impl Path {
             Tail::OneOf(array) => {
                 let set =
                     sorted_set(array.value(row, env)?.as_array().unwrap_or_default().to_vec());
-                set.iter().filter(|item| !item.is_null()).map(of_value).collect()
+                let items = set.iter().filter(|item| !item.is_null());
+                items
+                    .map(|item| daybook_memory::check().map(|()| of_value(item)))
+                    .collect::<Result<_, _>>()?
             }
             Tail::Like(pattern) => {
                 let pattern = pattern.value(row, env)?;

@@ -217,7 +217,7 @@ impl Database {
 
     pub fn run_within(&self, sql: &str, limits: Limits) -> Result<Answer> {
         let (plan, _, snapshot) = self.prepare(sql)?;
-        answer(&plan, &snapshot, &[], limits)
+        limits.account().charge(|| answer(&plan, &snapshot, &[], limits))
     }
 
     pub fn rows(&self, sql: &str) -> Vec<String> {

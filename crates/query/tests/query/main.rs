@@ -11,3 +11,7 @@ mod refusals;
 mod same_rows;
 mod select1;
 mod versions;
+
+#[global_allocator]
+static ALLOCATOR: daybook_memory::Counting<std::alloc::System> =
+    daybook_memory::Counting(std::alloc::System);

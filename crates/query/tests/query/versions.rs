@@ -5,7 +5,7 @@ use daybook_query::{Limits, ReadPoint, parse};
 use daybook_value::{Context, Type, Value};
 use itertools::Itertools;
 
-use crate::database::Database;
+use crate::database::{Database, answer};
 
 fn corrected() -> Database {
     let mut database = Database::new(
@@ -110,6 +110,7 @@ fn a_long_scan_gets_the_same_stamps_from_its_cache_whatever_room_that_has() {
         AND (_reason IS NULL) = (k % 2 = 0)";
     for memory_bytes in [1 << 10, 8 << 10, 1 << 20] {
         let limits = Limits { memory_bytes, ..Limits::default() };
-        assert_eq!(database.run_within(sql, limits).unwrap().rows, ["3000"]);
+        let (plan, _, snapshot) = database.prepare(sql).unwrap();
+        assert_eq!(answer(&plan, &snapshot, &[], limits).unwrap().rows, ["3000"]);
     }
 }

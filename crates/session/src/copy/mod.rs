@@ -10,6 +10,8 @@ mod options;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_memory::Held;
+use daybook_query::Limits;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_value::{Result, SqlError};
 use daybook_write::{Loader, Run};
@@ -96,11 +98,15 @@ pub struct CopyIn {
     copy: Arc<CopyFrom>,
     width: usize,
     data: Vec<u8>,
+    /// Covers `data`, within the second figure.
+    memory: (Held, usize),
 }
 
 impl CopyIn {
-    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>) -> Result<Self> {
-        Ok(Self { width: copy.loader(catalog)?.columns().len(), copy, data: Vec::new() })
+    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>, limits: Limits) -> Result<Self> {
+        let (width, memory) =
+            (copy.loader(catalog)?.columns().len(), (Held::default(), limits.process_memory_bytes));
+        Ok(Self { copy, width, data: Vec::new(), memory })
     }
 
     pub fn is_binary(&self) -> bool {
@@ -119,6 +125,7 @@ impl CopyIn {
             return Err(SqlError::limit(message)
                 .with_hint("Nothing was loaded. Split the file, or use `daybook import`."));
         }
+        self.memory.0.cover(self.data.len() + bytes.len(), self.memory.1)?;
         self.data.extend_from_slice(bytes);
         Ok(())
     }

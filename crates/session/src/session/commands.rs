@@ -80,7 +80,8 @@ impl Session {
             Command::Close(name) => self.close(name.as_deref())?,
             Command::CopyFrom(copy) => {
                 self.check_writable(self.settings().as_of.is_some())?;
-                let copy = CopyIn::new(Arc::clone(copy), &self.catalog(false).await?)?;
+                let limits = self.shared().options.limits;
+                let copy = CopyIn::new(Arc::clone(copy), &self.catalog(false).await?, limits)?;
                 return Ok(Reply::CopyIn(Box::new(copy)));
             }
             Command::CopyTo { sql, options } => {

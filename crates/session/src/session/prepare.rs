@@ -125,8 +125,8 @@ impl Session {
     }
 
     async fn plan(&self, source: &Arc<Source>, catalog: Arc<Catalog>) -> Result<Arc<Planned>> {
-        if !source.is_long() {
-            return source.plan(&catalog);
+        if let Some(planned) = source.plan_briefly(&catalog)? {
+            return Ok(planned);
         }
         let source = Arc::clone(source);
         Long::run(self.caller(), self.settings(), move || source.plan(&catalog)).await?
@@ -246,7 +246,7 @@ pub(super) fn unprepared(shared: &Shared, sql: &str) -> Result<Call> {
 /// A long query gains little from a shared plan, so it keeps its literals.
 fn shareable(shared: &Shared, lifted: &syntax::Lifted) -> Option<Arc<Source>> {
     let source = shared.sources.get(&lifted.sql, &lifted.types).ok()?;
-    match &source.plan(&shared.local_catalog().ok()?).ok()?.plan {
+    match &source.plan_briefly(&shared.local_catalog().ok()?).ok()??.plan {
         Plan::Read(plan) if !plan.query.is_direct() => None,
         _ => Some(source),
     }

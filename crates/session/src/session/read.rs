@@ -127,7 +127,7 @@ impl Session {
     async fn read_long(&self, query: Query) -> Result<Reply> {
         let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned));
         let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
-        let (mut sender, receiver) = stream::channel(query.job.deadline());
+        let (mut sender, receiver) = stream::channel(&query.job);
         let running = Long::start(self.caller(), self.settings(), move || {
             let result = query.run(Pace::Patient, &mut |row| sender.push(row));
             sender.finish(result.map(drop));

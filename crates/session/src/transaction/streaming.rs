@@ -24,7 +24,7 @@ impl Work {
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
         let run = self.run.take().expect("a run has begun");
         let position = run.position();
-        let (mut sender, receiver) = stream::channel(job.deadline());
+        let (mut sender, receiver) = stream::channel(job);
         let moved = job.clone();
         let query = Long::start(&job.caller, &job.settings, move || {
             let (digest, result) = run.stream(&moved, &mut |row| sender.push(row));

@@ -15,6 +15,7 @@ use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
 use daybook_format::{DecodeError, KeyHash, Position};
+use daybook_memory::uncharged;
 use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
 
@@ -109,9 +110,11 @@ impl Table {
         if let Some(page) = pages.get(&key) {
             return Ok(page);
         }
-        let page = decode(self.stored.read(extent)?)?;
-        pages.insert(key, page.clone());
-        Ok(page)
+        uncharged(|| {
+            let page = decode(self.stored.read(extent)?)?;
+            pages.insert(key, page.clone());
+            Ok(page)
+        })
     }
 
     fn root(&self) -> Result<Arc<Root>> {
@@ -177,7 +180,7 @@ impl Table {
     fn read_line(&self, hash: KeyHash) -> Result<Line> {
         let line = filter::line_of(hash, self.meta.filter_lines as usize);
         if let Some(whole) = &self.filter {
-            let lines = self.read_filter()?;
+            let lines = uncharged(|| self.read_filter())?;
             return Ok(whole.get_or_init(|| lines)[line]);
         }
         let extent = self.filter_extent(&*self.root()?, line / LINES_PER_PAGE);

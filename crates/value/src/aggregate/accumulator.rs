@@ -108,16 +108,6 @@ impl Accumulator {
             _ => return Err(SqlError::internal("an aggregate has the wrong state")),
         })
     }
-
-    /// Roughly the memory held outside the accumulator. Takes constant time.
-    pub fn heap_bytes(&self) -> usize {
-        match &self.state {
-            State::Value(Value::Text(text)) => text.len(),
-            State::Value(_) | State::Float(_) => 0,
-            State::Exact(_) | State::Interval(_) => size_of::<[i128; 3]>(),
-            State::Collection(collection) => collection.heap_bytes(),
-        }
-    }
 }
 
 #[inline]

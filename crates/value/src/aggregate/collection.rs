@@ -105,8 +105,4 @@ impl Collection {
             Shape::JsonbObject => Json::object(self.members.clone()).into_checked(),
         }
     }
-
-    pub fn heap_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes
-    }
 }

@@ -29,9 +29,9 @@ pub(super) fn register(r: &mut Scalars) {
             f!(|bytes: &[u8], from: i64, n: Option<i64>| slice(bytes, span(from, n)?));
         r.add(name, [BYTEA, INT4, INT4], BYTEA, body).optional(1);
     }
-    let position: ScalarFn = f!(|bytes: &[u8], part: &[u8]| {
-        (0..=bytes.len()).find(|&at| bytes[at..].starts_with(part)).map_or(0, |at| at as i64 + 1)
-    });
+    let position: ScalarFn =
+        f!(|bytes: &[u8], part: &[u8]| memchr::memmem::find(bytes, part)
+            .map_or(0, |at| at as i64 + 1));
     r.add("position", [BYTEA; 2], INT4, position);
     r.add("get_byte", [BYTEA, INT4], INT4, f!(|bytes: &[u8], index: i64| byte_at(bytes, index)?));
     r.add("encode", [BYTEA, TEXT], TEXT, f!(|bytes: &[u8], format: &str| encode(bytes, format)?));

@@ -87,7 +87,7 @@ fn reads(r: &mut Scalars) {
     let path_text: ScalarFn = f!(|json: &Json, path: Rest| follow(json, path.0).map(as_text));
     r.add("jsonb_extract_path_text", [JSONB, TEXT], TEXT, path_text).variadic();
     r.add("jsonb_typeof", [JSONB], TEXT, f!(|json: &Json| json.kind()));
-    r.add("jsonb_pretty", [JSONB], TEXT, f!(|json: &Json| format!("{json:#}")));
+    r.add("jsonb_pretty", [JSONB], TEXT, f!(|json: &Json| pretty(json)?));
     r.add("jsonb_array_length", [JSONB], INT4, f!(|json: &Json| elements(json)?.len() as i64));
 }
 
@@ -294,6 +294,14 @@ pub(crate) fn to_json(value: &Value, context: &Context) -> Result<String> {
         }
         (_, json) => json.to_string(),
     })
+}
+
+/// Indenting can make a deep document many times larger.
+fn pretty(json: &Json) -> Result<String> {
+    fn indentation(json: &Json, level: usize) -> usize {
+        4 * level + json.children().map(|child| indentation(child, level + 1)).sum::<usize>()
+    }
+    check_size(indentation(json, 0)).map(|()| format!("{json:#}"))
 }
 
 fn enclosed(open: &str, parts: &[String], between: &str, close: &str) -> Result<Value> {

@@ -5,6 +5,8 @@ use super::resolve::params::*;
 use super::string::lower;
 use crate::{Result, SqlError, SqlState};
 
+const MAX_STEPS: usize = 1 << 29;
+
 pub(super) fn register(r: &mut Scalars) {
     for pair in [[TEXT, TEXT], [BPCHAR, TEXT]] {
         r.add("~~", pair, BOOL, f!(|s: &str, pattern: &str| like(s, pattern, |c| c)?));
@@ -35,7 +37,8 @@ pub fn like_prefix(pattern: &str) -> String {
 fn like(text: &str, pattern: &str, fold: impl Fn(char) -> char) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut retry = None;
-    loop {
+    // It can take as many steps as the two lengths multiplied, and nothing can cancel it meanwhile.
+    for _ in 0..MAX_STEPS {
         let wanted = pattern.next();
         if wanted == Some('%') {
             if pattern.as_str().is_empty() {
@@ -62,6 +65,7 @@ fn like(text: &str, pattern: &str, fold: impl Fn(char) -> char) -> Result<bool> 
             }
         }
     }
+    Err(SqlError::limit(format!("one LIKE may compare at most {MAX_STEPS} characters")))
 }
 
 fn dangling_escape() -> SqlError {

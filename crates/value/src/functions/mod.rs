@@ -27,6 +27,7 @@ pub use self::like::like_prefix;
 pub use self::quote::{quote_identifier, quote_literal};
 use self::resolve::{Registry, Syntax};
 pub use self::set::SetFunction;
+use crate::value::guarded;
 use crate::{Context, Dependence, Result, Type, Value};
 
 pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
@@ -97,10 +98,27 @@ impl Function {
     /// Calls the function, minding `strict`.
     #[inline]
     pub fn apply(&self, args: &[Value], context: &Context) -> Result<Value> {
-        if self.strict && args.iter().any(Value::is_null) {
-            return Ok(Value::Null);
+        let mut input_bytes = 0;
+        for arg in args {
+            if self.strict && arg.is_null() {
+                return Ok(Value::Null);
+            }
+            input_bytes += arg.own_bytes();
         }
-        (self.call)(args, context)
+        guarded(input_bytes, || (self.call)(args, context))
+    }
+
+    /// Whether a call with short arguments can still take long, or give a large result.
+    pub fn may_be_slow(&self) -> bool {
+        const ON_TEXT: [&str; 5] = ["repeat", "lpad", "rpad", "replace", "format"];
+        const ON_NUMERIC: [&str; 9] =
+            ["^", "pow", "power", "exp", "ln", "log", "log10", "sqrt", "factorial"];
+        let takes_pattern = self.name.starts_with("regexp_")
+            || self.name.contains('~') && self.args.len() == 2
+            || self.name == "substring" && self.args.get(1) == Some(&Type::Text);
+        takes_pattern
+            || ON_TEXT.contains(&self.name)
+            || ON_NUMERIC.contains(&self.name) && self.result == Type::NUMERIC
     }
 }
 

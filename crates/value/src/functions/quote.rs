@@ -2,7 +2,7 @@
 
 use super::call::Rest;
 use super::resolve::params::*;
-use super::string::{cast, repeat};
+use super::string::cast;
 use super::{ScalarFn, Scalars};
 use crate::value::check_size;
 use crate::{Context, Result, SqlError, SqlState, Type, Value, text};
@@ -103,7 +103,8 @@ fn format(mut template: &str, values: &[Value], context: &Context) -> Result<Str
             _ => return Err(invalid(&format!("unrecognized type specifier \"{kind}\""))),
         };
         let least = number(&format!("0{}", width.trim_start_matches('-')))?;
-        let padding = repeat(" ", least.saturating_sub(field.chars().count()))?;
+        check_size(least)?;
+        let padding = " ".repeat(least.saturating_sub(field.chars().count()));
         out.extend(if width.starts_with('-') { [field, padding] } else { [padding, field] });
         check_size(out.len())?;
     }

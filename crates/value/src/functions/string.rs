@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::call::Rest;
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars};
-use crate::value::{check_size, unpadded};
+use crate::value::{build, check_size, unpadded};
 use crate::{Context, Result, SqlError, SqlState, Value, text};
 
 pub(super) fn register(r: &mut Scalars) {
@@ -81,14 +81,10 @@ fn edges(r: &mut Scalars) {
         r.add(name, [TEXT; 2], TEXT, body).optional(1);
     }
     let pads: [(&str, ScalarFn); 2] = [
-        (
-            "lpad",
-            f!(|s: &str, n: i64, fill: Option<&str>| pad(s, n, fill).map(|(s, pad)| pad + s)?),
-        ),
+        ("lpad", f!(|s: &str, n: i64, fill: Option<&str>| pad(s, n, fill, |s, pad| pad + s)?)),
         (
             "rpad",
-            f!(|s: &str, n: i64, fill: Option<&str>| pad(s, n, fill)
-                .map(|(s, pad)| [s, &pad].concat())?),
+            f!(|s: &str, n: i64, fill: Option<&str>| pad(s, n, fill, |s, pad| [s, &pad].concat())?),
         ),
     ];
     for (name, body) in pads {
@@ -107,10 +103,11 @@ pub(super) fn cast<'a>(value: &'a Value, context: &Context) -> Cow<'a, str> {
 }
 
 fn joined(parts: &[&str]) -> Result<Value> {
-    check_size(parts.iter().map(|part| part.len()).sum())?;
-    let mut text = smol_str::SmolStrBuilder::new();
-    parts.iter().for_each(|part| text.push_str(part));
-    Ok(text.finish().into())
+    build(parts.iter().map(|part| part.len()).sum(), || {
+        let mut text = smol_str::SmolStrBuilder::new();
+        parts.iter().for_each(|part| text.push_str(part));
+        text.finish()
+    })
 }
 
 /// Joins output forms. NULLs are written as `null`, or else left out.
@@ -160,18 +157,16 @@ fn character(code: i64) -> Result<char> {
     valid.ok_or_else(|| SqlError::limit(format!("character number {code} is not allowed in text")))
 }
 
-pub(super) fn repeat(text: &str, times: usize) -> Result<String> {
-    check_size(text.len().saturating_mul(times))?;
-    Ok(text.repeat(times))
+fn repeat(text: &str, times: usize) -> Result<Value> {
+    build(text.len().saturating_mul(times), || text.repeat(times))
 }
 
-fn replace(text: &str, from: &str, to: &str) -> Result<String> {
+fn replace(text: &str, from: &str, to: &str) -> Result<Value> {
     if from.is_empty() {
-        return Ok(text.to_owned());
+        return Ok(text.into());
     }
     let growth = to.len().saturating_sub(from.len());
-    check_size(text.len() + text.matches(from).count() * growth)?;
-    Ok(text.replace(from, to))
+    build(text.len() + text.matches(from).count() * growth, || text.replace(from, to))
 }
 
 fn translate(text: &str, from: &str, to: &str) -> String {
@@ -220,13 +215,34 @@ fn split_part<'a>(text: &'a str, between: &str, field: i64) -> Result<&'a str> {
 }
 
 fn among(set: Option<&str>) -> impl Fn(char) -> bool {
-    move |character| set.unwrap_or(" ").contains(character)
+    /// Searching a longer one for each character would take quadratic time.
+    const SHORT_SET_BYTES: usize = 64;
+    let set = set.unwrap_or(" ");
+    let members = (set.len() > SHORT_SET_BYTES).then(|| {
+        let mut members = std::collections::BTreeSet::new();
+        members.extend(set.chars());
+        members
+    });
+    move |character| {
+        members.as_ref().map_or_else(|| set.contains(character), |all| all.contains(&character))
+    }
 }
 
-/// The text cut to `width`, and the padding that brings it to that width.
-fn pad<'a>(text: &'a str, width: i64, fill: Option<&str>) -> Result<(&'a str, String)> {
-    let missing = (width - length(text)).max(0) as usize;
-    check_size(missing)?;
-    let padding = fill.unwrap_or(" ").chars().cycle().take(missing).collect();
-    Ok((slice(text, 0..width.max(0) as usize), padding))
+/// Joins the text, cut to `width`, with the padding that brings it to that width.
+fn pad(
+    text: &str,
+    width: i64,
+    fill: Option<&str>,
+    join: fn(&str, String) -> String,
+) -> Result<Value> {
+    let (fill, missing) = (fill.unwrap_or(" "), (width - length(text)).max(0) as usize);
+    let (times, rest) = match length(fill) as usize {
+        0 => (0, ""),
+        each => (missing / each, slice(fill, 0..missing % each)),
+    };
+    build(times * fill.len() + rest.len(), || {
+        let mut padding = String::with_capacity(times * fill.len() + rest.len());
+        padding.extend(std::iter::repeat_n(fill, times).chain([rest]));
+        join(slice(text, 0..width.max(0) as usize), padding)
+    })
 }

@@ -72,7 +72,7 @@ impl Json {
     }
 
     /// An array's elements or an object's values.
-    fn children(&self) -> impl Iterator<Item = &Self> {
+    pub(crate) fn children(&self) -> impl Iterator<Item = &Self> {
         let items = if let Self::Array(items) = self { items.as_slice() } else { &[] };
         let members = if let Self::Object(members) = self { members.as_slice() } else { &[] };
         items.iter().chain(members.iter().map(|(_, value)| value))

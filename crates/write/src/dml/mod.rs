@@ -149,7 +149,7 @@ impl Scope<'_, '_> {
 
 /// Whether an expression takes a short time that is known in advance.
 fn is_brief(expr: &Expr) -> bool {
-    !expr.has_subquery() && !expr.is_volatile()
+    !expr.may_be_slow() && !expr.is_volatile()
 }
 
 /// Whether an expression reads a column of the table, hidden ones included.

@@ -1,0 +1,14 @@
+//! Counts what each statement allocates, so that it can be refused in time.
+//!
+//! The program's allocator is wrapped in [`Counting`]. While a thread works for an [`Account`], all
+//! that it allocates and frees goes to that account, whichever library asked. An allocator cannot
+//! refuse, so the work asks [`check`] wherever it can grow, and [`book`]s a large step beforehand.
+//!
+//! Memory is credited to the thread that frees it. So whatever an account's work hands to another
+//! thread must come back to be freed, and what it leaves in a shared cache must be [`uncharged`].
+
+mod account;
+mod thread;
+
+pub use account::{Account, Allowance, Exceeded, Held};
+pub use thread::{Booking, Counting, book, check, uncharged, with_account};
