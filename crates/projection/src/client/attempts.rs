@@ -130,10 +130,12 @@ impl Attempts {
         // for a large entry to be applied must not be left to the next statement's limit.
         let is_awaited = run.writes_cluster_keys() || !extra.is_zero();
         let ack = if is_awaited { Ack::OnApply } else { self.ack };
+        // Few are sent twice, so it is cheaper to make one again than to keep a copy.
+        let mut snapshot = proposal.snapshot;
         loop {
-            proposal.turn = self.turn.take();
+            (proposal.snapshot, proposal.turn) = (snapshot, self.turn.take());
             let verdict =
-                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal.clone(), ack, by));
+                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal, ack, by));
             let newer = match verdict.await.unwrap_or(Verdict::Unknown) {
                 Verdict::Committed(position) => return Ok(Finish::Committed(position)),
                 Verdict::Unknown => return Err(CommitError::Unknown),
@@ -158,13 +160,14 @@ impl Attempts {
                 Verdict::Lost => None,
             };
             self.waits.go_on(Awaited::Leader)?;
-            if let Some(view) = newer.filter(|view| view.tip().position > proposal.snapshot) {
-                let holds = run.holds_in(&view, proposal.snapshot).map_err(ReadError::from)?;
+            if let Some(view) = newer.filter(|view| view.tip().position > snapshot) {
+                let holds = run.holds_in(&view, snapshot).map_err(ReadError::from)?;
                 if !holds && !planted("too-old-unchecked") {
                     return self.conflicted(run, run_time).await;
                 }
-                proposal.snapshot = view.tip().position;
+                snapshot = view.tip().position;
             }
+            proposal = run.proposal(label)?;
         }
     }
 
