@@ -87,6 +87,9 @@ fn in_zone(mut expr: Expr, zone: &str) -> Result<Expr> {
 
 fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()> {
     let is_dependent = expr.has_subquery() || !binder.finish()?.parameters.is_empty();
+    // It would run the owner's query with the privileges of whoever writes the row.
+    let is_receipt = |term: &Expr| matches!(term, Expr::Host { name, .. } if &**name == "receipt");
+    refuse_if(expr.terms().any(is_receipt), &format!("daybook.receipt in {what}"))?;
     refuse_if(is_dependent, &format!("a subquery or a parameter in {what}"))
 }
 
