@@ -33,6 +33,8 @@ pub(crate) enum Node {
     Limit { input: Box<Node>, offset: Expr, count: Expr, ties: Vec<SortKey> },
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
+    /// The same rows. No condition from above that can fail is tried below it.
+    Fence(Box<Node>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
     /// The seed's rows, then each round's. A round finds the last one's rows in `work`.
@@ -309,9 +311,26 @@ impl Node {
             | Self::Window { input, .. }
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
-            | Self::Number { input, .. } => vec![input],
+            | Self::Number { input, .. }
+            | Self::Fence(input) => vec![input],
             Self::Append { branches, .. } => branches.iter().map(|branch| &branch.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&seed.node, &round.node],
+        }
+    }
+
+    pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
+        match self {
+            Self::Scan(_) | Self::Generate(_) => Vec::new(),
+            Self::Join(join) => join.members.iter_mut().map(|member| &mut member.node).collect(),
+            Self::Compute { input, .. }
+            | Self::Group { input, .. }
+            | Self::Window { input, .. }
+            | Self::Sort { input, .. }
+            | Self::Limit { input, .. }
+            | Self::Number { input, .. }
+            | Self::Fence(input) => vec![input],
+            Self::Append { branches, .. } => branches.iter_mut().map(|it| &mut it.node).collect(),
+            Self::Recursive { seed, round, .. } => vec![&mut seed.node, &mut round.node],
         }
     }
 
@@ -319,7 +338,7 @@ impl Node {
     pub fn exprs(&self) -> Vec<&Expr> {
         match self {
             Self::Scan(Scan { versions: Versions::Diff(ends), .. }) => ends.iter().collect(),
-            Self::Scan(_) | Self::Number { .. } => Vec::new(),
+            Self::Scan(_) | Self::Number { .. } | Self::Fence(_) => Vec::new(),
             Self::Generate(generator) => generator.args.iter().collect(),
             Self::Join(join) => {
                 join.members.iter().flat_map(|m| &m.on).chain(&join.filter).collect()
@@ -361,7 +380,7 @@ impl Node {
                 Self::Window { window, .. } => filled.extend(window.calls.iter().map(|c| c.0)),
                 Self::Number { slot, .. } => filled.extend([slot]),
                 Self::Recursive { slots, work, .. } => filled.extend(slots.iter().chain([work])),
-                Self::Sort { .. } | Self::Limit { .. } => {}
+                Self::Sort { .. } | Self::Limit { .. } | Self::Fence(_) => {}
             }
         }
         filled

@@ -163,6 +163,9 @@ impl Job {
         }
         check_role(&self.caller, sight.today)?;
         plan.bound.check(sight.today, self.caller.role)?;
+        if plan.explain.is_some() {
+            plan.bound.check_explain(sight.today, self.caller.role)?;
+        }
         self.within_catalog(sight.snapshot, sight.today, planned.catalog.as_ref(), |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);

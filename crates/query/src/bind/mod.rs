@@ -9,6 +9,7 @@ mod compare;
 mod cte;
 mod expand_array;
 mod expr;
+mod fence;
 mod from;
 mod group;
 mod operators;
@@ -50,6 +51,7 @@ pub struct Binder<'a> {
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
     expanded: Vec<Arc<View>>,
+    has_fence: bool,
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
@@ -77,6 +79,8 @@ pub struct Bound {
     pub relations: Vec<RelationUse>,
     /// The views among them, as they were defined at the position read.
     pub views: Vec<Arc<View>>,
+    /// Whether any of those leaves rows out.
+    pub has_fence: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
 }
@@ -125,6 +129,15 @@ impl Bound {
         }
         Ok(())
     }
+
+    /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.
+    pub fn check_explain(&self, today: &Catalog, role: RoleId) -> Result<()> {
+        let mut behind = self.relations.iter().filter(|_| self.has_fence);
+        let allowed =
+            behind.try_for_each(|used| today.check(role, used.id, &used.name, Privileges::SELECT));
+        allowed
+            .map_err(|error| error.with_detail("EXPLAIN would count rows that a view leaves out."))
+    }
 }
 
 impl<'a> Binder<'a> {
@@ -146,6 +159,7 @@ impl<'a> Binder<'a> {
             tables: Vec::new(),
             relations: Vec::new(),
             expanded: Vec::new(),
+            has_fence: false,
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
@@ -262,6 +276,7 @@ impl<'a> Binder<'a> {
             parameters,
             relations: self.relations,
             views: self.expanded,
+            has_fence: self.has_fence,
             virtual_tables: self.virtual_tables,
         })
     }

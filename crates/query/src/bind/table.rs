@@ -68,6 +68,7 @@ impl Binder<'_> {
                 let open =
                     OpenView { id: Some(view.id), catalog: Some(self.catalog().seen_by(&view)) };
                 let mut query = self.view(open, &view.sql)?;
+                self.has_fence |= super::fence::put_up(&mut query.node, false);
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
                     column.name.clone_from(&declared.name);
                 }

@@ -348,6 +348,23 @@ impl Expr {
         }
     }
 
+    /// Stricter than not [`Expr::can_fail`]: it gives no error on any row, or for any parameters.
+    pub(crate) fn never_fails(&self) -> bool {
+        // A longer pattern can pass the limit on a LIKE's steps, and one that ends in `\` is wrong.
+        let is_sound = |pattern: &str| pattern.len() <= 256 && !pattern.ends_with('\\');
+        let is_total = match self {
+            Self::Tentative(_) => return true,
+            Self::Cast { cast, .. } => cast.from.is_integer() && cast.to == Type::NUMERIC,
+            Self::Call { function, args } if ["~~", "~~*"].contains(&function.name) => {
+                args[1].as_const().and_then(Value::as_str).is_some_and(is_sound)
+            }
+            Self::Quantified { test, .. } => matches!(test, Test::Compare(_)),
+            Self::Call { .. } | Self::Host { .. } | Self::Subquery { .. } | Self::Array(_) => false,
+            _ => true,
+        };
+        is_total && self.children().all(Self::never_fails)
+    }
+
     /// Replaces each outermost term for which `replacement` gives another.
     pub fn replace(&mut self, replacement: &mut impl FnMut(&Self) -> Option<Self>) {
         match replacement(self) {

@@ -99,6 +99,11 @@ impl<'a> Planner<'a> {
                 self.limit(*input, [offset, count], ties, wanted)
             }
             Node::Append { slots, branches } => self.append(slots, branches, wanted),
+            Node::Fence(input) => {
+                self.fold(&mut wanted.filter);
+                let held = wanted.hold_back(Expr::never_fails);
+                Ok(self.plan(*input, wanted)?.filtered(held))
+            }
             Node::Number { input, slot } => {
                 let held = wanted.hold_back(|_| false);
                 let carried = carried(&input, &wanted.slots);

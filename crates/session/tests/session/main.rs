@@ -4,6 +4,7 @@ mod concurrency;
 mod limits;
 mod read_log;
 mod stories;
+mod views;
 
 use daybook_catalog::{ClusterKey, genesis};
 use daybook_projection::standalone::Standalone;
