@@ -74,11 +74,8 @@ impl Effect {
     /// About how many bytes sending it copies at one go.
     pub fn work_bytes(&self) -> usize {
         match self {
-            Self::SendPeer {
-                message: PeerMessage(Message::Fetched { found: Found::Entries(stretch), .. }),
-                ..
-            }
-            | Self::SendClient {
+            Self::SendPeer { message, .. } => message.fetched_bytes(),
+            Self::SendClient {
                 message:
                     FromLog::Feed { stretch, .. }
                     | FromLog::Answer { answer: Answer::Entries(stretch), .. },

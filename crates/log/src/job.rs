@@ -1,6 +1,12 @@
 //! Blocking disk work, which the driver runs beside the replica.
 
-use crate::storage::{Chore, ChoreDone, ReadDone, ReadJob, WriteDone, WriteJob};
+use daybook_format::{LogId, Position, Tip};
+
+use crate::storage::sealed::Packed;
+use crate::storage::{
+    Check, Checked, Chore, ChoreDone, LendJob, ReadDone, ReadJob, WriteDone, WriteJob, Writing,
+    Written,
+};
 
 /// Blocking disk work. It is `Send`.
 #[derive(Debug)]
@@ -15,6 +21,9 @@ pub(crate) enum Work {
     Write(WriteJob),
     Read(ReadJob),
     Chore(Chore),
+    Lend(LendJob),
+    Check(Check),
+    Refill(Writing),
 }
 
 #[derive(Debug)]
@@ -22,6 +31,9 @@ pub(crate) enum Outcome {
     Write(WriteDone),
     Read(ReadDone),
     Chore(ChoreDone),
+    Lent { peer: LogId, after: Position, blocks: Vec<Packed> },
+    Checked((Tip, Tip), Option<Checked>),
+    Refilled(Written),
 }
 
 /// Give each lane its own thread, so that a sync never waits behind other work.
@@ -29,9 +41,9 @@ pub(crate) enum Outcome {
 pub enum Lane {
     /// Appends and syncs. One at a time; commits wait for it.
     Write,
-    /// Old entries for followers, feeds and queries. Several may be out at once.
+    /// Old entries for followers, feeds and queries, and checking a refill's. Several may be out at once.
     Read,
-    /// Sealing, repair, preallocation and the scrub. One at a time.
+    /// Sealing, repair, preallocation, the scrub, and writing a refill.
     Background,
 }
 
@@ -39,8 +51,8 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match *self.0 {
             Work::Write(_) => Lane::Write,
-            Work::Read(_) => Lane::Read,
-            Work::Chore(_) => Lane::Background,
+            Work::Read(_) | Work::Lend(_) | Work::Check(_) => Lane::Read,
+            Work::Chore(_) | Work::Refill(_) => Lane::Background,
         }
     }
 
@@ -49,6 +61,11 @@ impl Job {
             Work::Write(job) => Outcome::Write(job.run()),
             Work::Read(job) => Outcome::Read(job.run()),
             Work::Chore(chore) => Outcome::Chore(chore.run()),
+            Work::Lend(job) => {
+                Outcome::Lent { peer: job.peer, after: job.after, blocks: job.run() }
+            }
+            Work::Check(check) => Outcome::Checked(check.tips, check.run()),
+            Work::Refill(writing) => Outcome::Refilled(writing.run()),
         }))
     }
 }

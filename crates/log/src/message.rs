@@ -5,11 +5,18 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::storage::sealed::Packed;
+
 /// A message from one replica to another. The transport authenticates the sender.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
 
 impl PeerMessage {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Message::Blocks { .. })
+    }
+
     /// The entries that it carries or, as the last of several pieces, completes.
     pub(crate) fn completed_bytes(&self) -> usize {
         match &self.0 {
@@ -20,7 +27,15 @@ impl PeerMessage {
             {
                 append.batch_bytes
             }
+            _ => self.fetched_bytes(),
+        }
+    }
+
+    /// The entries that it carries in answer to a peer's question.
+    pub(crate) fn fetched_bytes(&self) -> usize {
+        match &self.0 {
             Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.0.len(),
+            Message::Blocks { blocks, .. } => blocks.iter().map(|block| block.bytes.len()).sum(),
             _ => 0,
         }
     }
@@ -28,9 +43,26 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft { term: Term, incarnation: Incarnation, says: Says },
+    Raft {
+        term: Term,
+        incarnation: Incarnation,
+        says: Says,
+    },
     Fetch(Fetch),
-    Fetched { ask: u64, found: Found },
+    Fetched {
+        ask: u64,
+        found: Found,
+    },
+    /// Asks for the first sealed blocks of `after + 1..=last`, to refill an empty disk.
+    FetchBlocks {
+        after: Position,
+        last: Position,
+    },
+    /// None, if the next entry is not sealed here or cannot be read.
+    Blocks {
+        after: Position,
+        blocks: Vec<Packed>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +111,8 @@ pub(crate) struct Append {
     /// Rises each time that the leader rewinds this follower, so that one gap costs one rewind.
     pub attempt: u64,
     pub commit: Position,
+    /// Where the leader's sealed segments end.
+    pub sealed: Position,
     /// The leader's last roster entry. An unconfirmed follower that answers promises to stay
     /// unconfirmed until it holds that entry.
     pub roster_at: Position,

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::core::Core;
 use crate::driver::Outbox;
-use crate::job::Outcome;
+use crate::job::{Outcome, Work};
 use crate::mend::Mending;
 use crate::message::{Fetch, Found, Message, Says};
 use crate::raft::Raft;
@@ -53,6 +53,10 @@ impl Running {
                     core.storage.take_patch(ask, patch);
                 }
                 Message::Fetched { .. } => {}
+                Message::FetchBlocks { after, last } => self.lend_blocks(from, after, last),
+                Message::Blocks { after, blocks } => {
+                    core.storage.take_blocks(from, after, blocks, &mut core.out)
+                }
             },
             Input::Client { from, message } => self.serve_client(from, message),
             Input::PeerDisconnected(peer) => self.raft.suspect(core, peer),
@@ -66,6 +70,12 @@ impl Running {
                 Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,
                 Outcome::Chore(done) => core.storage.finish_chore(core.now.time, done)?,
                 Outcome::Read(done) => self.finish_read(done)?,
+                Outcome::Lent { peer, after, blocks } => {
+                    self.disk_answers = self.disk_answers.saturating_sub(1);
+                    core.out.peer(peer, Message::Blocks { after, blocks });
+                }
+                Outcome::Checked(tips, checked) => core.storage.finish_check(tips, checked),
+                Outcome::Refilled(done) => core.storage.finish_refill_write(core.now.time, done)?,
             },
         }
         Ok(())
@@ -124,6 +134,17 @@ impl Running {
             last: storage.last().position,
         };
         self.core.out.peer(peer, Message::Fetched { ask, found });
+    }
+
+    fn lend_blocks(&mut self, peer: LogId, after: Position, last: Position) {
+        match self.core.storage.lend(peer, after, last) {
+            None => self.core.out.peer(peer, Message::Blocks { after, blocks: Vec::new() }),
+            Some(job) if self.disk_answers < MAX_DISK_ANSWERS => {
+                self.disk_answers += 1;
+                self.core.out.run(Work::Lend(job));
+            }
+            Some(_) => {}
+        }
     }
 
     fn answer_with_entries(&mut self, reader: Reader, after: Position, last: Position) {

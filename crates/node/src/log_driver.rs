@@ -32,7 +32,7 @@ use crate::{NodeError, clock};
 /// Projections are clients under their own numbers, which are all below this.
 const OPERATOR: ClientId = ClientId(1 << 32);
 const EVENTS_PER_STEP: usize = 256;
-const READ_THREADS: usize = 2;
+const READ_THREADS: usize = 4;
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
 
@@ -254,7 +254,8 @@ impl LogDriver {
     fn perform(&mut self, effect: Effect) {
         match effect {
             Effect::SendPeer { to, message } => {
-                self.network.send(Peer::Log(to), Lane::Main, &message);
+                let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Main };
+                self.network.send(Peer::Log(to), lane, &message);
             }
             Effect::SendClient { to: OPERATOR, message } => {
                 if let FromLog::Answer { ask, answer } = message

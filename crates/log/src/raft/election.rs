@@ -238,9 +238,10 @@ impl Election {
         }
     }
 
-    /// A blank replica polls only to learn what to report.
+    /// A blank or refilling replica polls only to learn what to report.
     pub fn has_won_poll(&self, core: &Core) -> bool {
         core.storage.last().position > Position::ORIGIN
+            && !core.storage.is_refilling()
             && self.poll.as_ref().is_some_and(|poll| poll.is_won(core, true))
     }
 

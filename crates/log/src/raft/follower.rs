@@ -40,6 +40,7 @@ impl Follower {
         self.round = self.round.max(append.round);
         self.leader_commit = self.leader_commit.max(append.commit);
         core.me.must_hold = core.me.must_hold.max((core.term(), append.roster_at));
+        core.storage.refill_toward(leader.0, append.sealed);
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched
@@ -57,6 +58,9 @@ impl Follower {
     fn join(&mut self, core: &mut Core, append: Append) -> Result<Option<Position>, LogError> {
         let Append { before, after, .. } = append;
         let (commit, last) = (core.storage.commit(), core.storage.last().position);
+        if core.storage.is_refilling() {
+            return Ok(Some(last));
+        }
         match core.storage.tail.tip_at(before.position) {
             Some(tip) if tip == before => {}
             Some(_) if before.position <= commit => {
@@ -119,7 +123,7 @@ impl Follower {
             && self.matched > Position::ORIGIN
             && durable >= self.leader_commit;
         let confirmed = core.me.confirmed;
-        // A refill must not outrun sealing, or it would need room for the log uncompressed.
+        // Catching up must not outrun sealing, or it would need room for the log uncompressed.
         let stalled = core.storage.is_stalled() || (!confirmed && core.storage.is_sealing_behind());
         let (rewind, report) = (self.rewind.take(), (durable, confirmed, stalled));
         if std::mem::take(&mut self.owes_ack) || rewind.is_some() || report != self.reported {

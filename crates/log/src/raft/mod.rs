@@ -116,7 +116,10 @@ impl Raft {
                 }
             }
             Says::TakeOver
-                if self.leader.is_none() && !self.is_retiring && core.counts(core.member()) =>
+                if self.leader.is_none()
+                    && !self.is_retiring
+                    && !core.storage.is_refilling()
+                    && core.counts(core.member()) =>
             {
                 reached("log-took-over");
                 self.stand(core);

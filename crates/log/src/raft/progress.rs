@@ -154,6 +154,7 @@ impl Progress {
             sent: core.now.time,
             attempt: self.attempt,
             commit: notice.commit,
+            sealed: core.storage.sealed_end(),
             roster_at: notice.roster_at,
             before: stretch.before,
             after: stretch.after,

@@ -7,6 +7,7 @@ use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{LogId, Position};
 
+use super::sealed::{self, Packed};
 use super::segment::Segment;
 use crate::{ClientId, LogError};
 
@@ -86,6 +87,11 @@ impl Catalog {
         self.sealed.extend(self.open.pop_front().map(|segment| segment.last));
     }
 
+    /// A refill has made the next sealed segment.
+    pub fn add_sealed(&mut self, last: Position) {
+        self.sealed.push(last);
+    }
+
     /// Forgets everything after `last`. Returns the files to remove, newest first.
     pub fn cut(&mut self, last: Position) -> Vec<String> {
         let mut doomed = Vec::new();
@@ -114,6 +120,17 @@ impl Catalog {
         let segment = self.find(after.next().min(last));
         let segment = segment.unwrap_or_else(|| panic!("{after}..={last} is not on disk"));
         ReadJob { disk: self.disk.clone(), reader, segment, after, last, max_bytes }
+    }
+
+    pub fn lend(
+        &self,
+        peer: LogId,
+        after: Position,
+        last: Position,
+        max_bytes: usize,
+    ) -> Option<LendJob> {
+        let segment = (after < self.sealed_end()).then(|| self.find(after.next()))??;
+        Some(LendJob { disk: self.disk.clone(), peer, segment, after, last, max_bytes })
     }
 
     /// Reads at once, on this thread.
@@ -162,5 +179,24 @@ impl ReadJob {
     pub fn run(self) -> ReadDone {
         let result = self.segment.read(&*self.disk, self.after, self.last, self.max_bytes);
         ReadDone { reader: self.reader, result }
+    }
+}
+
+/// Reads a sealed segment's blocks as they are, for a peer's refill.
+#[derive(Debug)]
+pub struct LendJob {
+    disk: Arc<dyn Disk>,
+    pub peer: LogId,
+    segment: Segment,
+    pub after: Position,
+    last: Position,
+    max_bytes: usize,
+}
+
+impl LendJob {
+    /// Gives none if they cannot be read. The peer asks another, and the scrub finds any damage.
+    pub fn run(&self) -> Vec<Packed> {
+        sealed::read_blocks(&*self.disk, &self.segment, self.after..self.last, self.max_bytes)
+            .unwrap_or_default()
     }
 }

@@ -7,7 +7,7 @@ use daybook_format::Position;
 use daybook_format::protocol::Stretch;
 
 use super::catalog::{ReadDone, ReadJob};
-use super::sealed::{DRAFT, Draft};
+use super::sealed::{DRAFT, Draft, discard_if_full};
 use super::segment::{Segment, open_if_present, remove_if_present};
 use crate::roster::Roster;
 use crate::{LogError, Sizes};
@@ -61,12 +61,8 @@ impl Chore {
     }
 }
 
-/// Gives back the space of a half-made file if the disk is full.
 fn discarding(disk: Arc<dyn Disk>, name: &str, result: Result<ChoreDone, LogError>) -> ChoreDone {
-    result.unwrap_or_else(|error| {
-        let removal = if error.is_disk_full() { remove_if_present(&*disk, name) } else { Ok(()) };
-        ChoreDone::Failed(removal.err().unwrap_or(error))
-    })
+    result.unwrap_or_else(|error| ChoreDone::Failed(discard_if_full(&*disk, name, error)))
 }
 
 /// Reusing a full-size file saves writing its length in zeros.

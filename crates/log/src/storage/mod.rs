@@ -7,6 +7,8 @@ mod catalog;
 mod chore;
 mod flush;
 pub mod frame;
+mod parsed;
+mod refill;
 mod scan;
 pub mod sealed;
 pub mod segment;
@@ -15,15 +17,15 @@ mod upkeep;
 pub mod vote;
 mod writer;
 
-use daybook_format::codec::{DecodeError, Decoder};
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Hash, Header, Kind, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{Header, LogId, Position, Term, Time, Timestamp, Tip};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use catalog::{ReadDone, ReadJob, Reader};
+pub use catalog::{LendJob, ReadDone, ReadJob, Reader};
 pub use chore::{Chore, ChoreDone, is_chained};
+pub use refill::{Check, Checked, Writing, Written};
 pub use scan::{Hole, Scan};
 pub use writer::{WriteDone, WriteJob};
 
@@ -32,6 +34,8 @@ use crate::job::Work;
 use crate::roster::Roster;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
+use parsed::Parsed;
+use refill::{REFILL_DRAFT, Refill};
 use segment::{open_if_present, read_span, remove_if_present, sync_folder};
 use tail::Tail;
 use upkeep::Upkeep;
@@ -40,6 +44,9 @@ use writer::{Active, Placement};
 
 /// With this many open segments, sealing is behind.
 const MANY_OPEN_SEGMENTS: usize = 8;
+
+/// How many messages' worth of sealed blocks go in one answer to a refill.
+const LENT_MESSAGES: usize = 3;
 
 #[derive(Debug)]
 pub struct Storage {
@@ -65,6 +72,10 @@ pub struct Storage {
     catalog: Catalog,
     placement: Placement,
     upkeep: Upkeep,
+    /// Invariant: while there is one, every entry is in a sealed segment, and none is appended.
+    refill: Option<Refill>,
+    /// A process refills at most once, so that appends take over if that fails.
+    has_refilled: bool,
 }
 
 impl Storage {
@@ -93,6 +104,8 @@ impl Storage {
             written_at: now,
             catalog: scan.catalog,
             placement: Placement::default(),
+            refill: None,
+            has_refilled: false,
         };
         for stretch in scan.recent.values() {
             if !storage.accept(stretch)? {
@@ -153,9 +166,11 @@ impl Storage {
         self.is_full
     }
 
-    /// Whether the disk is full, or too far behind to be given more.
+    /// Whether the disk is full, refilling, or too far behind to be given more.
     pub fn is_stalled(&self) -> bool {
-        self.is_full || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
+        self.is_full
+            || self.is_refilling()
+            || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.
@@ -177,7 +192,8 @@ impl Storage {
     pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
         let damaged = self.upkeep.damaged.values().next();
         let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
-        self.is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
+        let is_full = self.is_full || self.refill.as_ref().is_some_and(|refill| refill.is_full);
+        is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
     }
 
     pub fn commit_to(&mut self, position: Position) {
@@ -255,6 +271,11 @@ impl Storage {
         None
     }
 
+    /// Prepares to read sealed blocks for a peer's refill, if the next entry is sealed here.
+    pub fn lend(&self, peer: LogId, after: Position, last: Position) -> Option<LendJob> {
+        self.catalog.lend(peer, after, last, LENT_MESSAGES * self.config.sizes.message_bytes)
+    }
+
     /// As [`Storage::read`], but blocking.
     pub fn read_now(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
         let (end, max_bytes) = (self.last().position, self.config.sizes.message_bytes);
@@ -298,37 +319,7 @@ fn settle(scan: &Scan) -> Result<(), LogError> {
         file.sync().map_err(LogError::sync(name))?;
     }
     sync_folder(disk)?;
-    let leftovers = scan.replaced.iter().map(String::as_str).chain([sealed::DRAFT, chore::SPARE]);
+    let leftovers =
+        scan.replaced.iter().map(String::as_str).chain([sealed::DRAFT, REFILL_DRAFT, chore::SPARE]);
     leftovers.into_iter().try_for_each(|name| remove_if_present(disk, name))
-}
-
-/// A stretch whose chain has been computed again.
-struct Parsed {
-    /// Each entry's size in the batch, and its chain hash.
-    entries: Vec<(usize, Hash)>,
-    namings: Vec<(Position, Kind)>,
-    ending: (Term, Timestamp),
-}
-
-impl Parsed {
-    fn of(stretch: &Stretch) -> Result<Self, DecodeError> {
-        let mut parsed =
-            Self { entries: Vec::new(), namings: Vec::new(), ending: Default::default() };
-        let (mut input, mut tip) = (Decoder(&stretch.entries.0), stretch.before);
-        while !input.is_empty() {
-            let remaining = input.0.len();
-            let entry = input.bytes()?;
-            let (header, _) = Header::decode(entry)?;
-            tip = tip.extend(entry);
-            if header.position != tip.position {
-                return Err(DecodeError::Invalid("entry position"));
-            }
-            parsed.entries.push((remaining - input.0.len(), tip.hash));
-            parsed.ending = (header.term, header.time);
-            if Roster::is_changed_by(&header.kind) {
-                parsed.namings.push((header.position, header.kind));
-            }
-        }
-        (tip == stretch.after).then_some(parsed).ok_or(DecodeError::Invalid("chain"))
-    }
 }

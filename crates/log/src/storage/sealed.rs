@@ -1,8 +1,10 @@
 //! Sealed segments: compressed frames, then a footer, then the footer's offset.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use daybook_disk::{Disk, File};
 use daybook_format::protocol::Stretch;
 use daybook_format::{Header, MAX_BODY_BYTES, Position, Term, Timestamp, Tip};
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::frame::{self, Slice, Stamp};
-use super::segment::{Index, Segment, read_span, sync_folder};
+use super::segment::{Index, Segment, open_if_present, read_span, remove_if_present, sync_folder};
 use crate::roster::Roster;
 use crate::{LogError, record};
 
@@ -44,6 +46,32 @@ pub struct Footer {
     pub index: Index,
 }
 
+/// One block of committed entries, compressed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed {
+    pub before: Tip,
+    pub bytes: Bytes,
+    pub after: Tip,
+}
+
+impl Packed {
+    fn of(entries: Slice<'_>) -> Result<Self, LogError> {
+        let bytes = COMPRESSOR.with_borrow_mut(|it| it.compress(entries.bytes));
+        let bytes = bytes.map_err(LogError::io("compress", "a block"))?.into();
+        Ok(Self { before: entries.before, bytes, after: entries.after })
+    }
+
+    /// The part within `wanted`. Only a block that reaches outside it is compressed again.
+    fn within(self, wanted: &Range<Position>) -> Option<Self> {
+        if wanted.start <= self.before.position && self.after.position <= wanted.end {
+            return Some(self);
+        }
+        let whole =
+            Slice { before: self.before, bytes: &decompress(&self.bytes)?, after: self.after };
+        Self::of(whole.split(wanted.start).ok()?.1.split(wanted.end).ok()?.0).ok()
+    }
+}
+
 pub fn salt(after: Position) -> u64 {
     u64::from_le_bytes(*b"daybook!") ^ after.get()
 }
@@ -64,62 +92,110 @@ pub fn read_footer(segment: &Segment, file: &dyn File) -> Result<Option<Footer>,
     Ok(footer.filter(|it| it.summary.tip.position == segment.last && it.index.bytes == start))
 }
 
+/// The first blocks of `wanted.start + 1..=wanted.end`: about `max_bytes`, or up to any damage.
+pub fn read_blocks(
+    disk: &dyn Disk,
+    segment: &Segment,
+    wanted: Range<Position>,
+    max_bytes: usize,
+) -> Option<Vec<Packed>> {
+    let name = segment.name();
+    let file = open_if_present(disk, &name).ok()??;
+    let index = read_footer(segment, &*file).ok()??.index;
+    let mut spans = index.spans_from(wanted.start.next());
+    let Range { start, end } = spans.next()?;
+    let end = spans
+        .map(|it| it.end)
+        .take_while(|end| end - start <= max_bytes as u64)
+        .fold(end, u64::max);
+    let bytes = Bytes::from(read_span(&*file, &name, start..end).ok()?);
+    let (mut blocks, mut reached) = (Vec::new(), wanted.start);
+    for frame in frame::find_all(&bytes, segment.salt(), start) {
+        let Slice { before, bytes: packed, after } = frame.entries;
+        if before.position > reached || reached >= wanted.end {
+            break;
+        }
+        blocks.push(Packed { before, bytes: bytes.slice_ref(packed), after }.within(&wanted)?);
+        reached = after.position;
+    }
+    Some(blocks)
+}
+
+/// Gives back the space of a half-made file if `error` says that the disk is full.
+pub fn discard_if_full(disk: &dyn Disk, name: &str, error: LogError) -> LogError {
+    let removal = if error.is_disk_full() { remove_if_present(disk, name) } else { Ok(()) };
+    removal.err().unwrap_or(error)
+}
+
 /// A sealed segment being written.
+#[derive(Debug)]
 pub struct Draft {
     disk: Arc<dyn Disk>,
+    name: &'static str,
     file: Arc<dyn File>,
     after: Position,
     index: Index,
-    last_block: Option<Stretch>,
-}
-
-impl std::fmt::Debug for Draft {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Draft({}..={})", self.after.next(), self.last())
-    }
+    /// The last entry's tip, term and time.
+    ending: Option<(Tip, (Term, Timestamp))>,
 }
 
 impl Draft {
     pub fn new(disk: Arc<dyn Disk>, after: Position) -> Result<Self, LogError> {
-        let file = disk.create(DRAFT).map_err(LogError::io("create", DRAFT))?;
-        Ok(Self { disk, file, after, index: Index::default(), last_block: None })
+        Self::named(disk, DRAFT, after)
+    }
+
+    pub fn named(
+        disk: Arc<dyn Disk>,
+        name: &'static str,
+        after: Position,
+    ) -> Result<Self, LogError> {
+        let file = disk.create(name).map_err(LogError::io("create", name))?;
+        Ok(Self { disk, name, file, after, index: Index::default(), ending: None })
     }
 
     pub fn last(&self) -> Position {
-        self.last_block.as_ref().map_or(self.after, |block| block.after.position)
+        self.ending.map_or(self.after, |(tip, _)| tip.position)
     }
 
     /// Adds committed entries as one block.
     pub fn add(&mut self, block: Stretch) -> Result<(), LogError> {
+        let entry = block.entries.entries().last().and_then(Result::ok).unwrap_or_default();
+        let damaged =
+            |_| LogError::Damaged { position: block.after.position, file: self.name.into() };
+        let (header, _) = Header::decode(entry).map_err(damaged)?;
+        self.add_packed(&Packed::of(Slice::of(&block))?, (header.term, header.time))
+    }
+
+    /// `ending` is the term and time of the block's last entry.
+    pub fn add_packed(
+        &mut self,
+        block: &Packed,
+        ending: (Term, Timestamp),
+    ) -> Result<(), LogError> {
         assert_eq!(block.before.position, self.last(), "a block is out of place");
-        if self.last_block.as_ref().is_some_and(|last| last.after != block.before) {
+        if self.ending.is_some_and(|(tip, _)| tip != block.before) {
             return Err(LogError::Forked { position: self.last() });
         }
-        let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(&block.entries.0));
-        let packed = packed.map_err(LogError::io("compress", DRAFT))?;
         let (offset, mut bytes) = (self.index.bytes, Vec::new());
-        let entries = Slice { bytes: &packed, ..Slice::of(&block) };
+        let entries = Slice { before: block.before, bytes: &block.bytes, after: block.after };
         frame::encode(&mut bytes, salt(self.after), offset, Stamp::default(), entries);
-        self.file.write_at(offset, &bytes).map_err(LogError::io("write", DRAFT))?;
+        self.file.write_at(offset, &bytes).map_err(LogError::io("write", self.name))?;
         self.index.add(block.before.position, offset..offset + bytes.len() as u64, 0);
-        self.last_block = Some(block);
+        self.ending = Some((block.after, ending));
         Ok(())
     }
 
     /// Makes the segment durable under its own name. `roster` may run past its end.
     pub fn finish(self, mut roster: Roster) -> Result<(), LogError> {
-        let block = self.last_block.expect("a sealed segment has entries");
-        let segment = Segment::sealed(self.after, block.after.position);
-        let entry = block.entries.entries().last().and_then(Result::ok).unwrap_or_default();
-        let (header, _) = Header::decode(entry).map_err(|_| segment.damaged(segment.last))?;
-        roster.truncate(segment.last);
-        let summary = Summary { tip: block.after, term: header.term, time: header.time, roster };
-        let offset = self.index.bytes;
+        let (tip, (term, time)) = self.ending.expect("a sealed segment has entries");
+        let (name, sealed) = (self.name, Segment::sealed(self.after, tip.position).name());
+        roster.truncate(tip.position);
+        let (summary, offset) = (Summary { tip, term, time, roster }, self.index.bytes);
         let mut bytes = record::encode(&Footer { summary, index: self.index });
         bytes.extend_from_slice(&offset.to_le_bytes());
-        self.file.write_at(offset, &bytes).map_err(LogError::io("write", DRAFT))?;
-        self.file.sync().map_err(LogError::sync(DRAFT))?;
-        self.disk.rename(DRAFT, &segment.name()).map_err(LogError::io("rename", DRAFT))?;
+        self.file.write_at(offset, &bytes).map_err(LogError::io("write", name))?;
+        self.file.sync().map_err(LogError::sync(name))?;
+        self.disk.rename(name, &sealed).map_err(LogError::io("rename", name))?;
         sync_folder(&*self.disk)
     }
 }

@@ -51,7 +51,7 @@ impl Index {
     }
 
     /// Runs of frames, from the one that holds `position`.
-    fn spans_from(&self, position: Position) -> impl Iterator<Item = Range<u64>> {
+    pub fn spans_from(&self, position: Position) -> impl Iterator<Item = Range<u64>> {
         let first = self.starts.partition_point(|&(after, _)| after < position).saturating_sub(1);
         (first..self.starts.len()).map(|line| {
             self.starts[line].1..self.starts.get(line + 1).map_or(self.bytes, |next| next.1)

@@ -46,6 +46,11 @@ impl Placement {
         self.active = None;
     }
 
+    /// Whether files past the end of the log have still to be removed.
+    pub fn has_doomed(&self) -> bool {
+        !self.doomed.is_empty()
+    }
+
     /// Where `entries` should go. `salt` is for a new segment, if one is needed.
     pub fn choose(
         &mut self,

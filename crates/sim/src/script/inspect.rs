@@ -68,11 +68,18 @@ impl Story<'_> {
         let state = command.required("until");
         for node in self.nodes(command.target()) {
             let commit = self.position("commit");
+            let sealed_before = match node {
+                Node::Log(index) => self.world.logs[index].sealed_segments(),
+                Node::Projection(_) => 0,
+            };
             self.wait_for(command.line, |world| match (node, state) {
                 (Node::Log(index), "confirmed") => {
                     let replica = world.logs[index].replica.as_ref();
                     replica
                         .is_some_and(|it| it.status().confirmed && it.durable().position >= commit)
+                }
+                (Node::Log(index), "refilling") => {
+                    world.logs[index].sealed_segments() > sealed_before
                 }
                 (Node::Log(index), "standing") => (world.logs[index].replica.as_ref())
                     .is_some_and(|it| it.status().counters.elections_started > 0),

@@ -70,6 +70,10 @@ impl LogNode {
         self.incarnation.is_some_and(|(_, displaced)| displaced)
     }
 
+    pub fn sealed_segments(&self) -> usize {
+        self.replica.as_ref().map_or(0, |replica| replica.status().sealed_segments)
+    }
+
     pub fn reboot(&mut self) {
         (self.marker, self.boot) = (SimDisk::new(0), self.boot.wrapping_add(1));
     }
