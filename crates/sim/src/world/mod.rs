@@ -61,7 +61,7 @@ pub enum Event {
     Work {
         node: Node,
         life: Option<u64>,
-        work: Work,
+        work: Box<Work>,
     },
     Start(Node),
     Request,
@@ -167,7 +167,7 @@ impl World {
     /// Schedules work for the process that now runs on `node`, and no later one.
     fn schedule_own(&mut self, node: Node, after: Duration, work: Work) {
         let life = Some(self.machine(node).life);
-        self.schedule(after, Event::Work { node, life, work });
+        self.schedule(after, Event::Work { node, life, work: Box::new(work) });
     }
 
     fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
@@ -179,7 +179,7 @@ impl World {
                     self.delays_end = self.delays_end.max(arrival);
                 }
                 self.machine(from).heard_until = self.machine(from).heard_until.max(arrival);
-                let event = Event::Work { node: to, life: None, work: work() };
+                let event = Event::Work { node: to, life: None, work: Box::new(work()) };
                 self.schedule(arrival.since(self.now), event);
             }
         }
@@ -195,7 +195,8 @@ impl World {
     pub fn unclog(&mut self, route: Route) {
         for work in self.network.clogged.remove(&route).unwrap_or_default() {
             self.machine(route.0).heard_until = self.machine(route.0).heard_until.max(self.now);
-            self.schedule(Duration::ZERO, Event::Work { node: route.1, life: None, work });
+            let event = Event::Work { node: route.1, life: None, work: Box::new(work) };
+            self.schedule(Duration::ZERO, event);
         }
     }
 
@@ -245,7 +246,7 @@ impl World {
             self.now = time;
             self.handle(event);
             let commit = self.checker.borrow().log.commit();
-            self.trace.update(&[time.0.to_le_bytes(), number.to_le_bytes()].concat());
+            self.trace.update([time.0.to_le_bytes(), number.to_le_bytes()].as_flattened());
             self.trace.update(&commit.hash.0[..8]);
         }
         true
@@ -255,7 +256,7 @@ impl World {
         match event {
             Event::Work { node, life, work } => {
                 if life.is_none_or(|life| life == self.machine(node).life) {
-                    self.work(node, work);
+                    self.work(node, *work);
                 }
             }
             Event::Start(node) => self.start(node),
