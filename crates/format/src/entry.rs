@@ -136,14 +136,16 @@ impl<'a> Body<'a> {
         let label =
             Label { actor: input.text()?, request_id: input.text()?, reason: input.text()? };
         let writes = input.0;
-        let mut previous: &[u8] = &[];
+        let mut previous = (None, &[][..]);
         while !input.is_empty() {
             let write = Write::decode(&mut input)?;
             write.check()?;
-            if write.key <= previous {
+            // The spaces usually differ, and comparing those takes no call.
+            let place = (Space::of(write.key), write.key);
+            if place <= previous {
                 return Err(DecodeError::Invalid("key order"));
             }
-            previous = write.key;
+            previous = place;
         }
         Ok(Self { label, writes })
     }

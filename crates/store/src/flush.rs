@@ -1,18 +1,18 @@
 //! Turns the tail into a run, and the run into a manifest.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 
 use daybook_format::{KeyHash, Op, Position, Time};
 
 use crate::run::{Run, RunMeta, Span};
 use crate::store::Shared;
-use crate::table::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trained, Trainer};
+use crate::table::{Encoder, FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trained, Trainer};
 use crate::tail::{Sealed, Segment};
 use crate::tally::Tally;
-use crate::{Progress, Result, VersionRef, keys, stamps};
+use crate::{FileId, Progress, Result, VersionRef, keys, stamps};
 
-/// A dictionary serves until this many times the rows that it was trained on have been flushed.
+/// A dictionary is questioned once this many times the rows that last tested it have been flushed.
 const DICTIONARY_LIFE: u64 = 64;
 
 #[derive(Default)]
@@ -24,9 +24,9 @@ pub struct Flusher {
     due: Time,
     /// Whether the last attempt failed, so that even a full tail waits until `due`.
     failed: bool,
-    /// The last flush's dictionary, for as long as some run keeps its file.
-    dictionary: Option<(Arc<Lexicon>, Weak<DictionaryFile>)>,
-    /// Versions to flush before training a new one.
+    /// That of the last flush's dictionary, whose file it does not keep.
+    lexicon: Option<(Option<FileId>, Arc<Lexicon>)>,
+    /// Versions to flush before trying a new one.
     dictionary_life: u64,
 }
 
@@ -79,8 +79,8 @@ impl Flusher {
             self.job = Some(job);
             return Ok(());
         }
-        let run = Run::new(RunMeta::whole(job.span), job.writer.cut()?);
-        assert_eq!(run.tally, sealed.tally + job.stamps, "{:?} differs from its entries", job.span);
+        let run = Run::new(RunMeta::whole(job.span), job.output.writer.cut()?);
+        assert_eq!(job.tally, sealed.tally, "{:?} differs from its entries", job.span);
         let bytes = run.tables.iter().map(|table| table.meta.file.bytes).sum();
         store.commit(|layout| {
             assert_eq!(layout.head.tip.position.next(), job.span.first, "runs must be adjacent");
@@ -92,29 +92,27 @@ impl Flusher {
         Ok(())
     }
 
-    /// Flushes share a dictionary, because training costs about as much as writing.
+    /// Flushes go on with the newest run's dictionary, so that merges can copy their values.
     fn dictionary(&mut self, store: &Shared, versions: &Versions) -> Result<Trained> {
-        let count = u64::from(versions.count);
-        if let Some((lexicon, file)) = &self.dictionary
-            && let Some(file) = file.upgrade()
-            && count <= self.dictionary_life
-        {
-            self.dictionary_life -= count;
-            return Ok(Trained { lexicon: lexicon.clone(), file: Some(file) });
-        }
-        let mut trainer = Trainer::default();
-        let rows = (0..versions.count).map(|id| versions.find(id));
-        for (segment, id) in rows.step_by((count / FULL_SAMPLE_ROWS) as usize | 1) {
-            // Later versions are stored as changes, and would make one row's words look common.
-            if segment.is_first_of_key(id) {
-                trainer.add(segment.version(id).value);
+        let layout = store.layout();
+        let newest = layout.runs.iter().rev().find_map(|run| run.tables.last());
+        let file = newest.and_then(|table| table.dictionary.clone());
+        let mut dictionary = match self.lexicon.take() {
+            Some((id, lexicon)) if id == file.as_ref().map(|file| file.stored.file.id) => {
+                Trained { lexicon, file }
             }
+            // A damaged dictionary has been reported, and need not stop the flushes too.
+            _ => Trained::load(file).or_else(|_| Trained::load(None))?,
+        };
+        let count = u64::from(versions.count);
+        if let Some(left) = self.dictionary_life.checked_sub(count) {
+            self.dictionary_life = left;
+        } else {
+            dictionary = versions.sample().finish(dictionary, &store.folder)?;
+            self.dictionary_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
         }
-        let trained = trainer.finish(&store.folder)?;
-        self.dictionary =
-            trained.file.as_ref().map(|file| (trained.lexicon.clone(), Arc::downgrade(file)));
-        self.dictionary_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
-        Ok(trained)
+        self.lexicon = Some((dictionary.id(), dictionary.lexicon.clone()));
+        Ok(dictionary)
     }
 }
 
@@ -142,6 +140,19 @@ impl Versions {
         (segment, number - first)
     }
 
+    fn sample(&self) -> Trainer {
+        let mut trainer = Trainer::default();
+        for number in (0..self.count).step_by((self.count as usize / FULL_SAMPLE_ROWS as usize) | 1)
+        {
+            let (segment, id) = self.find(number);
+            // Later versions are stored as changes, and would make one row's words look common.
+            if segment.is_first_of_key(id) {
+                trainer.add(segment.version(id).value);
+            }
+        }
+        trainer
+    }
+
     fn segment_at(&self, position: Position) -> &Segment {
         &self.segments[self.segments.partition_point(|(_, segment)| segment.first <= position) - 1]
             .1
@@ -154,24 +165,45 @@ struct Job {
     /// Numbers of versions in key order, and how many of them have been written.
     order: Vec<u32>,
     written: usize,
-    /// The first entry whose stamp has not been written, and the tally of the packs that have.
+    /// Of those, as the entries had them.
+    tally: Tally,
+    /// The first entry whose stamp has not been written.
     unstamped: Position,
-    stamps: Tally,
+    output: Output,
+}
+
+struct Output {
+    encoder: Encoder,
     writer: RunWriter,
+}
+
+impl Output {
+    #[inline]
+    fn add(&mut self, group: &[(KeyHash, VersionRef<'_>)]) -> Result<()> {
+        let write = |&(hash, version): &(KeyHash, VersionRef<'_>), value: &[u8]| {
+            let coded = VersionRef { value, ..version };
+            self.writer.add(hash, coded, Tally::of(hash, coded))
+        };
+        self.encoder.encode_all(group, |(_, version)| version.value, write)
+    }
 }
 
 impl Job {
     fn new(store: &Shared, versions: Versions, dictionary: Trained) -> Self {
         let first = versions.segments[0].1.first;
         let span = Span { first, last: versions.segment_at(Position::UNCOMMITTED).last() };
-        let order = keys::sort_ids(0..versions.count, |number| {
+        let mut heads = Vec::with_capacity(versions.count as usize);
+        for (first, segment) in &versions.segments {
+            heads.extend(segment.heads().iter().map(|head| head.renumbered(*first)));
+        }
+        let order = keys::sort_ids(heads, |number| {
             let (segment, id) = versions.find(number);
             segment.key(id)
         });
         let writer = RunWriter::new(
             store.folder.clone(),
             &store.options,
-            dictionary,
+            dictionary.file,
             first,
             order.len() as u64,
         );
@@ -181,17 +213,18 @@ impl Job {
             order,
             written: 0,
             unstamped: first,
-            stamps: Tally::default(),
-            writer,
+            tally: Tally::default(),
+            output: Output { encoder: Encoder::new(dictionary.lexicon), writer },
         }
     }
 
     /// Returns whether anything is left.
     fn write_some(&mut self, budget: usize) -> Result<bool> {
         // Sorted order is random order in memory, so fetch slots early and then their data.
-        const SLOTS_AHEAD: usize = 16;
-        const DATA_AHEAD: usize = 8;
+        const SLOTS_AHEAD: usize = 2 * Encoder::GROUP;
+        const DATA_AHEAD: usize = Encoder::GROUP;
 
+        let mut group = Vec::with_capacity(Encoder::GROUP);
         let end = self.order.len().min(self.written + budget);
         for index in self.written..end {
             let ahead =
@@ -201,7 +234,12 @@ impl Job {
             let (segment, id) = self.versions.find(self.order[index]);
             let version = segment.version(id);
             let hash = KeyHash::of(version.key);
-            self.writer.add(hash, version, Tally::of(hash, version))?;
+            self.tally += Tally::of(hash, version);
+            group.push((hash, version));
+            if group.len() == Encoder::GROUP || index + 1 == end {
+                self.output.add(&group)?;
+                group.clear();
+            }
         }
         self.written = end;
         let stop = self.unstamped.plus(16 * budget as u64).min(self.span.last);
@@ -217,10 +255,7 @@ impl Job {
         let value = stamps::encode(positions.map(|at| self.versions.segment_at(at).stamp(at)));
         let key = stamps::key(first);
         let version = VersionRef { key: &key, position: first, op: Op::Insert, value: &value };
-        let hash = KeyHash::of(&key);
-        let tally = Tally::of(hash, version);
-        self.stamps += tally;
         self.unstamped = last.next();
-        self.writer.add(hash, version, tally)
+        self.output.add(&[(KeyHash::of(&key), version)])
     }
 }

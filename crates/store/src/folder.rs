@@ -134,12 +134,13 @@ impl Folder {
                 litter.extend(FileId::parse(&name).map(Litter::Finished));
             }
         }
+        let cache_bytes = options.cache_bytes - options.kept_index_bytes();
         let folder = Arc::new(Self {
             disk,
             held: Mutex::default(),
             litter: Mutex::new(litter),
             handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
-            pages: cache(options.cache_bytes / 4096 + 1, options.cache_bytes, PageWeight),
+            pages: cache(cache_bytes / 4096 + 1, cache_bytes, PageWeight),
             damage: Mutex::default(),
             fatal: OnceLock::new(),
             next_draft: AtomicU64::new(next_draft),

@@ -1,5 +1,7 @@
 //! Comparing and sorting keys a word at a time.
 
+use std::cmp::Ordering;
+
 /// The first `N` bytes, padded with zeros.
 #[inline]
 fn padded<const N: usize>(key: &[u8]) -> [u8; N] {
@@ -53,20 +55,39 @@ pub fn common_suffix(a: &[u8], b: &[u8]) -> usize {
 const SORT_BYTES: usize = 19;
 
 /// Some bytes of a key, then its id, so that sorting seldom follows a pointer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SortItem([u64; 3]);
+#[derive(Clone, Copy)]
+pub struct SortItem([u64; 3]);
 
 impl SortItem {
     #[inline]
-    fn new(rest: &[u8], id: u32) -> Self {
-        let mut bytes: [u8; 24] = padded(rest);
-        bytes[SORT_BYTES] = rest.len().min(SORT_BYTES + 1) as u8;
-        bytes[SORT_BYTES + 1..].copy_from_slice(&id.to_be_bytes());
-        Self(std::array::from_fn(|word| short_lead(&bytes[word * 8..])))
+    pub fn new(rest: &[u8], id: u32) -> Self {
+        let (lead, later) = (lead(rest), rest.get(16..).unwrap_or_default());
+        let byte = |index| u64::from(later.get(index).copied().unwrap_or(0));
+        let length = rest.len().min(SORT_BYTES + 1) as u64;
+        let last = byte(0) << 56 | byte(1) << 48 | byte(2) << 40 | length << 32 | u64::from(id);
+        Self([(lead >> 64) as u64, lead as u64, last])
     }
 
-    fn id(self) -> u32 {
+    /// Without a branch, which would be a toss-up.
+    #[inline(always)]
+    fn precedes(&self, other: &Self) -> bool {
+        let borrow = |borrow, word: usize| self.0[word].borrowing_sub(other.0[word], borrow).1;
+        borrow(borrow(borrow(false, 2), 1), 0)
+    }
+
+    pub fn id(self) -> u32 {
         self.0[2] as u32
+    }
+
+    /// The same key under a later number.
+    pub fn renumbered(self, added: u32) -> Self {
+        Self([self.0[0], self.0[1], self.0[2] + u64::from(added)])
+    }
+
+    /// The [`lead`] of the bytes that it was made from.
+    #[inline]
+    pub fn lead(self) -> u128 {
+        u128::from(self.0[0]) << 64 | u128::from(self.0[1])
     }
 
     /// Whether only later bytes can tell these two keys apart.
@@ -76,14 +97,21 @@ impl SortItem {
     }
 }
 
-/// Sorts ids by their keys, and then by themselves.
-pub fn sort_ids<'k>(ids: impl Iterator<Item = u32>, key: impl Fn(u32) -> &'k [u8]) -> Vec<u32> {
-    let mut items: Vec<_> = ids.map(|id| SortItem::new(key(id), id)).collect();
+/// Sorts ids by their keys, and then by themselves. Each item is of its id's whole key.
+pub fn sort_ids<'k>(mut items: Vec<SortItem>, key: impl Fn(u32) -> &'k [u8]) -> Vec<u32> {
     let mut unsorted = vec![(0..items.len(), 0)];
     while let Some((range, depth)) = unsorted.pop() {
         let mut start = range.start;
         let items = &mut items[range];
-        items.sort_unstable();
+        items.sort_unstable_by(|a, b| {
+            if a.precedes(b) {
+                Ordering::Less
+            } else if b.precedes(a) {
+                Ordering::Greater
+            } else {
+                Ordering::Equal
+            }
+        });
         for tied in items.chunk_by_mut(SortItem::ties_with) {
             if tied.len() > 1 {
                 let depth = depth + SORT_BYTES;
@@ -113,6 +141,7 @@ mod tests {
         let keys: Vec<_> = (0..5000).map(|_| key()).collect();
         let mut expected: Vec<u32> = (0..5000).collect();
         expected.sort_by_key(|&id| &keys[id as usize]);
-        assert_eq!(sort_ids(0..5000, |id| &keys[id as usize]), expected);
+        let items = keys.iter().zip(0..).map(|(key, id)| SortItem::new(key, id)).collect();
+        assert_eq!(sort_ids(items, |id| &keys[id as usize]), expected);
     }
 }

@@ -7,10 +7,11 @@ use daybook_format::{Position, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::directory::Directory;
 use crate::folder::{FileId, Folder, StoredFile};
 use crate::run::{Run, RunMeta};
 use crate::table::{DictionaryFile, Table, TableMeta};
-use crate::{FORMAT_VERSION, Result, StoreError};
+use crate::{FORMAT_VERSION, Options, Result, StoreError};
 
 pub const MANIFEST: &str = "manifest";
 
@@ -54,6 +55,8 @@ pub struct Layout {
     /// Oldest first. Invariant: their spans cover the positions up to the head, once each, except
     /// that an unfinished merge's output stands before its inputs and covers theirs.
     pub runs: Vec<Arc<Run>>,
+    /// Of `runs`, once [`Self::ready_for_reads`] has been called.
+    pub directory: Directory,
 }
 
 impl Layout {
@@ -77,7 +80,7 @@ impl Layout {
             return Err(damaged("wrong checksum"));
         }
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
-            Some([FORMAT_VERSION, body @ ..]) => {
+            Some([1..=FORMAT_VERSION, body @ ..]) => {
                 postcard::from_bytes(body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -92,12 +95,17 @@ impl Layout {
                 let open = || DictionaryFile::new(folder.hold(file));
                 dictionaries.entry(file.id).or_insert_with(open).clone()
             });
-            Table { stored: folder.hold(meta.file), meta, dictionary, filter: None }
+            Table { stored: folder.hold(meta.file), meta, dictionary, filter: None, index: None }
         };
         let runs = manifest.runs.into_iter().map(|(meta, tables)| {
             Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))
         });
-        Ok(Self { head: manifest.head, cleaned: manifest.cleaned, runs: runs.collect() })
+        Ok(Self {
+            head: manifest.head,
+            cleaned: manifest.cleaned,
+            runs: runs.collect(),
+            directory: Directory::default(),
+        })
     }
 
     pub fn files(&self) -> BTreeMap<FileId, Arc<StoredFile>> {
@@ -108,17 +116,29 @@ impl Layout {
         files.map(|stored| (stored.file.id, stored.clone())).collect()
     }
 
-    /// Keeps whole filters in memory as far as `budget_bytes` goes, newest run first: every run is
-    /// asked about as often, and the newest are the smallest.
-    pub fn share_filter_memory(&mut self, mut budget_bytes: usize) {
+    /// Keeps whole filters and indexes in memory as far as their budgets go, newest run first:
+    /// every run is asked about as often, and the newest are the smallest.
+    pub fn ready_for_reads(mut self, options: &Options) -> Arc<Self> {
+        let (mut filter_bytes, mut index_bytes) =
+            (options.filter_bytes, options.kept_index_bytes());
+        let spend = |budget: &mut usize, bytes| {
+            let left = budget.checked_sub(bytes);
+            *budget = left.unwrap_or(0);
+            left.is_some()
+        };
         for run in self.runs.iter_mut().rev() {
-            for index in (0..run.tables.len()).rev() {
-                let left = budget_bytes.checked_sub(run.tables[index].filter_bytes());
-                budget_bytes = left.unwrap_or(0);
-                if left.is_some() != run.tables[index].filter.is_some() {
-                    Arc::make_mut(run).tables[index].filter = left.map(|_| Arc::default());
+            for number in (0..run.tables.len()).rev() {
+                let keeps_filter = spend(&mut filter_bytes, run.tables[number].filter_bytes());
+                if keeps_filter != run.tables[number].filter.is_some() {
+                    Arc::make_mut(run).tables[number].filter = keeps_filter.then(Arc::default);
+                }
+                let keeps_index = spend(&mut index_bytes, run.tables[number].index_bytes());
+                if keeps_index != run.tables[number].index.is_some() {
+                    Arc::make_mut(run).tables[number].index = keeps_index.then(Arc::default);
                 }
             }
         }
+        self.directory = Directory::new(&self.runs);
+        Arc::new(self)
     }
 }

@@ -9,6 +9,7 @@
 //! [`Store::durable`]. It has no threads or clock either. `docs/store.md` gives the byte formats.
 
 mod cursors;
+mod directory;
 mod error;
 mod flush;
 mod folder;
@@ -43,5 +44,5 @@ pub use store::{Progress, Stats, Store};
 pub use transfer::{Chunk, Export, Importer};
 pub use view::View;
 
-/// The version of the manifest and of every file that it names.
-const FORMAT_VERSION: u8 = 1;
+/// The version of the manifests and tables that are written. Every earlier one is read too.
+const FORMAT_VERSION: u8 = 2;

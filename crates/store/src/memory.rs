@@ -1,4 +1,5 @@
-//! All of the crate's unsafe code: an array that grows under its readers, and memory hints.
+//! All of the crate's unsafe code: an array that grows under its readers, memory hints, and one
+//! vector instruction.
 
 use std::mem::MaybeUninit;
 use std::ptr::NonNull;
@@ -113,4 +114,21 @@ pub fn prefetch<T>(item: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = item;
+}
+
+/// A bit for each byte that is a space, the first byte's lowest.
+#[inline(always)]
+pub fn spaces_in(bytes: &[u8; 64]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE2 is part of x86-64, and each load takes a chunk's 16 bytes at any alignment.
+    return bytes.as_chunks::<16>().0.iter().rfold(0, |bits, chunk| unsafe {
+        use std::arch::x86_64::{
+            _mm_cmpeq_epi8, _mm_loadu_si128, _mm_movemask_epi8, _mm_set1_epi8,
+        };
+        let spaces =
+            _mm_cmpeq_epi8(_mm_loadu_si128(chunk.as_ptr().cast()), _mm_set1_epi8(b' ' as i8));
+        bits << 16 | _mm_movemask_epi8(spaces) as u64
+    });
+    #[cfg(not(target_arch = "x86_64"))]
+    bytes.iter().rfold(0, |bits, &byte| bits << 1 | u64::from(byte == b' '))
 }

@@ -3,7 +3,10 @@
 //! After each output file, a manifest hands the keys merged so far to the output and lets go of
 //! the inputs' files for them. So a merge of any size needs little spare disk, and a restart loses
 //! little of it. Several merges may be under way. The smallest goes first.
+//!
+//! Values that are coded with the output's dictionary, as nearly all are, are copied undecoded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -14,9 +17,11 @@ use crate::run::{Merging, Run, RunMeta, Span};
 use crate::run_cursor::RunCursor;
 use crate::source::{Heap, Held, Keyed, Source};
 use crate::store::Shared;
-use crate::table::{BlockReader, FULL_SAMPLE_ROWS, RunWriter, Table, Trainer};
+use crate::table::{
+    BlockReader, DictionaryFile, Encoder, FULL_SAMPLE_ROWS, RunWriter, Table, Trained, Trainer,
+};
 use crate::tally::Tally;
-use crate::{Progress, Result, policy, stamps};
+use crate::{FileId, Progress, Result, VersionRef, policy, stamps};
 
 #[derive(Default)]
 pub struct Merger {
@@ -150,7 +155,9 @@ impl Job {
                 let tables: Vec<_> =
                     self.plan.inputs(&layout).flat_map(|run| &run.tables).collect();
                 if !sampler.step(&tables, store.options.step_versions)? {
-                    let writing = Writing::new(store, &self.plan, &sampler.trainer)?;
+                    let usual = Trained::load(usual_dictionary(&tables))?;
+                    let dictionary = sampler.trainer.finish(usual, &store.folder)?;
+                    let writing = Writing::new(store, &self.plan, dictionary)?;
                     self.phase = Phase::Writing(Box::new(writing));
                 }
                 Ok(true)
@@ -159,7 +166,17 @@ impl Job {
     }
 }
 
-/// Trains the output's dictionary on evenly spaced blocks of the inputs.
+/// The dictionary that most of the tables' bytes are coded with.
+fn usual_dictionary(tables: &[&Table]) -> Option<Arc<DictionaryFile>> {
+    let mut uses = BTreeMap::new();
+    for table in tables {
+        let id = table.meta.dictionary.map(|file| file.id);
+        uses.entry(id).or_insert((0, &table.dictionary)).0 += table.meta.file.bytes;
+    }
+    uses.into_values().max_by_key(|(bytes, _)| *bytes)?.1.clone()
+}
+
+/// Trains a dictionary on evenly spaced blocks of the inputs.
 #[derive(Default)]
 struct Sampler {
     trainer: Trainer,
@@ -205,7 +222,7 @@ struct Input {
 
 impl Input {
     fn open(run: &Run) -> Result<Option<Self>> {
-        let mut later: Vec<_> = run.tables.iter().rev().map(Table::without_filter).collect();
+        let mut later: Vec<_> = run.tables.iter().rev().map(Table::bare).collect();
         let Some(table) = later.pop() else { return Ok(None) };
         let (cursor, none) = (RunCursor::over(table)?, Tally::default());
         let mut input = Self { cursor, seen: none, later, hash: KeyHash([0; 8]), tally: none };
@@ -221,7 +238,7 @@ impl Input {
 
     #[inline]
     fn count(&mut self) -> Result<()> {
-        let version = self.cursor.version()?;
+        let version = self.cursor.tallied()?;
         self.hash = KeyHash::of(version.key);
         self.tally = Tally::of(self.hash, version);
         self.seen += self.tally;
@@ -253,6 +270,8 @@ struct Writing {
     /// Oldest first, so that a key's versions come in position order.
     inputs: Heap<Input>,
     writer: RunWriter,
+    dictionary: Option<FileId>,
+    encoder: Encoder,
     /// The hash of the last key read. Another hash means another key.
     hash: KeyHash,
     /// The current key's latest version so far at or below the horizon, if `held_tally` is set.
@@ -261,16 +280,15 @@ struct Writing {
 }
 
 impl Writing {
-    fn new(store: &Shared, plan: &Plan, trainer: &Trainer) -> Result<Self> {
+    fn new(store: &Shared, plan: &Plan, dictionary: Trained) -> Result<Self> {
         let layout = store.layout();
         let inputs = plan.inputs(&layout).filter_map(|run| Input::open(run).transpose());
         let inputs = Heap::new(inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?);
-        let dictionary = trainer.finish(&store.folder)?;
         let versions = plan.merging.inputs.versions;
         let writer = RunWriter::new(
             store.folder.clone(),
             &store.options,
-            dictionary,
+            dictionary.file.clone(),
             plan.span.first,
             versions,
         )
@@ -279,7 +297,15 @@ impl Writing {
         } else {
             layout.cleaned
         });
-        Ok(Self { inputs, writer, hash: KeyHash([0; 8]), held: Held::default(), held_tally: None })
+        Ok(Self {
+            inputs,
+            writer,
+            dictionary: dictionary.id(),
+            encoder: Encoder::new(dictionary.lexicon),
+            hash: KeyHash([0; 8]),
+            held: Held::default(),
+            held_tally: None,
+        })
     }
 
     /// Returns whether anything is left.
@@ -322,12 +348,20 @@ impl Writing {
                 return Ok(true);
             }
             self.hash = top.hash;
-            let version = top.cursor.version()?;
+            let (version, tally) = if top.cursor.is_coded_with(self.dictionary) {
+                (top.cursor.tallied()?, top.tally)
+            } else {
+                let version = top.cursor.version()?;
+                let coded = VersionRef { value: self.encoder.encode(version.value), ..version };
+                let tally = Tally::of(top.hash, coded);
+                plan.merging.inputs.replace(top.tally, tally);
+                (coded, tally)
+            };
             if version.position <= horizon && Space::of(version.key) != Some(stamps::SPACE) {
                 self.held.set(version);
-                self.held_tally = Some(top.tally);
+                self.held_tally = Some(tally);
             } else {
-                self.writer.add(top.hash, version, top.tally)?;
+                self.writer.add(top.hash, version, tally)?;
             }
             self.inputs.move_top(Input::advance)?;
         }

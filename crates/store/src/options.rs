@@ -84,6 +84,11 @@ impl Options {
         }
     }
 
+    /// The part of `cache_bytes` that holds the newest runs' indexes for good.
+    pub(crate) fn kept_index_bytes(&self) -> usize {
+        self.cache_bytes / 2
+    }
+
     pub(crate) fn check(&self) -> Result<()> {
         let sizes = [self.tail_bytes, self.block_bytes, self.file_bytes, self.chunk_bytes];
         let counts = [self.max_open_files, self.blocks_per_page, self.step_versions];

@@ -24,7 +24,8 @@ impl Span {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Merging {
     pub horizon: Position,
-    /// Of all the inputs when the merge began. At its end, this is the output plus `dropped`.
+    /// Of all the inputs when the merge began, corrected for each value that has been coded again.
+    /// At its end, this is the output plus `dropped`.
     pub inputs: Tally,
     pub dropped: Tally,
 }

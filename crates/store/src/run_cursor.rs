@@ -61,6 +61,17 @@ impl RunCursor {
         &self.run.tables[self.table]
     }
 
+    /// See [`Table::tallied`].
+    #[inline]
+    pub fn tallied(&mut self) -> Result<VersionRef<'_>> {
+        self.run.tables[self.table].tallied(&mut self.reader)
+    }
+
+    /// Whether its values are stored as a writer with this dictionary would code them.
+    pub fn is_coded_with(&self, dictionary: Option<crate::FileId>) -> bool {
+        !self.reader.is_format_1 && self.table().meta.dictionary.map(|file| file.id) == dictionary
+    }
+
     #[inline]
     fn read<T>(
         &mut self,

@@ -106,11 +106,10 @@ impl Shared {
         Ok(())
     }
 
-    fn write_manifest(&self, mut layout: Layout) -> Result<Arc<Layout>> {
-        layout.share_filter_memory(self.options.filter_bytes);
+    fn write_manifest(&self, layout: Layout) -> Result<Arc<Layout>> {
         self.folder.sync()?;
         self.folder.replace_small(MANIFEST, &layout.encode())?;
-        Ok(Arc::new(layout))
+        Ok(layout.ready_for_reads(&self.options))
     }
 
     /// Durably swaps the whole state for `layout`, dropping the tail and all work in hand.
@@ -150,8 +149,7 @@ impl Store {
         let folder = Folder::open(disk, &options)?;
         let manifest = folder.read_small(MANIFEST)?;
         let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
-        let mut layout = layout.unwrap_or_default();
-        layout.share_filter_memory(options.filter_bytes);
+        let layout = layout.unwrap_or_default().ready_for_reads(&options);
         let present = folder.present()?;
         for (_, missing) in layout.files().iter().filter(|(id, _)| !present.contains(id)) {
             missing.damaged("it is missing");
@@ -162,7 +160,7 @@ impl Store {
             scrubber: Mutex::default(),
             applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
             committing: Mutex::default(),
-            current: Mutex::new(view_of(Arc::new(layout))),
+            current: Mutex::new(view_of(layout)),
             importing: Mutex::new(transfer::unfinished(&folder, manifest.as_deref())?),
             folder,
             options,
@@ -199,10 +197,15 @@ impl Store {
         self.0.layout().head.tip
     }
 
+    /// How many runs a lookup may have to ask. Unlike [`Store::stats`], it costs nothing.
+    pub fn runs(&self) -> usize {
+        self.0.layout().runs.len()
+    }
+
     /// Whether to pause applying until flushes and merges catch up.
     pub fn is_full(&self) -> bool {
         let options = &self.0.options;
-        self.0.tail_bytes() >= options.tail_bytes || self.0.layout().runs.len() >= options.max_runs
+        self.0.tail_bytes() >= options.tail_bytes || self.runs() >= options.max_runs
     }
 
     /// Does a bounded piece of turning the tail into a run and a manifest.

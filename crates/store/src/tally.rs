@@ -31,6 +31,12 @@ impl Tally {
         let place = key.get().wrapping_add(stir(version.position.get() << 2 | version.op as u64));
         Self { versions: 1, sum: stir(stir(place) ^ xxh3_64(version.value)) }
     }
+
+    /// Counts a version as `new` that was counted as `old`.
+    #[inline]
+    pub fn replace(&mut self, old: Self, new: Self) {
+        self.sum = self.sum.wrapping_sub(old.sum).wrapping_add(new.sum);
+    }
 }
 
 impl Add for Tally {

@@ -4,15 +4,15 @@ use std::fmt;
 use std::sync::Arc;
 
 use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
-use smallvec::SmallVec;
 
 use crate::cursors::{Deletes, Latest};
+use crate::directory::Suspects;
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
 use crate::source::{Keyed, Source, Window};
 use crate::stamps::{self, StampRef};
-use crate::table::{Table, Trail};
+use crate::table::Trail;
 use crate::tail::Segment;
 use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
@@ -214,17 +214,15 @@ impl View {
         let in_window = |version: Version| (version.position > window.after).then_some(version);
         // Ask for every cache line first, so that the waits for them overlap.
         self.segments(window).for_each(|segment| segment.prefetch_bucket(hash));
-        let mut tables = SmallVec::<[&Table; 64]>::new();
-        for table in self.runs(window).rev().filter_map(|run| run.table_for(key, lead, at)) {
-            table.prefetch_filter(hash);
-            tables.push(table);
-        }
+        let (Layout { runs, directory, .. }, mut suspects) =
+            (&*self.parts.layout, Suspects::none());
+        directory.suspects(runs, window, lead, hash, &mut suspects);
         for segment in self.segments(window).rev() {
             if let Some(id) = segment.find(key, hash, at) {
                 return Ok(in_window(segment.version(id).to_version()));
             }
         }
-        for table in tables {
+        for table in suspects.remaining(hash).filter_map(|run| run.table_for(key, lead, at)) {
             if table.may_have(key, hash)?
                 && let Some(version) = trail
                     .as_mut()

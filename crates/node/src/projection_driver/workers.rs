@@ -64,7 +64,7 @@ fn rest_after_merging(store: &Store, worked: Duration) -> Duration {
     if !naps::is_crowded() {
         return Duration::ZERO;
     }
-    let share = (store.stats().runs as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
+    let share = (store.runs() as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
     worked.mul_f64(1.0 / share.clamp(LEAST_SHARE, 1.0) - 1.0).min(AFTER_ERROR)
 }
 

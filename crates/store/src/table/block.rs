@@ -8,8 +8,8 @@ use daybook_format::{DecodeError, Op, Position};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
-use super::dictionary::Word;
-use super::value::{self, Encoder};
+use super::words::Word;
+use super::{change, value};
 use crate::VersionRef;
 use crate::keys::common_prefix;
 
@@ -22,19 +22,16 @@ const FLAG_BITS: u32 = 4;
 // The bits of a block's last byte.
 const COMPRESSED: u8 = 1;
 const KEY_CONTINUES: u8 = 2;
+const FORMAT_2: u8 = 4;
 
 /// The most changes that a read must apply to reach a value.
 const MAX_CHANGES: u32 = 24;
-
-/// Shorter values are always stored whole.
-const MIN_CHANGE_BYTES: usize = 8;
 
 /// After a block that did not shrink enough, this many are stored without trying.
 const COMPRESSION_PAUSE_BLOCKS: u32 = 63;
 
 /// Compresses the blocks that gain enough to be worth a slower read.
 pub struct Packer {
-    compressor: Option<Compressor<'static>>,
     level: i32,
     /// What a block must shrink to.
     percent: usize,
@@ -44,7 +41,7 @@ pub struct Packer {
 impl Packer {
     pub fn new(old: bool) -> Self {
         let (level, percent) = if old { (1, 70) } else { (-1, 50) };
-        Self { compressor: None, level, percent, pause: 0 }
+        Self { level, percent, pause: 0 }
     }
 
     fn compress(&mut self, block: &[u8]) -> Option<Vec<u8>> {
@@ -52,10 +49,10 @@ impl Packer {
             self.pause -= 1;
             return None;
         }
-        if self.compressor.is_none() {
-            self.compressor = Compressor::new(self.level).ok();
-        }
-        let packed = self.compressor.as_mut()?.compress(block).ok();
+        thread_local!(static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default());
+        let packed = COMPRESSOR.with_borrow_mut(|zstd| {
+            zstd.set_compression_level(self.level).and_then(|()| zstd.compress(block)).ok()
+        });
         let packed = packed.filter(|packed| packed.len() * 100 <= block.len() * self.percent);
         self.pause = if packed.is_some() { 0 } else { COMPRESSION_PAUSE_BLOCKS };
         packed
@@ -69,7 +66,6 @@ fn decompress(packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
 }
 
 pub struct BlockWriter {
-    encoder: Encoder,
     bytes: Vec<u8>,
     /// Positions are stored as their distance from this one.
     base: Position,
@@ -78,20 +74,20 @@ pub struct BlockWriter {
     position: Position,
     value: Vec<u8>,
     changes: u32,
-    stored: Vec<u8>,
+    change: Vec<u8>,
 }
 
 impl BlockWriter {
-    pub fn new(base: Position, encoder: Encoder) -> Self {
-        let (bytes, key, value, stored) = Default::default();
-        Self { encoder, bytes, base, key, position: base, value, changes: 0, stored }
+    pub fn new(base: Position) -> Self {
+        let (bytes, key, value, change) = Default::default();
+        Self { bytes, base, key, position: base, value, changes: 0, change }
     }
 
     pub fn len(&self) -> usize {
         self.bytes.len()
     }
 
-    /// Adds a version whose key starts with `shared` bytes of the last one's.
+    /// Adds a coded version whose key starts with `shared` bytes of the last one's.
     #[inline]
     pub fn add(&mut self, version: VersionRef<'_>, mut shared: usize) {
         if self.bytes.is_empty() {
@@ -99,19 +95,14 @@ impl BlockWriter {
             shared = 0;
         }
         let same_key = shared == version.key.len();
-        let change =
-            same_key && self.changes < MAX_CHANGES && version.value.len() >= MIN_CHANGE_BYTES;
-        self.stored.clear();
-        if change {
-            self.encoder.encode_change(&self.value, version.value, &mut self.stored);
-            self.changes += 1;
-        } else {
-            self.encoder.encode(version.value, &mut self.stored);
-            self.changes = 0;
-        }
+        let is_change = same_key
+            && self.changes < MAX_CHANGES
+            && change::encode(&self.value, version.value, &mut self.change);
+        self.changes = if is_change { self.changes + 1 } else { 0 };
+        let stored = if is_change { &self.change } else { version.value };
         let flags =
-            version.op as u64 | (u64::from(same_key) * SAME_KEY) | (u64::from(change) * CHANGE);
-        put_varint(&mut self.bytes, (self.stored.len() as u64) << FLAG_BITS | flags);
+            version.op as u64 | (u64::from(same_key) * SAME_KEY) | (u64::from(is_change) * CHANGE);
+        put_varint(&mut self.bytes, (stored.len() as u64) << FLAG_BITS | flags);
         if same_key {
             assert!(
                 version.position > self.position,
@@ -126,7 +117,7 @@ impl BlockWriter {
             self.position = self.base;
         }
         put_varint(&mut self.bytes, version.position.since(self.position));
-        self.bytes.extend_from_slice(&self.stored);
+        self.bytes.extend_from_slice(stored);
         self.position = version.position;
         version.value.clone_into(&mut self.value);
     }
@@ -136,7 +127,9 @@ impl BlockWriter {
         let packed = packer.compress(&self.bytes);
         out.extend_from_slice(packed.as_ref().unwrap_or(&self.bytes));
         out.push(
-            (u8::from(packed.is_some()) * COMPRESSED) | (u8::from(key_continues) * KEY_CONTINUES),
+            FORMAT_2
+                | (u8::from(packed.is_some()) * COMPRESSED)
+                | (u8::from(key_continues) * KEY_CONTINUES),
         );
         self.bytes.clear();
     }
@@ -176,30 +169,39 @@ pub struct BlockReader {
     base: Position,
     /// Whether the next block has more versions of this block's last key.
     pub key_continues: bool,
+    /// Then its changes apply to decoded values, and [`Self::coded`] is of no use.
+    pub is_format_1: bool,
     pub key: Vec<u8>,
     pub position: Position,
     pub op: Op,
-    /// The stored values that turn `value` into the current one, and whether each is a change.
-    pending: SmallVec<[(Range<usize>, bool); 4]>,
+    /// The current value is the last one stored whole, with the changes since. Until something is
+    /// applied to it, that one is `whole`, and after that it is in `changed`.
+    whole: Option<Range<usize>>,
+    changed: Vec<u8>,
+    changes: SmallVec<[Range<usize>; 4]>,
+    /// The current value, if `is_decoded`.
     value: Vec<u8>,
-    spare: Vec<u8>,
+    is_decoded: bool,
 }
 
 impl Default for BlockReader {
     fn default() -> Self {
-        let (bytes, key, value, spare, pending) = Default::default();
+        let (bytes, key, value, changed, changes) = Default::default();
         let (base, position, op) = (Position::ORIGIN, Position::ORIGIN, Op::Insert);
         Self {
             bytes,
             offset: 0,
             base,
             key_continues: false,
+            is_format_1: false,
             key,
             position,
             op,
-            pending,
+            whole: None,
+            changed,
+            changes,
             value,
-            spare,
+            is_decoded: false,
         }
     }
 }
@@ -214,10 +216,13 @@ impl BlockReader {
     pub fn open(&mut self) -> Result<(), DecodeError> {
         let flags = self.bytes.pop().ok_or(DecodeError::Truncated)?;
         self.key_continues = flags & KEY_CONTINUES != 0;
+        self.is_format_1 = flags & FORMAT_2 == 0;
+        (self.whole, self.is_decoded) = (None, false);
+        self.changes.clear();
         if flags & COMPRESSED != 0 {
-            self.spare.clear();
-            decompress(&self.bytes, &mut self.spare).ok_or(DecodeError::Invalid("compression"))?;
-            std::mem::swap(&mut self.bytes, &mut self.spare);
+            self.value.clear();
+            decompress(&self.bytes, &mut self.value).ok_or(DecodeError::Invalid("compression"))?;
+            std::mem::swap(&mut self.bytes, &mut self.value);
         }
         let mut input = Decoder(&self.bytes);
         self.base = Position::new(input.varint()?);
@@ -245,11 +250,13 @@ impl BlockReader {
         self.position = self.position.plus(record.distance);
         self.op = Op::try_from((record.flags & OP) as u8)?;
         self.offset = record.value.end;
-        let change = record.flags & CHANGE != 0;
-        if !change {
-            self.pending.clear();
+        self.is_decoded = false;
+        if record.flags & CHANGE == 0 {
+            self.whole = Some(record.value);
+            self.changes.clear();
+        } else {
+            self.changes.push(record.value);
         }
-        self.pending.push((record.value, change));
         Ok(true)
     }
 
@@ -295,21 +302,54 @@ impl BlockReader {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        [&self.bytes, &self.key, &self.value, &self.spare].map(Vec::capacity).iter().sum()
+        [&self.bytes, &self.key, &self.value, &self.changed].map(Vec::capacity).iter().sum()
+    }
+
+    /// Applies the changes so far, which leaves the coded value in `whole` or else in `changed`.
+    #[inline]
+    fn apply_changes(&mut self) -> Result<(), DecodeError> {
+        if self.changes.is_empty() {
+            return Ok(());
+        }
+        if let Some(whole) = self.whole.take() {
+            self.bytes[whole].clone_into(&mut self.changed);
+        }
+        for range in &self.changes {
+            change::apply(&self.bytes[range.clone()], &mut self.changed)?;
+        }
+        self.changes.clear();
+        Ok(())
+    }
+
+    /// The current version, with its value as the dictionary coded it.
+    #[inline]
+    pub fn coded(&mut self) -> Result<VersionRef<'_>, DecodeError> {
+        self.apply_changes()?;
+        let value = self.whole.clone().map_or(&self.changed[..], |whole| &self.bytes[whole]);
+        Ok(VersionRef { key: &self.key, position: self.position, op: self.op, value })
     }
 
     #[inline]
     pub fn version(&mut self, words: &[Word]) -> Result<VersionRef<'_>, DecodeError> {
-        for (range, change) in &self.pending {
-            let stored = &self.bytes[range.clone()];
-            if *change {
-                value::decode_change(&self.value, stored, words, &mut self.spare)?;
-                std::mem::swap(&mut self.value, &mut self.spare);
-            } else {
-                value::decode(stored, words, &mut self.value)?;
-            }
+        if self.is_format_1 {
+            self.decode_format_1(words)?;
+        } else if !self.is_decoded {
+            self.apply_changes()?;
+            let coded = self.whole.clone().map_or(&self.changed[..], |whole| &self.bytes[whole]);
+            value::decode(coded, words, &mut self.value)?;
+            self.is_decoded = true;
         }
-        self.pending.clear();
         Ok(VersionRef { key: &self.key, position: self.position, op: self.op, value: &self.value })
+    }
+
+    fn decode_format_1(&mut self, words: &[Word]) -> Result<(), DecodeError> {
+        if let Some(whole) = self.whole.take() {
+            value::decode(&self.bytes[whole], words, &mut self.value)?;
+        }
+        for range in self.changes.drain(..) {
+            value::decode_old_change(&self.value, &self.bytes[range], words, &mut self.changed)?;
+            std::mem::swap(&mut self.value, &mut self.changed);
+        }
+        Ok(())
     }
 }

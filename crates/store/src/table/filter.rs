@@ -2,26 +2,35 @@
 //!
 //! So a filter can be paged without searching anything to find the page.
 
+use std::sync::Arc;
+
 use daybook_format::KeyHash;
+
+use crate::memory::prefetch;
 
 pub const LINE_BYTES: usize = 64;
 pub const LINES_PER_PAGE: usize = 64;
 
-/// A key sets one bit in each word of its line.
+/// The bit that a key sets in each word of its line.
+#[derive(Clone, Copy)]
+pub struct Probe([u64; 8]);
+
+impl Probe {
+    #[inline]
+    pub fn new(hash: KeyHash) -> Self {
+        let mixed = hash.get().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Self(std::array::from_fn(|word| 1 << ((mixed >> (58 - 6 * word)) & 63)))
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 pub struct Line([u64; 8]);
 
 impl Line {
     #[inline]
-    fn bits(hash: KeyHash) -> [u64; 8] {
-        let mixed = hash.get().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        std::array::from_fn(|word| 1 << ((mixed >> (58 - 6 * word)) & 63))
-    }
-
-    #[inline]
-    pub fn may_have(&self, hash: KeyHash) -> bool {
-        self.0.iter().zip(Self::bits(hash)).all(|(word, bit)| word & bit != 0)
+    pub fn may_have(&self, probe: &Probe) -> bool {
+        self.0.iter().zip(probe.0).fold(0, |missing, (word, bit)| missing | !word & bit) == 0
     }
 }
 
@@ -31,14 +40,28 @@ pub fn line_of(hash: KeyHash, lines: usize) -> usize {
     (((hash.get() >> 32) * lines as u64) >> 32) as usize
 }
 
-pub fn build(hashes: &[KeyHash], bits_per_key: usize) -> Box<[Line]> {
-    let count = (hashes.len() * bits_per_key).div_ceil(8 * LINE_BYTES);
-    let mut lines: Box<[Line]> = vec![Line::default(); count].into();
-    for &hash in hashes {
-        let line = &mut lines[line_of(hash, count)];
-        line.0.iter_mut().zip(Line::bits(hash)).for_each(|(word, bit)| *word |= bit);
+/// A table's whole filter.
+#[derive(Clone)]
+pub struct Filter(pub Arc<[Line]>);
+
+impl Filter {
+    pub fn build(hashes: &[KeyHash], bits_per_key: usize) -> Self {
+        const AHEAD: usize = 16;
+        let count = (hashes.len() * bits_per_key).div_ceil(8 * LINE_BYTES);
+        let mut shared: Arc<[Line]> = std::iter::repeat_n(Line::default(), count).collect();
+        let lines = Arc::get_mut(&mut shared).expect("it is not shared yet");
+        for (index, &hash) in hashes.iter().enumerate() {
+            hashes.get(index + AHEAD).inspect(|&&later| prefetch(&lines[line_of(later, count)]));
+            let line = &mut lines[line_of(hash, count)];
+            line.0.iter_mut().zip(Probe::new(hash).0).for_each(|(word, bit)| *word |= bit);
+        }
+        Self(shared)
     }
-    lines
+
+    #[inline]
+    pub fn line(&self, hash: KeyHash) -> &Line {
+        &self.0[line_of(hash, self.0.len())]
+    }
 }
 
 pub fn encode(lines: &[Line], out: &mut Vec<u8>) {
@@ -47,7 +70,7 @@ pub fn encode(lines: &[Line], out: &mut Vec<u8>) {
     }
 }
 
-pub fn decode(bytes: &[u8]) -> impl Iterator<Item = Line> {
+pub fn decode(bytes: &[u8]) -> Arc<[Line]> {
     let words = bytes.as_chunks().0;
-    words.as_chunks().0.iter().map(|line: &[_; 8]| Line(line.map(u64::from_le_bytes)))
+    words.as_chunks().0.iter().map(|line: &[_; 8]| Line(line.map(u64::from_le_bytes))).collect()
 }

@@ -17,6 +17,7 @@ const LEAD_BYTES: usize = 8;
 /// The end of the fence's key, the end of the extent, the fence's position, the checksum, and the
 /// [`DeadFrom`].
 const ENTRY_BYTES: usize = 28;
+const MOST_LEAD_LINES: usize = 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct Fence {
@@ -89,7 +90,7 @@ impl Index {
         u32::from_le_bytes(self.field(offset)) as usize
     }
 
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.number(0)
     }
 
@@ -142,17 +143,26 @@ impl Index {
 
     /// The last extent whose fence is not above the key and position; the first if there is none.
     pub fn find(&self, key: &[u8], position: Position) -> usize {
+        // The leads are about a fifth of a page, and need not wait for its header.
+        self.0[..self.0.len() / 5]
+            .iter()
+            .step_by(64)
+            .take(MOST_LEAD_LINES)
+            .for_each(|it| prefetch(it));
         let Some(rest) = key.strip_prefix(self.prefix()) else {
             return if key < self.prefix() { 0 } else { self.len() - 1 };
         };
         let leads = self.0[HEADER_BYTES + self.prefix().len()..].as_chunks::<LEAD_BYTES>().0;
-        leads[..self.len()].iter().step_by(64 / LEAD_BYTES).for_each(|lead| prefetch(lead));
         let target = short_lead(rest);
-        let (mut low, mut high) = (0, self.len());
+        let lead = |lead: &[u8; LEAD_BYTES]| u64::from_be_bytes(*lead);
+        let mut high = leads[..self.len()].partition_point(|it| lead(it) <= target);
+        if high == 0 || lead(&leads[high - 1]) != target {
+            return high.saturating_sub(1);
+        }
+        let mut low = leads[..high].partition_point(|it| lead(it) < target).saturating_sub(1);
         while high - low > 1 {
             let middle = low.midpoint(high);
-            let order = u64::from_be_bytes(leads[middle]).cmp(&target);
-            if order.then_with(|| self.rest(middle).cmp(&(rest, position))).is_le() {
+            if self.rest(middle) <= (rest, position) {
                 low = middle;
             } else {
                 high = middle;

@@ -4,13 +4,17 @@
 //! pages. The manifest has the root's checksum, the root the pages', and the pages the blocks'.
 
 mod block;
+mod change;
 mod dictionary;
 mod filter;
 mod index;
 mod trail;
+mod trainer;
 mod value;
+mod words;
 mod writer;
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
@@ -20,14 +24,16 @@ use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
 
 pub use block::BlockReader;
-pub use dictionary::{DictionaryFile, FULL_SAMPLE_ROWS, Lexicon, Trained, Trainer};
+pub use dictionary::{DictionaryFile, Lexicon, Trained};
+pub use filter::{Filter, Line, Probe};
 pub use index::Index;
 pub use trail::Trail;
+pub use trainer::{FULL_SAMPLE_ROWS, Trainer};
+pub use value::Encoder;
 pub use writer::RunWriter;
 
-use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
+use self::filter::{LINE_BYTES, LINES_PER_PAGE};
 use crate::folder::{Extent, FileId, FileRef, StoredFile};
-use crate::memory::prefetch;
 use crate::tally::Tally;
 use crate::{Result, StoreError, Version, VersionRef};
 
@@ -87,13 +93,28 @@ pub struct Table {
     pub stored: Arc<StoredFile>,
     pub dictionary: Option<Arc<DictionaryFile>>,
     /// The whole filter, read when first needed. `None` if it is paged instead.
-    pub filter: Option<Arc<OnceLock<Box<[Line]>>>>,
+    pub filter: Option<Arc<OnceLock<Filter>>>,
+    /// The root and index pages, likewise. `None` if they go through the cache instead.
+    pub index: Option<Arc<KeptIndex>>,
+}
+
+/// Reading these takes no lock and counts no references.
+#[derive(Default)]
+pub struct KeptIndex {
+    root: OnceLock<Arc<Root>>,
+    /// As many as the root lists.
+    pages: OnceLock<Box<[OnceLock<Index>]>>,
 }
 
 impl Table {
-    /// A copy that keeps no filter in memory.
-    pub fn without_filter(&self) -> Self {
-        Self { filter: None, ..self.clone() }
+    /// A copy that keeps no filter or index in memory.
+    pub fn bare(&self) -> Self {
+        Self { filter: None, index: None, ..self.clone() }
+    }
+
+    /// Roughly, since the fences' keys vary.
+    pub fn index_bytes(&self) -> usize {
+        self.meta.blocks as usize * 48 + self.meta.root.len()
     }
 
     pub fn filter_bytes(&self) -> usize {
@@ -105,32 +126,40 @@ impl Table {
         self.stored.damaged(cause)
     }
 
-    fn page(&self, extent: Extent, decode: impl FnOnce(Vec<u8>) -> Result<Page>) -> Result<Page> {
+    fn page(&self, extent: Extent, read: impl FnOnce() -> Result<Page>) -> Result<Page> {
         let (pages, key) = (&self.stored.folder.pages, (self.meta.file.id, extent.start));
         if let Some(page) = pages.get(&key) {
             return Ok(page);
         }
-        uncharged(|| {
-            let page = decode(self.stored.read(extent)?)?;
-            pages.insert(key, page.clone());
-            Ok(page)
-        })
+        uncharged(|| read().inspect(|page| pages.insert(key, page.clone())))
     }
 
-    fn root(&self) -> Result<Arc<Root>> {
-        let decode = |bytes: Vec<u8>| {
-            let root = postcard::from_bytes(&bytes).map_err(|cause| self.stored.damaged(cause))?;
-            Ok(Page::Root(Arc::new(root)))
-        };
-        match self.page(self.meta.root, decode)? {
-            Page::Root(root) => Ok(root),
+    fn read_root(&self) -> Result<Arc<Root>> {
+        let bytes = self.stored.read(self.meta.root)?;
+        postcard::from_bytes(&bytes).map_err(|cause| self.stored.damaged(cause))
+    }
+
+    #[inline]
+    fn root(&self) -> Result<Cow<'_, Arc<Root>>> {
+        if let Some(kept) = &self.index {
+            return get_or_read(&kept.root, || self.read_root()).map(Cow::Borrowed);
+        }
+        match self.page(self.meta.root, || self.read_root().map(Page::Root))? {
+            Page::Root(root) => Ok(Cow::Owned(root)),
             _ => unreachable!("an offset holds one kind of page"),
         }
     }
 
-    fn index_page(&self, root: &Root, number: usize) -> Result<Index> {
-        match self.page(root.pages.extent(number), |bytes| Ok(Page::Index(Index(bytes.into()))))? {
-            Page::Index(index) => Ok(index),
+    #[inline]
+    fn index_page(&self, root: &Root, number: usize) -> Result<Cow<'_, Index>> {
+        let read = || Ok(Index(self.stored.read(root.pages.extent(number))?.into()));
+        if let Some(kept) = &self.index {
+            let pages =
+                get_or_read(&kept.pages, || Ok(vec![OnceLock::new(); root.pages.len()].into()))?;
+            return get_or_read(&pages[number], read).map(Cow::Borrowed);
+        }
+        match self.page(root.pages.extent(number), || read().map(Page::Index))? {
+            Page::Index(index) => Ok(Cow::Owned(index)),
             _ => unreachable!("an offset holds one kind of page"),
         }
     }
@@ -147,44 +176,37 @@ impl Table {
     }
 
     #[cold]
-    fn read_filter(&self) -> Result<Box<[Line]>> {
+    fn read_filter(&self) -> Result<Filter> {
         let root = self.root()?;
         let mut bytes = vec![0; self.filter_bytes()];
         self.stored.read_at(root.pages.end().into(), &mut bytes)?;
         for (number, page) in bytes.chunks(LINES_PER_PAGE * LINE_BYTES).enumerate() {
             self.stored.check(self.filter_extent(&root, number), page)?;
         }
-        Ok(filter::decode(&bytes).collect())
+        Ok(Filter(filter::decode(&bytes)))
     }
 
-    #[inline]
-    fn line_in_memory(&self, hash: KeyHash) -> Option<&Line> {
-        let lines = self.filter.as_ref()?.get()?;
-        Some(&lines[filter::line_of(hash, lines.len())])
-    }
-
-    #[inline]
-    pub fn prefetch_filter(&self, hash: KeyHash) {
-        self.line_in_memory(hash).into_iter().for_each(|line| prefetch(line));
+    pub fn filter_in_memory(&self) -> Option<&Filter> {
+        self.filter.as_ref()?.get()
     }
 
     /// False only if the table has no version of the key.
     #[inline]
     pub fn may_have(&self, key: &[u8], hash: KeyHash) -> Result<bool> {
-        match self.line_in_memory(hash) {
-            Some(line) => Ok(line.may_have(hash)),
-            None => Ok(*key <= *self.meta.last_key && self.read_line(hash)?.may_have(hash)),
+        let probe = Probe::new(hash);
+        match self.filter_in_memory() {
+            Some(filter) => Ok(filter.line(hash).may_have(&probe)),
+            None => Ok(*key <= *self.meta.last_key && self.read_line(hash)?.may_have(&probe)),
         }
     }
 
     fn read_line(&self, hash: KeyHash) -> Result<Line> {
-        let line = filter::line_of(hash, self.meta.filter_lines as usize);
         if let Some(whole) = &self.filter {
-            let lines = uncharged(|| self.read_filter())?;
-            return Ok(whole.get_or_init(|| lines)[line]);
+            return Ok(*get_or_read(whole, || self.read_filter())?.line(hash));
         }
+        let line = filter::line_of(hash, self.meta.filter_lines as usize);
         let extent = self.filter_extent(&*self.root()?, line / LINES_PER_PAGE);
-        match self.page(extent, |bytes| Ok(Page::Filter(filter::decode(&bytes).collect())))? {
+        match self.page(extent, || Ok(Page::Filter(filter::decode(&self.stored.read(extent)?))))? {
             Page::Filter(lines) => Ok(lines[line % LINES_PER_PAGE]),
             _ => unreachable!("an offset holds one kind of page"),
         }
@@ -194,7 +216,7 @@ impl Table {
     pub fn find_block(&self, key: &[u8], at: Position) -> Result<BlockPlace> {
         let root = self.root()?;
         let number = root.pages.find(key, at);
-        let page = self.index_page(&root, number)?;
+        let page = self.index_page(&root, number)?.into_owned();
         let entry = page.find(key, at);
         Ok(BlockPlace {
             number: number as u32 * self.meta.blocks_per_page + entry as u32,
@@ -204,8 +226,9 @@ impl Table {
     }
 
     pub fn block(&self, number: u32) -> Result<BlockPlace> {
-        let page =
-            self.index_page(&*self.root()?, (number / self.meta.blocks_per_page) as usize)?;
+        let page = self
+            .index_page(&*self.root()?, (number / self.meta.blocks_per_page) as usize)?
+            .into_owned();
         Ok(BlockPlace { number, page, entry: (number % self.meta.blocks_per_page) as usize })
     }
 
@@ -243,9 +266,20 @@ impl Table {
         reader.version(words).map_err(|cause| self.undecodable(cause))
     }
 
+    /// The same as this table's tally counts it: with its value coded, except in format 1.
+    #[inline]
+    pub fn tallied<'r>(&self, reader: &'r mut BlockReader) -> Result<VersionRef<'r>> {
+        if reader.is_format_1 {
+            return self.version(reader);
+        }
+        reader.coded().map_err(|cause| self.undecodable(cause))
+    }
+
     /// The key's last version up to `at`.
     pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>> {
-        let extent = self.find_block(key, at)?.extent();
+        let root = self.root()?;
+        let page = self.index_page(&root, root.pages.find(key, at))?;
+        let extent = page.extent(page.find(key, at));
         self.get_in(extent, key, at, |buffer| self.stored.read_at(extent.start.into(), buffer))
     }
 
@@ -271,6 +305,12 @@ impl Table {
             version.transpose()
         })
     }
+}
+
+/// Nobody waits for another's read, since that one may be waiting for the disk.
+#[inline]
+fn get_or_read<T>(cell: &OnceLock<T>, read: impl FnOnce() -> Result<T>) -> Result<&T> {
+    cell.get().map_or_else(|| uncharged(read).map(|value| cell.get_or_init(|| value)), Ok)
 }
 
 /// A block's number in its table, with the index page that lists it.

@@ -32,7 +32,7 @@ impl Trail {
         let number = root.pages.find(key, at);
         let (_, index) = match page {
             Some(known) if known.0 == number => known,
-            _ => page.insert((number, table.index_page(root, number)?)),
+            _ => page.insert((number, table.index_page(root, number)?.into_owned())),
         };
         let extent = index.extent(index.find(key, at));
         table.get_in(extent, key, at, |buffer| {
@@ -51,7 +51,7 @@ impl Trail {
         Ok(self.0.push_mut(Visit {
             file,
             handle: table.stored.handle()?,
-            root: table.root()?,
+            root: table.root()?.into_owned(),
             page: None,
         }))
     }

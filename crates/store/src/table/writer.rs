@@ -6,10 +6,9 @@ use daybook_format::{KeyHash, Op, Position};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::block::{BlockWriter, Packer};
-use super::filter::{self, LINES_PER_PAGE};
+use super::filter::{self, Filter, LINES_PER_PAGE};
 use super::index::{DeadFrom, Fence, Index, Listed};
-use super::value::Encoder;
-use super::{DictionaryFile, Root, Table, TableMeta, Trained};
+use super::{DictionaryFile, Root, Table, TableMeta};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
 use crate::keys::common_prefix;
 use crate::tally::Tally;
@@ -106,16 +105,16 @@ impl RunWriter {
     pub fn new(
         folder: Arc<Folder>,
         options: &Options,
-        dictionary: Trained,
+        dictionary: Option<Arc<DictionaryFile>>,
         first: Position,
         versions: u64,
     ) -> Self {
-        let block = BlockWriter::new(first, Encoder::new(dictionary.lexicon));
+        let block = BlockWriter::new(first);
         let old = versions >= options.old_run_versions;
         Self {
             folder,
             options: options.clone(),
-            dictionary: dictionary.file,
+            dictionary,
             old,
             cleaned: Position::ORIGIN,
             packer: Packer::new(old),
@@ -141,6 +140,7 @@ impl RunWriter {
     }
 
     /// Adds the next version in key then position order, with its key's hash and its tally.
+    /// Its value is coded with this run's dictionary.
     #[inline]
     pub fn add(&mut self, hash: KeyHash, version: VersionRef<'_>, tally: Tally) -> Result<()> {
         let shared = common_prefix(&self.block.key, version.key);
@@ -213,11 +213,12 @@ impl RunWriter {
             let dead_from = listed.iter().map(|block| block.dead_from).max().unwrap_or_default();
             pages.push(Listed { fence: listed[0].fence.clone(), extent, dead_from });
         }
-        let lines = filter::build(
+        let whole = Filter::build(
             &table.hashes,
             if self.old { OLD_FILTER_BITS } else { YOUNG_FILTER_BITS },
         );
-        let filter_checksums = lines
+        let filter_checksums = whole
+            .0
             .chunks(LINES_PER_PAGE)
             .map(|page| Ok(output.append(|out| filter::encode(page, out))?.checksum))
             .collect::<Result<_>>()?;
@@ -236,7 +237,7 @@ impl RunWriter {
             root,
             blocks: blocks.len() as u32,
             blocks_per_page: self.options.blocks_per_page as u32,
-            filter_lines: lines.len() as u32,
+            filter_lines: whole.0.len() as u32,
             first_key: first.key,
             first_fence: first.position,
             last_key: self.block.key.clone(),
@@ -250,7 +251,8 @@ impl RunWriter {
             meta,
             stored,
             dictionary,
-            filter: Some(Arc::new(lines.into())),
+            filter: Some(Arc::new(whole.into())),
+            index: None,
         });
         Ok(())
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use daybook_format::{
     Batch, DecodeError, Entry, KeyHash, Label, Position, Space, Timestamp, Tip, Write, key,
 };
-use smallvec::SmallVec;
 
 use super::segment::{Room, Segment, SegmentWriter};
 use crate::layout::Head;
@@ -14,6 +13,9 @@ use crate::{Result, StoreError, VersionRef};
 
 /// How many versions wait for memory together.
 const PREFETCH_VERSIONS: usize = 64;
+
+/// A low guess, so that a batch's lists seldom have to grow.
+const USUAL_VERSION_BYTES: usize = 96;
 
 /// Offsets in a segment are 32 bits wide.
 const MAX_SEGMENT_BYTES: usize = u32::MAX as usize;
@@ -45,13 +47,14 @@ pub struct Applier {
 struct Decoded<'a> {
     head: Head,
     room: Room,
-    stamps: SmallVec<[(Timestamp, Label<'a>); 16]>,
-    versions: SmallVec<[(KeyHash, VersionRef<'a>); 32]>,
+    stamps: Vec<(Timestamp, Label<'a>)>,
+    versions: Vec<(KeyHash, VersionRef<'a>)>,
 }
 
 impl<'a> Decoded<'a> {
     fn new(batch: &'a Batch, head: Head) -> Result<Self> {
-        let (stamps, versions) = Default::default();
+        let guess = (batch.0.len() / USUAL_VERSION_BYTES).min(4096);
+        let (stamps, versions) = (Vec::with_capacity(guess / 2), Vec::with_capacity(guess));
         let mut decoded = Self { head, room: Room::default(), stamps, versions };
         for entry in batch.entries() {
             let position = decoded.head.tip.position.next();
@@ -122,8 +125,11 @@ impl Applier {
             writer.push_stamp(time, label);
         }
         for group in decoded.versions.chunks(PREFETCH_VERSIONS) {
+            for &(hash, version) in group {
+                writer.segment.prefetch_bucket(hash);
+                self.tally += Tally::of(hash, version);
+            }
             writer.segment.prefetch_keys(group.iter().map(|&(hash, _)| hash));
-            self.tally += group.iter().map(|&(hash, version)| Tally::of(hash, version)).sum();
             group.iter().for_each(|&(hash, version)| writer.push_version(hash, version));
         }
 

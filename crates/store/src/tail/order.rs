@@ -1,14 +1,22 @@
 //! Key order over a segment, made by the scans that need it and only for the spaces that they read.
+//!
+//! Sorting takes milliseconds, and a segment lives for a second. So a narrow scan only picks its
+//! keys out of the unsorted versions, until such scans have cost about as much as sorting would.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_format::{KeyRange, Op, Position, Space};
 use parking_lot::Mutex;
 
 use super::Segment;
-use crate::source::{Keyed, Source};
+use crate::keys::SortItem;
+use crate::source::{Keyed, Source, Window};
 use crate::{Result, VersionRef, keys};
+
+/// Sorting a version costs about as much as passing over this many.
+const SORTING_COST: usize = 32;
 
 /// By space. `None` is for ranges that cross spaces.
 #[derive(Default)]
@@ -21,12 +29,52 @@ struct Order {
     /// Sorted lists of ids, oldest first. Invariant: each is over twice as long as the next, so
     /// there are few, and scanning after every write costs a logarithm a write.
     pieces: Vec<Arc<[u32]>>,
+    /// Versions that scans have passed over since the last sorting.
+    passed: usize,
+}
+
+/// Those of `ids` whose keys are in `range`, unless they are more than `most`.
+fn pick(
+    segment: &Segment,
+    ids: Range<u32>,
+    range: &KeyRange,
+    most: usize,
+) -> Option<Vec<SortItem>> {
+    let first = keys::lead(&range.start);
+    let width = keys::lead(&range.end).saturating_sub(first);
+    let heads = segment.heads()[ids.start as usize..ids.end as usize].iter().copied();
+    let wanted = heads.filter(|head| {
+        let offset = head.lead().wrapping_sub(first);
+        offset <= width
+            && (offset != 0 && offset != width || range.contains(segment.key(head.id())))
+    });
+    let picked: Vec<_> = wanted.take(most.saturating_add(1)).collect();
+    (picked.len() <= most).then_some(picked)
 }
 
 impl Order {
+    /// Sorted lists, oldest first, that have at least the versions in `range` up to `at`.
+    fn pieces(&mut self, segment: &Segment, range: &KeyRange, at: Position) -> Vec<Arc<[u32]>> {
+        let unsorted = self.covered..segment.ids(Window::through(at)).end.max(self.covered);
+        if unsorted.is_empty() {
+            return self.pieces.clone();
+        }
+        self.passed += unsorted.len();
+        if self.passed < SORTING_COST * unsorted.len()
+            && let Some(few) = pick(segment, unsorted.clone(), range, unsorted.len() / SORTING_COST)
+        {
+            let few = keys::sort_ids(few, |id| segment.key(id));
+            return self.pieces.iter().cloned().chain([few.into()]).collect();
+        }
+        self.catch_up(segment, only_space(range));
+        self.pieces.clone()
+    }
+
     fn catch_up(&mut self, segment: &Segment, space: Option<Space>) {
         let new = std::mem::replace(&mut self.covered, segment.versions())..self.covered;
-        let wanted = new.filter(|&id| space.is_none() || Space::of(segment.key(id)) == space);
+        self.passed = 0;
+        let range = space.map_or_else(KeyRange::all, Space::range);
+        let wanted = pick(segment, new, &range, usize::MAX).unwrap_or_default();
         let mut piece = keys::sort_ids(wanted, |id| segment.key(id));
         if piece.is_empty() {
             return;
@@ -56,13 +104,8 @@ impl Segment {
         let pieces = match range.as_single() {
             Some(key) => vec![self.versions_of(key, at).into()],
             None => {
-                let space = only_space(range);
-                let order = self.orders.0.lock().entry(space).or_default().clone();
-                let mut order = order.lock();
-                if order.covered < self.versions() && self.position(order.covered) <= at {
-                    order.catch_up(self, space);
-                }
-                order.pieces.clone()
+                let order = self.orders.0.lock().entry(only_space(range)).or_default().clone();
+                order.lock().pieces(self, range, at)
             }
         };
         for ids in pieces {

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::order::Orders;
 use crate::VersionRef;
+use crate::keys::SortItem;
 use crate::memory::{AppendOnly, Appender, prefetch, zeroed_words};
 use crate::source::Window;
 use crate::stamps::StampRef;
@@ -17,6 +18,7 @@ const BYTES_PER_SLOT: usize = 128;
 
 /// One version. Its id is its index, so ids rise with positions.
 #[derive(Clone, Copy)]
+#[repr(align(32))]
 struct Slot {
     /// Where the key starts in `data`. The value follows it.
     start: u32,
@@ -52,6 +54,8 @@ pub struct Segment {
     pub(super) size: usize,
     data: Arc<AppendOnly<u8>>,
     slots: Arc<AppendOnly<Slot>>,
+    /// The start of each version's key, so that sorting and searching by key seldom read `data`.
+    heads: Arc<AppendOnly<SortItem>>,
     stamps: Arc<AppendOnly<StampSlot>>,
     /// Open addressing. A used bucket has the low half of a key's hash above its newest id plus
     /// one. Invariant: some bucket is zero, so probing ends.
@@ -62,6 +66,11 @@ pub struct Segment {
 impl Segment {
     pub fn versions(&self) -> u32 {
         self.slots.as_slice().len() as u32
+    }
+
+    /// By id. There may be one more than there are versions.
+    pub fn heads(&self) -> &[SortItem] {
+        self.heads.as_slice()
     }
 
     pub fn last(&self) -> Position {
@@ -76,6 +85,7 @@ impl Segment {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.data.as_slice())
             + size_of_val(self.slots.as_slice())
+            + size_of_val(self.heads())
             + size_of_val(self.stamps.as_slice())
             + size_of_val(&*self.buckets)
     }
@@ -132,10 +142,9 @@ impl Segment {
         prefetch(&self.buckets[self.home(hash)]);
     }
 
-    /// Starts loading all that adding versions of these keys will read, a level at a time.
+    /// Starts loading what adding versions of these keys will read after their buckets.
     #[inline]
-    pub(super) fn prefetch_keys(&self, hashes: impl Iterator<Item = KeyHash> + Clone) {
-        hashes.clone().for_each(|hash| self.prefetch_bucket(hash));
+    pub(super) fn prefetch_keys(&self, hashes: impl Iterator<Item = KeyHash>) {
         let likely = |hash: KeyHash| {
             let word = self.buckets[self.home(hash)].load(Ordering::Acquire);
             (word as u32).checked_sub(1).filter(|_| (word >> 32) as u32 == hash.get() as u32)
@@ -228,6 +237,7 @@ pub struct SegmentWriter {
     pub segment: Arc<Segment>,
     data: Appender<u8>,
     slots: Appender<Slot>,
+    heads: Appender<SortItem>,
     stamps: Appender<StampSlot>,
 }
 
@@ -241,19 +251,21 @@ impl SegmentWriter {
             Appender::new(size),
             Appender::new(capacity),
             Appender::new(capacity),
+            Appender::new(capacity),
             buckets,
         )
     }
 
     /// Takes over a segment's memory, which is quicker than having the system map and clear more.
     pub fn reuse(first: Position, old: Segment) -> Option<Self> {
-        let Segment { size, data, slots, stamps, mut buckets, .. } = old;
+        let Segment { size, data, slots, heads, stamps, mut buckets, .. } = old;
         buckets.fill_with(AtomicU64::default);
         Some(Self::over(
             first,
             size,
             Appender::reuse(data)?,
             Appender::reuse(slots)?,
+            Appender::reuse(heads)?,
             Appender::reuse(stamps)?,
             buckets,
         ))
@@ -264,6 +276,7 @@ impl SegmentWriter {
         size: usize,
         data: Appender<u8>,
         slots: Appender<Slot>,
+        heads: Appender<SortItem>,
         stamps: Appender<StampSlot>,
         buckets: Box<[AtomicU64]>,
     ) -> Self {
@@ -272,11 +285,12 @@ impl SegmentWriter {
             size,
             data: data.share(),
             slots: slots.share(),
+            heads: heads.share(),
             stamps: stamps.share(),
             buckets,
             orders: Orders::default(),
         };
-        Self { segment: Arc::new(segment), data, slots, stamps }
+        Self { segment: Arc::new(segment), data, slots, heads, stamps }
     }
 
     pub fn has(&self, room: Room) -> bool {
@@ -320,6 +334,7 @@ impl SegmentWriter {
         };
         self.data.extend(version.key);
         self.data.extend(version.value);
+        self.heads.extend(&[SortItem::new(version.key, id)]);
         self.slots.extend(&[slot]);
         bucket.store(hash.get() << 32 | u64::from(id + 1), Ordering::Release);
     }

@@ -4,6 +4,7 @@ mod answers;
 mod cleanup;
 mod crashes;
 mod faults;
+mod format_1;
 mod fuzz;
 mod harness;
 mod model;
