@@ -133,5 +133,5 @@ fn separator(text: &str) -> Result<u8, &'static str> {
 }
 
 fn zone(name: &str) -> Result<jiff::tz::TimeZone, String> {
-    jiff::tz::TimeZone::get(name).map_err(|error| error.to_string())
+    jiff::tz::TimeZoneDatabase::bundled().get(name).map_err(|error| error.to_string())
 }
