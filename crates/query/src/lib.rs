@@ -30,6 +30,7 @@ mod tree;
 
 pub use bind::{Binder, Bound, RelationUse, Typed, type_from};
 pub use env::{Context, Env};
+pub use exec::map_in_parallel;
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
@@ -38,7 +39,7 @@ pub use parse::{
     tokenize,
 };
 pub use sqlparser::{self, ast};
-pub use statement::{OutputColumn, Plan, Sink};
+pub use statement::{OutputColumn, Pack, Plan, Sink};
 pub use target::Target;
 pub use tree::TableSlots;
 

@@ -52,6 +52,11 @@ impl RowBytes {
         if self.0 > MAX_ROW_BYTES { Err(Self::exceeded()) } else { Ok(daybook_memory::check()?) }
     }
 
+    #[inline]
+    pub(crate) fn total(&self) -> usize {
+        self.0
+    }
+
     #[cold]
     fn exceeded() -> SqlError {
         SqlError::limit(format!(

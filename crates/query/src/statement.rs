@@ -1,5 +1,6 @@
 //! A bound query, ready to run any number of times.
 
+use std::borrow::Cow;
 use std::time::Instant;
 
 use daybook_value::{Result, Text, Type, Value};
@@ -12,6 +13,9 @@ use crate::{Env, Expr};
 
 /// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
 pub type Sink<'a> = dyn FnMut(&[Value]) -> Result<()> + 'a;
+
+/// Appends one row's bytes, on any of the query's threads.
+pub type Pack<'a> = dyn Fn(&[Cow<Value>], &mut Vec<u8>) + Sync + 'a;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -89,6 +93,25 @@ impl Plan {
         let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
         let planned = Planner::new(env).branch(self.query.clone())?;
         self.run(&planned.step, &planned.outputs, env, sink)
+    }
+
+    /// The same, for a caller that wants bytes. `sink` gets them in order, cut anywhere between rows.
+    pub fn execute_packed(
+        &self,
+        env: &Env,
+        pack: &Pack,
+        sink: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let env = &env.in_mode(if self.is_volatile { Mode::Serial } else { Mode::Parallel });
+        let planned = Planner::new(env).branch(self.query.clone())?;
+        let row = &mut Row::new(self.names.len());
+        Halt::finish(exec::open(&planned.step, row, env)?.packed(
+            &planned.outputs,
+            row,
+            env,
+            pack,
+            sink,
+        ))
     }
 
     /// The steps that this execution would take, one to a line. With `analyze` it takes them.

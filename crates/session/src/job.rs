@@ -19,7 +19,7 @@ use crate::engine::Shared;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
 use crate::system::{System, SystemNames};
-use crate::{Call, Layout};
+use crate::{Call, CopyEncoder, Layout};
 
 /// A call, with all else that its result may depend on besides the data.
 #[derive(Clone)]
@@ -44,6 +44,8 @@ pub struct Sight<'a> {
     pub snapshot: &'a Snapshot,
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
+    /// If set, a patient query gives rows of one value, which holds any number of encoded rows.
+    pub packer: Option<&'a CopyEncoder>,
 }
 
 impl Job {
@@ -181,6 +183,12 @@ impl Job {
             }
             self.witness_read(asked, at, true)?;
             context.limits.account().charge(|| match plan.explain {
+                None if let Some(packer) = sight.packer => {
+                    let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
+                    plan.query
+                        .execute_packed(&env, &|row, out| packer.pack(row, out), sink)
+                        .map(|()| true)
+                }
                 None => plan.query.execute(&env, sink).map(|_| true),
                 Some(explain) => {
                     let lines = plan.query.explain(&env, explain == Explain::Analyze)?;

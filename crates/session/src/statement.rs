@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_value::{Result, Type, Value};
 
 use crate::Column;
-use crate::copy::CopyFrom;
+use crate::copy::{CopyFrom, CopyOptions};
 use crate::plans::Source;
 use crate::syntax::Command;
 use crate::witness::Asked;
@@ -70,13 +70,15 @@ pub struct Call {
     pub(crate) arguments: Arc<[Value]>,
     /// Whether the client will read the result by its own description.
     pub(crate) accepts_any_columns: bool,
+    /// Set for the query inside a `COPY ... TO`, whose threads may then encode its rows.
+    pub(crate) copy: Option<Arc<CopyOptions>>,
 }
 
 impl Call {
     /// `arguments` must have the types of [`Statement::parameters`].
     pub fn new(statement: Statement, arguments: Vec<Value>) -> Self {
         assert_eq!(arguments.len(), statement.parameters().len(), "wrong number of arguments");
-        Self { statement, arguments: arguments.into(), accepts_any_columns: false }
+        Self { statement, arguments: arguments.into(), accepts_any_columns: false, copy: None }
     }
 
     pub(crate) fn described(statement: Statement, arguments: Vec<Value>) -> Self {

@@ -114,6 +114,17 @@ pub(crate) enum Start {
     Long(RowStream),
 }
 
+impl Start {
+    /// For a query whose rows were encoded by [`crate::CopyEncoder::pack`].
+    pub fn packed(self, layout: Layout) -> RowStream {
+        let stream = match self {
+            Self::Whole(rows) => Outcome::with_rows(Tag::counted("COPY", 0), layout, rows).into(),
+            Self::Long(stream) => stream,
+        };
+        RowStream { is_packed: true, ..stream }
+    }
+}
+
 impl RowReceiver {
     /// Waits for the first batch.
     pub async fn start(mut self, layout: &Layout, command: &'static str) -> Result<Start> {
@@ -123,7 +134,15 @@ impl RowReceiver {
                 let queue = Queue { receiver: self, early: VecDeque::new() };
                 let rest = Some(Rest(Arc::new(Mutex::new(queue))));
                 let (layout, tag) = (layout.clone(), Tag::counted(command, 0));
-                Start::Long(RowStream { layout, tag, rows, next: 0, rest, shared: None })
+                Start::Long(RowStream {
+                    layout,
+                    tag,
+                    rows,
+                    next: 0,
+                    rest,
+                    shared: Vec::new(),
+                    is_packed: false,
+                })
             }
         })
     }
@@ -182,7 +201,9 @@ pub struct RowStream {
     rest: Option<Rest>,
     /// Batches whose values the last [`RowStream::collect`] shares. They go back once its outcome
     /// is likely to be gone, so that the query is the one to free them.
-    shared: Option<Vec<Parcel>>,
+    shared: Vec<Parcel>,
+    /// Each of its rows is one value, which holds several rows of a COPY.
+    pub(crate) is_packed: bool,
 }
 
 impl RowStream {
@@ -197,6 +218,10 @@ impl RowStream {
 
     /// After an error, call [`crate::Session::abort`].
     pub async fn next(&mut self) -> Result<Option<&[Value]>> {
+        self.next_row(false).await
+    }
+
+    async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {
         while self.next == self.rows.len() {
             let Some(rest) = &self.rest else { return Ok(None) };
             let rows = match rest.next().await? {
@@ -207,21 +232,19 @@ impl RowStream {
                 }
             };
             let spent = mem::replace(&mut self.rows, rows);
-            if let Some(shared) = &mut self.shared {
-                shared.push(spent);
-            }
+            self.shared.extend(will_share.then_some(spent));
             self.next = 0;
         }
         self.next += 1;
         Ok(Some(self.rows.row(self.next - 1)))
     }
 
-    /// Reads up to `limit` more rows into memory. Use either this or [`RowStream::next`].
+    /// Reads up to `limit` more rows into memory.
     pub async fn collect(&mut self, limit: u64) -> Result<Outcome> {
-        self.shared = Some(Vec::new());
+        self.shared.clear();
         let mut rows = Rows::default();
         while (rows.len() as u64) < limit
-            && let Some(row) = self.next().await?
+            && let Some(row) = self.next_row(true).await?
         {
             rows.keep(row)?;
         }
@@ -241,6 +264,14 @@ impl From<Outcome> for RowStream {
             None => (Layout { columns: [].into(), context: Default::default() }, Rows::default()),
         };
         let tag = outcome.tag.unwrap_or(Tag::counted("SELECT", 0));
-        Self { layout, tag, rows: rows.into(), next: 0, rest: None, shared: None }
+        Self {
+            layout,
+            tag,
+            rows: rows.into(),
+            next: 0,
+            rest: None,
+            shared: Vec::new(),
+            is_packed: false,
+        }
     }
 }

@@ -57,6 +57,11 @@ impl Drawn {
 pub(crate) struct OwnCounters(Vec<(Space, u64)>);
 
 impl OwnCounters {
+    /// Takes over counters that this has not drawn from.
+    pub fn absorb(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// A column's next value. It may block, to reserve more.
     pub fn draw(
         &mut self,

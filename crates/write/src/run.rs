@@ -20,7 +20,7 @@ pub struct Run<'a> {
     pub role: RoleId,
     pub params: &'a [Value],
     pub context: &'a Context<'a>,
-    pub extensions: &'a dyn Extensions,
+    pub extensions: &'a (dyn Extensions + Sync),
     pub drawn: &'a Drawn,
     /// Whether this is the only statement of its transaction.
     pub alone: bool,

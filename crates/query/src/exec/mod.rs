@@ -24,6 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
+pub use parallel::map as map_in_parallel;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, sync_channel};
 
 use daybook_value::{Result, Value};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::{Flow, Halt, Out, Row, Stream};
 use crate::limits::{MACHINE_CORES, RowBytes};
-use crate::{Env, Expr, Slot};
+use crate::{Env, Expr, Pack, Slot};
 
 /// Takes the values of one row, and may move them out.
 pub(crate) type Consume<'a> = dyn FnMut(&mut [Value]) -> Flow + 'a;
@@ -105,7 +105,7 @@ pub(super) fn share<S: Send>(
 }
 
 /// Applies `work` to each item, on several threads if `worth_threads`, and keeps their order.
-pub(super) fn map<T: Send, U: Send>(
+pub fn map<T: Send, U: Send>(
     items: Vec<T>,
     worth_threads: bool,
     env: &Env,
@@ -142,11 +142,22 @@ pub(super) fn evaluating<'a>(
     }
 }
 
+/// Some of one part's rows, on their way to the consumer.
 #[derive(Default)]
-struct Batch {
-    values: Vec<Value>,
+struct Batch<T> {
+    items: Vec<T>,
     rows: usize,
     bytes: usize,
+}
+
+/// Appends a row's values to `values`, and returns the memory that they hold besides.
+#[inline]
+fn put_values(values: &mut Vec<Value>, outputs: &[Expr], row: &Row, env: &Env) -> Result<usize> {
+    let mut bytes = RowBytes::default();
+    for output in outputs {
+        values.push(bytes.add(output.eval(row, env)?)?);
+    }
+    Ok(bytes.total())
 }
 
 impl Stream<'_> {
@@ -177,7 +188,7 @@ impl Stream<'_> {
         // A consumer that wants few rows is often done before threads are worth starting.
         (self.run)(0, row, out)?;
         let outputs: Vec<_> = carried.iter().copied().map(Expr::Slot).collect();
-        self.spread(1, &outputs, &row.clone(), env, &mut |values| {
+        self.spread_values(1, &outputs, &row.clone(), env, &mut |values| {
             carried
                 .iter()
                 .zip(values)
@@ -198,11 +209,39 @@ impl Stream<'_> {
             return self.drain(row, &mut evaluating(outputs, env, consume));
         }
         super::run_ahead(outputs, env);
-        self.spread(0, outputs, row, env, consume)
+        self.spread_values(0, outputs, row, env, consume)
     }
 
-    /// Each part from `first` on has a channel, and the channels queue up in order of part.
-    fn spread(
+    /// Gives `sink` the rows in order, several at a time, as `pack` wrote them on any thread.
+    pub fn packed(
+        &self,
+        outputs: &[Expr],
+        row: &mut Row,
+        env: &Env,
+        pack: &Pack,
+        sink: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Flow {
+        let put = |bytes: &mut Vec<u8>, row: &Row| {
+            let (mut size, mut values) = (RowBytes::default(), SmallVec::<[_; 16]>::new());
+            for output in outputs {
+                let value = output.value(row, env)?;
+                size.count(&value)?;
+                values.push(value);
+            }
+            pack(&values, bytes);
+            Ok(0)
+        };
+        let mut take = |batch: Batch<u8>| Ok(sink(&batch.items)?);
+        let is_shared = self.parts > 1 && env.cores() > 1;
+        let permits = Permits::take(if is_shared { env.cores().min(self.parts) } else { 0 });
+        if permits.0 == 0 {
+            return (0..self.parts).try_for_each(|part| self.produce(part, row, &put, &mut take));
+        }
+        super::run_ahead(outputs, env);
+        self.spread(0, permits, row, env, &put, &mut take)
+    }
+
+    fn spread_values(
         &self,
         first: usize,
         outputs: &[Expr],
@@ -215,7 +254,25 @@ impl Stream<'_> {
             let (mut row, mut out) = (row.clone(), evaluating(outputs, env, consume));
             return (first..self.parts).try_for_each(|part| (self.run)(part, &mut row, &mut out));
         }
-        let (queue, channels) = sync_channel::<Receiver<Result<Batch>>>(2 * permits.0);
+        let (width, put) =
+            (outputs.len(), |values: &mut _, row: &_| put_values(values, outputs, row, env));
+        self.spread(first, permits, row, env, &put, &mut |mut batch| {
+            (0..batch.rows)
+                .try_for_each(|index| consume(&mut batch.items[index * width..][..width]))
+        })
+    }
+
+    /// Each part from `first` on has a channel, and the channels queue up in order of part.
+    fn spread<T: Default + Send>(
+        &self,
+        first: usize,
+        permits: Permits,
+        row: &Row,
+        env: &Env,
+        put: &(impl Fn(&mut Vec<T>, &Row) -> Result<usize> + Sync),
+        take: &mut dyn FnMut(Batch<T>) -> Flow,
+    ) -> Flow {
+        let (queue, channels) = sync_channel::<Receiver<Result<Batch<T>>>>(2 * permits.0);
         let dispenser = Mutex::new((first..self.parts, queue));
         let worker = || {
             let mut row = row.clone();
@@ -226,50 +283,45 @@ impl Stream<'_> {
                     return;
                 };
                 drop(guard);
-                self.produce(part, outputs, &mut row, env, &sender);
+                // A send fails only when the consumer has gone, and then nobody wants the rest.
+                let send = &mut |batch| sender.send(Ok(batch)).map_err(|_| Halt::Enough);
+                if let Err(Halt::Failed(error)) = self.produce(part, &mut row, put, send) {
+                    drop(sender.send(Err(error)));
+                }
             }
         };
         // Dropping the receivers, however this ends, is what stops the threads.
         permits.run(worker, move || {
             for batch in channels.iter().take(self.parts - first).flatten() {
-                let Batch { mut values, rows, .. } = batch?;
+                let batch = batch?;
                 env.check()?;
-                (0..rows).try_for_each(|index| {
-                    consume(&mut values[index * outputs.len()..][..outputs.len()])
-                })?;
+                take(batch)?;
             }
             Ok(())
         })
     }
 
-    /// Sends a part's rows, and then its error if it has one.
-    fn produce(
+    /// Sends a part's rows, those before an error too. `put` returns a row's memory outside the batch.
+    fn produce<T: Default>(
         &self,
         part: usize,
-        outputs: &[Expr],
         row: &mut Row,
-        env: &Env,
-        sender: &SyncSender<Result<Batch>>,
-    ) {
+        put: &impl Fn(&mut Vec<T>, &Row) -> Result<usize>,
+        send: &mut dyn FnMut(Batch<T>) -> Flow,
+    ) -> Flow {
         let mut batch = Batch::default();
         let flow = (self.run)(part, row, &mut |row| {
-            let mut bytes = RowBytes::default();
-            for output in outputs {
-                let value = bytes.add(output.eval(row, env)?)?;
-                batch.bytes += size_of::<Value>() + value.heap_bytes();
-                batch.values.push(value);
-            }
+            batch.bytes += put(&mut batch.items, row)?;
             batch.rows += 1;
-            if batch.bytes + batch.rows >= BATCH_BYTES {
-                let next =
-                    Batch { values: Vec::with_capacity(batch.values.len()), ..Batch::default() };
-                sender.send(Ok(std::mem::replace(&mut batch, next))).map_err(|_| Halt::Enough)?;
+            if size_of_val(batch.items.as_slice()) + batch.bytes + batch.rows < BATCH_BYTES {
+                return Ok(());
             }
-            Ok(())
+            let items = Vec::with_capacity(BATCH_BYTES * 9 / 8 / size_of::<T>());
+            send(std::mem::replace(&mut batch, Batch { items, ..Batch::default() }))
         });
-        // A send fails only when the consumer has gone, and then nobody wants the rest.
-        for message in [Ok(batch)].into_iter().chain(Halt::finish(flow).err().map(Err)) {
-            drop(sender.send(message));
+        if batch.rows > 0 {
+            send(batch)?;
         }
+        flow
     }
 }

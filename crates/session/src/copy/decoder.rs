@@ -8,6 +8,8 @@ use crate::Column;
 
 pub struct Decoder<'a> {
     rest: &'a [u8],
+    /// Whether more data follows this decoder's.
+    is_followed: bool,
     options: &'a CopyOptions,
     columns: &'a [Column],
     context: &'a Context,
@@ -39,6 +41,7 @@ impl<'a> Decoder<'a> {
     ) -> Result<Self> {
         Ok(Self {
             rest: data,
+            is_followed: false,
             options,
             columns,
             context,
@@ -48,6 +51,27 @@ impl<'a> Decoder<'a> {
             refused_column: None,
             unescaped: Vec::new(),
         })
+    }
+
+    /// Decoders for consecutive pieces of at least `piece_bytes`, cut between rows.
+    pub fn in_pieces(
+        mut data: &'a [u8],
+        piece_bytes: usize,
+        options: &'a CopyOptions,
+        columns: &'a [Column],
+        context: &'a Context,
+    ) -> Result<Vec<Self>> {
+        let mut decoders = Vec::new();
+        while decoders.is_empty() || !data.is_empty() {
+            let piece;
+            (piece, data) =
+                data.split_at(row_end(data, piece_bytes, options).unwrap_or(data.len()));
+            decoders.push(Self {
+                is_followed: !data.is_empty(),
+                ..Self::new(piece, options, columns, context)?
+            });
+        }
+        Ok(decoders)
     }
 
     /// Where the decoder stands, for the context of an error.
@@ -118,7 +142,7 @@ impl<'a> Decoder<'a> {
     fn end(&mut self, after_marker: &[u8]) -> Result<Option<Vec<Value>>> {
         self.rest = &[];
         match after_marker {
-            [] => Ok(None),
+            [] if !self.is_followed => Ok(None),
             _ => Err(malformed("there is data after the end-of-data marker")),
         }
     }
@@ -241,6 +265,24 @@ impl<'a> Decoder<'a> {
         };
         self.columns.iter().enumerate().map(field).collect::<Result<_>>().map(Some)
     }
+}
+
+/// A place past `least` where a row ends, if one can be found without reading the rows before it.
+/// `data` starts with a row, and `least` is not zero.
+fn row_end(data: &[u8], least: usize, options: &CopyOptions) -> Option<usize> {
+    let mut breaks = memchr::memchr_iter(b'\n', data.get(least..)?).map(|at| least + at);
+    let (mut counted, mut quotes) = (0, 0);
+    let is_outside_quotes = |&at: &usize| {
+        quotes += memchr::memchr_iter(options.quote, &data[counted..at]).count();
+        counted = at;
+        quotes % 2 == 0
+    };
+    let found = match options.format {
+        Format::Text => breaks.find(|&at| data[at - 1] != b'\\'),
+        Format::Csv if options.escape == options.quote => breaks.find(is_outside_quotes),
+        Format::Csv | Format::Binary => None,
+    };
+    found.map(|at| at + 1)
 }
 
 /// Reads what [`binary::write_field`] wrote.

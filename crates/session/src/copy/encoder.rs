@@ -1,20 +1,45 @@
 //! Rows to the bytes of `COPY ... TO`.
 
+use std::borrow::Borrow;
+
 use daybook_value::{Result, Value, binary, text};
 
 use super::BINARY_SIGNATURE;
 use super::options::{CopyOptions, Format, Header};
 use crate::Layout;
 
+const LENGTH_BYTES: usize = size_of::<usize>();
+
+/// The rows that [`CopyEncoder::pack`] wrote.
+pub(super) fn unpack(mut packed: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = packed.split_first_chunk()?;
+        let row;
+        (row, packed) = rest.split_at(usize::from_ne_bytes(*length));
+        Some(row)
+    })
+}
+
 pub struct CopyEncoder {
     options: CopyOptions,
     layout: Layout,
     always_quoted: Vec<bool>,
+    /// By byte, whether a field that has it must be quoted or escaped.
+    is_special: [bool; 256],
 }
 
 impl CopyEncoder {
     pub(crate) fn new(options: CopyOptions, layout: Layout) -> Result<Self> {
-        Ok(Self { always_quoted: options.force_quote.among(&layout.columns)?, options, layout })
+        let is_special = std::array::from_fn(|byte| match (options.format, byte as u8) {
+            (Format::Text, byte) => text_escape(byte, options.delimiter).is_some(),
+            (_, byte) => [options.delimiter, options.quote, b'\n', b'\r'].contains(&byte),
+        });
+        Ok(Self {
+            always_quoted: options.force_quote.among(&layout.columns)?,
+            is_special,
+            options,
+            layout,
+        })
     }
 
     pub fn is_binary(&self) -> bool {
@@ -42,16 +67,26 @@ impl CopyEncoder {
         if self.is_binary() { &[0xff, 0xff] } else { &[] }
     }
 
-    pub fn row(&self, row: &[Value], out: &mut Vec<u8>) {
+    /// Appends a row after its length.
+    pub(crate) fn pack(&self, row: &[impl Borrow<Value>], out: &mut Vec<u8>) {
+        let start = out.len() + LENGTH_BYTES;
+        out.resize(start, 0);
+        self.row(row, out);
+        let length = out.len() - start;
+        out[start - LENGTH_BYTES..start].copy_from_slice(&length.to_ne_bytes());
+    }
+
+    fn row(&self, row: &[impl Borrow<Value>], out: &mut Vec<u8>) {
         if self.is_binary() {
             return self.binary_row(row, out);
         }
         self.line(out, |place, out| {
-            if row[place].is_null() {
+            let value = row[place].borrow();
+            if value.is_null() {
                 return out.extend_from_slice(self.options.null.as_bytes());
             }
             let start = out.len();
-            text::write(out, self.layout.columns[place].ty, &row[place], &self.layout.context);
+            text::write(out, self.layout.columns[place].ty, value, &self.layout.context);
             self.protect(out, start, self.always_quoted[place]);
         });
     }
@@ -64,10 +99,10 @@ impl CopyEncoder {
         out.push(b'\n');
     }
 
-    fn binary_row(&self, row: &[Value], out: &mut Vec<u8>) {
+    fn binary_row(&self, row: &[impl Borrow<Value>], out: &mut Vec<u8>) {
         out.extend_from_slice(&(row.len() as u16).to_be_bytes());
         for (value, column) in row.iter().zip(self.layout.columns.iter()) {
-            binary::write_field(out, column.ty, value);
+            binary::write_field(out, column.ty, value.borrow());
         }
     }
 
@@ -75,8 +110,9 @@ impl CopyEncoder {
     fn protect(&self, out: &mut Vec<u8>, start: usize, is_forced: bool) {
         let CopyOptions { delimiter, quote, escape, ref null, .. } = self.options;
         let field = &out[start..];
+        let has_special = field.iter().any(|&byte| self.is_special[usize::from(byte)]);
         if self.options.format == Format::Text {
-            if field.iter().any(|&byte| text_escape(byte, delimiter).is_some()) {
+            if has_special {
                 for byte in out.split_off(start) {
                     match text_escape(byte, delimiter) {
                         Some(letter) => out.extend([b'\\', letter]),
@@ -87,9 +123,7 @@ impl CopyEncoder {
         } else if is_forced
             || field == null.as_bytes()
             || (field == b"\\." && self.layout.columns.len() == 1)
-            || memchr::memchr2(delimiter, quote, field)
-                .or(memchr::memchr2(b'\n', b'\r', field))
-                .is_some()
+            || has_special
         {
             let field = out.split_off(start);
             out.push(quote);

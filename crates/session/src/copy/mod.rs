@@ -13,7 +13,7 @@ use daybook_catalog::Catalog;
 use daybook_memory::Held;
 use daybook_query::Limits;
 use daybook_query::ast::{Ident, ObjectName};
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, Value};
 use daybook_write::{Loader, Run};
 
 use self::decoder::Decoder;
@@ -24,13 +24,16 @@ use crate::errors::is_transient;
 use crate::plans::to_columns;
 use crate::statement::Action;
 use crate::system::SystemNames;
-use crate::{Call, RowStream, Statement};
+use crate::{Call, Column, RowStream, Statement};
 
 /// The most data that one `COPY ... FROM` takes.
 pub const MAX_COPY_BYTES: usize = 128 << 20;
 
 /// From this much data, sorting its keys first pays.
 const BULK_BYTES: usize = 64 << 10;
+
+/// Each thread reads about this much at a time.
+const PIECE_BYTES: usize = 256 << 10;
 
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
@@ -53,26 +56,16 @@ impl CopyFrom {
 
     /// Inserts every row of `data`, and counts them. An error names the line that caused it.
     pub fn load(&self, data: &[u8], loader: &Loader, run: &mut Run<'_>) -> Result<u64> {
+        let columns = to_columns(loader.columns());
         // The way back costs a copy of the earlier writes' keys.
         if data.len() >= BULK_BYTES.max(run.txn.written_bytes()) {
             let before = run.txn.savepoint();
-            match self.insert(data, loader, run, true) {
+            match self.load_in_bulk(data, &columns, loader, run) {
                 // Only row by row is the first error found, and its line.
                 Err(error) if !is_transient(&error) => run.txn.roll_back_to(&before),
                 outcome => return outcome,
             }
         }
-        self.insert(data, loader, run, false)
-    }
-
-    fn insert(
-        &self,
-        data: &[u8],
-        loader: &Loader,
-        run: &mut Run<'_>,
-        is_bulk: bool,
-    ) -> Result<u64> {
-        let columns = to_columns(loader.columns());
         let mut decoder = Decoder::new(data, &self.options, &columns, run.context.settings)?;
         let (mut refusal, mut is_read) = (decoder.read_header().err(), false);
         let rows = std::iter::from_fn(|| {
@@ -80,7 +73,7 @@ impl CopyFrom {
             is_read = matches!(row, Ok(None));
             row.map_err(|error| refusal = Some(error)).ok()?
         });
-        let loaded = if is_bulk { loader.load_in_bulk(run, rows) } else { loader.load(run, rows) };
+        let loaded = loader.load(run, rows);
         // Foreign keys are checked at the end, when no line is to blame.
         let is_about_line = refusal.is_some() || !is_read;
         refusal.map_or(loaded, Err).map_err(|error| {
@@ -90,6 +83,23 @@ impl CopyFrom {
                 false => error.with_context(format!("COPY {table}")),
             }
         })
+    }
+
+    fn load_in_bulk(
+        &self,
+        data: &[u8],
+        columns: &[Column],
+        loader: &Loader,
+        run: &mut Run<'_>,
+    ) -> Result<u64> {
+        let piece_bytes = if loader.takes_pieces() { PIECE_BYTES } else { data.len() };
+        let mut decoders =
+            Decoder::in_pieces(data, piece_bytes, &self.options, columns, run.context.settings)?;
+        decoders[0].read_header()?;
+        let pieces = decoders
+            .into_iter()
+            .map(|mut decoder| std::iter::from_fn(move || decoder.next_row().transpose()));
+        loader.load_in_bulk(run, pieces.collect())
     }
 }
 
@@ -137,7 +147,32 @@ impl CopyIn {
     }
 }
 
+/// A `COPY ... TO` whose query has started.
 pub struct CopyOut {
-    pub rows: RowStream,
+    rows: RowStream,
     pub encoder: CopyEncoder,
+    packed: Vec<u8>,
+}
+
+impl CopyOut {
+    pub(crate) fn new(rows: RowStream, encoder: CopyEncoder) -> Self {
+        Self { rows, encoder, packed: Vec::new() }
+    }
+
+    /// The number of columns.
+    pub fn width(&self) -> usize {
+        self.rows.layout().columns.len()
+    }
+
+    /// The next few rows, encoded. After an error, call [`crate::Session::abort`].
+    pub async fn next(&mut self) -> Result<Option<impl Iterator<Item = &[u8]>>> {
+        let is_packed = self.rows.is_packed;
+        let Some(row) = self.rows.next().await? else { return Ok(None) };
+        if let ([Value::Bytes(packed)], true) = (row, is_packed) {
+            return Ok(Some(encoder::unpack(packed)));
+        }
+        self.packed.clear();
+        self.encoder.pack(row, &mut self.packed);
+        Ok(Some(encoder::unpack(&self.packed)))
+    }
 }

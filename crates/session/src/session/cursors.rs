@@ -1,5 +1,7 @@
 //! Statements that hold a query: DECLARE with its FETCH, and `COPY ... TO`.
 
+use std::sync::Arc;
+
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::prepare::unprepared;
@@ -23,7 +25,7 @@ impl Session {
         if self.cursors.len() >= MAX_CURSORS {
             return Err(SqlError::limit(format!("at most {MAX_CURSORS} cursors may be open")));
         }
-        let rows = self.open_query(sql, call, Then::More).await?;
+        let rows = self.open_query(sql, call, None, Then::More).await?;
         self.cursors.insert(name.into(), rows);
         Ok(Outcome::of("DECLARE CURSOR"))
     }
@@ -65,13 +67,19 @@ impl Session {
         outer: &Call,
         then: Then,
     ) -> Result<Reply> {
-        let rows = self.open_query(sql, outer, then).await?;
+        let rows = self.open_query(sql, outer, Some(Arc::new(options.clone())), then).await?;
         let encoder = CopyEncoder::new(options.clone(), rows.layout().clone())?;
-        Ok(Reply::CopyOut(Box::new(CopyOut { rows, encoder })))
+        Ok(Reply::CopyOut(Box::new(CopyOut::new(rows, encoder))))
     }
 
     /// Starts the query inside a COPY or a DECLARE, which has the outer statement's arguments.
-    async fn open_query(&mut self, sql: &str, outer: &Call, then: Then) -> Result<RowStream> {
+    async fn open_query(
+        &mut self,
+        sql: &str,
+        outer: &Call,
+        copy: Option<Arc<CopyOptions>>,
+        then: Then,
+    ) -> Result<RowStream> {
         let call = match outer.statement.parameters() {
             [] => unprepared(self.shared(), sql)?,
             types => {
@@ -85,7 +93,7 @@ impl Session {
         if call.is_write() || matches!(call.action(), Action::Command(_)) {
             return Err(SqlError::unsupported("anything but a query in COPY or DECLARE"));
         }
-        match self.run(call, then).await? {
+        match self.run(Call { copy, ..call }, then).await? {
             Reply::Streaming(rows) => Ok(*rows),
             Reply::Done(outcome) => Ok(outcome.into()),
             _ => Ok(self.release_last().await?.into()),

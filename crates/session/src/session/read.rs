@@ -16,7 +16,7 @@ use crate::job::{Job, Long, Pace, Sight};
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::statement::Action;
 use crate::stream::{self, Start};
-use crate::{Call, Reply, Rows};
+use crate::{Call, CopyEncoder, Reply, Rows};
 
 /// `now()` is the time of the position read. If a query about the present asks for it and the
 /// last entry is older than this, the leader is asked for a new one first.
@@ -37,8 +37,9 @@ impl Query {
         plan
     }
 
-    fn run(&self, pace: Pace, sink: &mut Sink<'_>) -> Result<bool> {
-        let sight = Sight { reader: &self.snapshot, snapshot: &self.snapshot, today: &self.today };
+    fn run(&self, pace: Pace, packer: Option<&CopyEncoder>, sink: &mut Sink<'_>) -> Result<bool> {
+        let sight =
+            Sight { reader: &self.snapshot, snapshot: &self.snapshot, today: &self.today, packer };
         self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
     }
 }
@@ -93,7 +94,7 @@ impl Session {
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
         let mut rows = Rows::default();
-        let reply = match query.run(Pace::Brief, &mut |row| rows.keep(row))? {
+        let reply = match query.run(Pace::Brief, None, &mut |row| rows.keep(row))? {
             true => Reply::Done(query.plan().outcome(layout, rows)),
             false => Box::pin(self.read_long(query)).await?,
         };
@@ -127,13 +128,17 @@ impl Session {
     async fn read_long(&self, query: Query) -> Result<Reply> {
         let (planned, layout) = (Arc::clone(&query.planned), query.job.layout(&query.planned));
         let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
+        let copy = query.job.call.copy.as_deref().filter(|_| plan.explain.is_none());
+        let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
+        let is_packed = packer.is_some();
         let (mut sender, receiver) = stream::channel(&query.job);
         let running = Long::start(self.caller(), self.settings(), move || {
-            let result = query.run(Pace::Patient, &mut |row| sender.push(row));
+            let result = query.run(Pace::Patient, packer.as_ref(), &mut |row| sender.push(row));
             sender.finish(result.map(drop));
         });
         let running = running.await?;
         match receiver.start(&layout, plan.command()).await {
+            Ok(start) if is_packed => Ok(Reply::Streaming(Box::new(start.packed(layout)))),
             Ok(Start::Whole(rows)) => Ok(Reply::Done(plan.outcome(layout, rows))),
             Ok(Start::Long(rows)) => Ok(Reply::Streaming(Box::new(rows))),
             Err(error) => running.finish().await.and(Err(error)),

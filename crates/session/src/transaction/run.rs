@@ -193,7 +193,7 @@ impl Run {
 
     fn sight(&self) -> Sight<'_> {
         let today = self.today.as_ref().unwrap_or(&self.catalog);
-        Sight { reader: &self.txn, snapshot: self.txn.snapshot(), today }
+        Sight { reader: &self.txn, snapshot: self.txn.snapshot(), today, packer: None }
     }
 
     fn target(&mut self, order: &Order) -> Target<'_> {

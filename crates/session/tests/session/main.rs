@@ -1,6 +1,7 @@
 //! Sessions on a cluster in one process.
 
 mod concurrency;
+mod copy;
 mod limits;
 mod read_log;
 mod stories;

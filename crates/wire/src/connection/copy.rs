@@ -69,29 +69,31 @@ impl Connection {
 
     pub(super) async fn copy_out(
         &mut self,
-        copy: CopyOut,
+        mut copy: CopyOut,
         presentation: &Presentation,
     ) -> Result<(), Fault> {
-        let CopyOut { mut rows, encoder } = copy;
         presentation.describe(None, &mut self.out);
         self.report_parameters();
-        let width = rows.layout().columns.len();
-        self.out.copy_response(CopyDirection::Out, encoder.is_binary(), width);
+        self.out.copy_response(CopyDirection::Out, copy.encoder.is_binary(), copy.width());
         // Some drivers expect the binary header in the same message as the first row.
-        let mut preamble = encoder.header();
-        if !encoder.is_binary() && !preamble.is_empty() {
+        let mut preamble = copy.encoder.header();
+        if !copy.encoder.is_binary() && !preamble.is_empty() {
             self.out.copy_data(|out| out.append(&mut preamble));
         }
         let mut sent = 0;
-        while let Some(row) = rows.next().await? {
-            self.out.copy_data(|out| {
-                out.append(&mut preamble);
-                encoder.row(row, out);
-            });
-            sent += 1;
+        while let Some(rows) = copy.next().await? {
+            for row in rows {
+                self.out.copy_data(|out| {
+                    if sent == 0 {
+                        out.append(&mut preamble);
+                    }
+                    out.extend_from_slice(row);
+                });
+                sent += 1;
+            }
             self.send_if_full().await?;
         }
-        preamble.extend_from_slice(encoder.trailer());
+        preamble.extend_from_slice(copy.encoder.trailer());
         if !preamble.is_empty() {
             self.out.copy_data(|out| out.append(&mut preamble));
         }

@@ -32,6 +32,11 @@ impl References {
         self.required.is_empty() && self.departed.is_empty()
     }
 
+    /// Takes over what other inserts require.
+    pub fn absorb_inserts(&mut self, other: Self) {
+        self.required.extend(other.required);
+    }
+
     #[inline]
     pub fn note(&mut self, rules: &Rules, old: Option<&[Value]>, new: Option<&[Value]>) {
         for (number, foreign) in rules.table.foreign_keys.iter().enumerate() {

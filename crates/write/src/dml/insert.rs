@@ -49,6 +49,11 @@ impl Layout {
         Ok(Self { given, defaults })
     }
 
+    /// Whether rows get the same defaults in whatever order they are completed.
+    pub fn is_order_free(&self) -> bool {
+        self.defaults.iter().all(|(_, fill)| fill.as_expr().is_some_and(|expr| !expr.is_volatile()))
+    }
+
     /// Fills in the defaults of a row that has its given columns, and tests it.
     #[inline]
     pub fn complete(

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges};
-use daybook_query::{Binder, Extensions, OutputColumn, identifier};
+use daybook_query::{Binder, Env, Extensions, OutputColumn, identifier, map_in_parallel};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
 
 use super::Scope;
 use super::insert::Layout;
+use super::new_keys::NewKeys;
 use super::rules::Rules;
 use super::staging::Staging;
 use crate::run::ROWS_PER_CHECK;
@@ -56,50 +57,76 @@ impl Loader {
         run: &mut Run<'_>,
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
-        // Row by row, so that the caller knows which one was a duplicate.
-        self.insert(run, rows, |staging, run| staging.write_keys(run))
+        let (mut staging, mut row) = self.start(run)?;
+        for values in rows {
+            self.stage(values, &mut row, (run, &run.env()), &mut staging)?;
+            // Row by row, so that the caller knows which one was a duplicate.
+            staging.write_keys(run)?;
+        }
+        staging.write(run)?;
+        Ok(staging.into_results().0)
     }
 
-    /// As [`Loader::load`], and quicker for many rows. But duplicates are found only at the end,
-    /// so an error need not be the first, nor about the row last taken.
+    /// Whether [`Loader::load_in_bulk`] may be given several pieces. It may not if a row's key or
+    /// values depend on the rows before it.
+    pub fn takes_pieces(&self) -> bool {
+        !self.rules.table.key.is_empty()
+            && self.layout.is_order_free()
+            && !self.rules.checks.iter().any(|check| check.test.is_volatile())
+    }
+
+    /// As [`Loader::load`], and quicker for many rows: each piece is read on any thread. But
+    /// duplicates are found only at the end, so an error need not be the first.
     pub fn load_in_bulk(
         &self,
         run: &mut Run<'_>,
-        rows: impl IntoIterator<Item = Vec<Value>>,
+        pieces: Vec<impl Iterator<Item = Result<Vec<Value>>> + Send>,
     ) -> Result<u64> {
-        self.insert(run, rows, |_, _| Ok(()))
+        let (mut all, _) = self.start(run)?;
+        let pieces = {
+            let (run, env) = (&*run, run.env());
+            map_in_parallel(pieces, true, &env, |rows| {
+                let ((mut staging, mut row), mut writes) = (self.start(run)?, NewKeys::default());
+                for values in rows {
+                    self.stage(values?, &mut row, (run, &env), &mut staging)?;
+                    staging.move_new_keys(&mut writes);
+                }
+                Ok((staging, writes))
+            })?
+        };
+        let mut writes = Vec::new();
+        for (staging, keys) in pieces {
+            all.absorb(staging);
+            writes.push(keys);
+        }
+        all.write_new_keys(run, writes)?;
+        all.write(run)?;
+        Ok(all.into_results().0)
     }
 
-    fn insert(
-        &self,
-        run: &mut Run<'_>,
-        rows: impl IntoIterator<Item = Vec<Value>>,
-        after_row: impl Fn(&mut Staging<'_>, &mut Run<'_>) -> Result<()>,
-    ) -> Result<u64> {
+    /// Checks the privilege, and gives room for changes and for one row.
+    fn start(&self, run: &Run<'_>) -> Result<(Staging<'_>, Vec<Value>)> {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
-        let mut staging = Staging::new(&self.catalog, &self.rules, None);
-        let mut row = vec![Value::Null; table.columns.len()];
-        for (count, values) in (1..).zip(rows) {
-            let env = run.env();
-            if count % ROWS_PER_CHECK == 0 {
-                env.check()?;
-            }
-            if values.len() != self.layout.given.len() {
-                return Err(SqlError::internal("a loaded row has the wrong number of values"));
-            }
-            values
-                .into_iter()
-                .zip(&self.layout.given)
-                .for_each(|(value, &place)| row[place] = value);
-            self.layout.complete(&mut row, (run, &env), &mut staging)?;
-            staging.insert(run, &row)?;
-            staging.report(run, &env, &mut row)?;
-            drop(env);
-            after_row(&mut staging, run)?;
+        Ok((Staging::new(&self.catalog, &self.rules, None), vec![Value::Null; table.columns.len()]))
+    }
+
+    fn stage(
+        &self,
+        values: Vec<Value>,
+        row: &mut [Value],
+        (run, env): (&Run<'_>, &Env<'_>),
+        staging: &mut Staging<'_>,
+    ) -> Result<()> {
+        if staging.count() % ROWS_PER_CHECK == ROWS_PER_CHECK - 1 {
+            env.check()?;
         }
-        staging.write_new_keys_sorted(run)?;
-        staging.write(run)?;
-        Ok(staging.into_results().0)
+        if values.len() != self.layout.given.len() {
+            return Err(SqlError::internal("a loaded row has the wrong number of values"));
+        }
+        values.into_iter().zip(&self.layout.given).for_each(|(value, &place)| row[place] = value);
+        self.layout.complete(row, (run, env), staging)?;
+        staging.insert(run, row)?;
+        staging.report(run, env, row)
     }
 }

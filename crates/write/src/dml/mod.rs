@@ -11,6 +11,7 @@ mod foreign;
 mod insert;
 mod late;
 mod loader;
+mod new_keys;
 mod point;
 mod rebase;
 mod returning;

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::foreign::{self, References};
 use super::late::LateRow;
+use super::new_keys::NewKeys;
 use super::returning::Returning;
 use super::rules::{Rules, with_key};
 use crate::Run;
@@ -145,6 +146,10 @@ impl<'s> Staging<'s> {
         limits::check(self.returned_bytes, run.context.limits.memory_bytes, "RETURNING", "bytes")
     }
 
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
     pub fn into_results(self) -> (u64, Vec<Vec<Value>>) {
         (self.count, self.returned)
     }
@@ -244,27 +249,29 @@ impl<'s> Staging<'s> {
         Ok(())
     }
 
-    /// As [`Staging::write_keys`], for inserts only, from the greatest key down. Each then goes at
-    /// the front of the transaction's tree, for one comparison a level and no cache miss.
-    pub fn write_new_keys_sorted(&mut self, run: &mut Run<'_>) -> Result<()> {
-        let mut writes = std::mem::take(&mut self.writes);
-        let start = |key: &[u8]| {
-            let (mut bytes, length) = ([0; 16], key.len().min(16));
-            bytes[..length].copy_from_slice(&key[..length]);
-            u128::from_be_bytes(bytes)
-        };
-        let mut order: Vec<_> = writes.iter().map(|write| start(&write.key)).zip(0..).collect();
-        order.sort_unstable_by(|&(a_start, a), &(b_start, b): &(u128, usize)| {
-            b_start.cmp(&a_start).then_with(|| writes[b].key.cmp(&writes[a].key))
-        });
-        for (_, place) in order {
-            let Staged { kind, key, value } = &mut writes[place];
-            if matches!(kind, Kind::AddUnique) && run.txn.get(key)?.is_some() {
+    /// Takes out the keys staged so far, which must all be inserts.
+    pub fn move_new_keys(&mut self, to: &mut NewKeys) {
+        for Staged { kind, key, value } in self.writes.drain(..) {
+            to.push(&key, &value, matches!(kind, Kind::AddUnique));
+        }
+    }
+
+    /// Takes over the rest of a piece of the same load, whose keys have been moved out.
+    pub fn absorb(&mut self, piece: Self) {
+        self.count += piece.count;
+        self.references.absorb_inserts(piece.references);
+        self.counters.absorb(piece.counters);
+    }
+
+    /// Writes moved keys from the greatest down. Each then goes at the front of the transaction's
+    /// tree, for one comparison a level and no cache miss.
+    pub fn write_new_keys(&self, run: &mut Run<'_>, pieces: Vec<NewKeys>) -> Result<()> {
+        NewKeys::descending(pieces, |key, value, is_unique| {
+            if is_unique && run.txn.get(key)?.is_some() {
                 return Err(self.duplicate(run, key));
             }
-            run.txn.insert(std::mem::take(key), std::mem::take(value)).map_err(too_large)?;
-        }
-        Ok(())
+            run.txn.insert(key.to_vec(), value).map_err(too_large)
+        })
     }
 
     #[cold]
