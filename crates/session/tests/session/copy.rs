@@ -32,7 +32,10 @@ async fn copy_out(session: &mut Session, sql: &str) -> Vec<u8> {
     let Reply::CopyOut(mut copy) = start(session, sql).await else { panic!("{sql} gives no data") };
     let (mut data, mut count) = (copy.encoder.header(), 0);
     while let Some(rows) = copy.next().await.unwrap() {
-        rows.inspect(|_| count += 1).for_each(|row| data.extend_from_slice(row));
+        for row in rows {
+            data.extend_from_slice(row);
+            count += 1;
+        }
     }
     assert_eq!(count, ROWS, "{sql}");
     [&data, copy.encoder.trailer()].concat()
