@@ -58,6 +58,20 @@ impl Table {
         Ok(())
     }
 
+    /// Whether two stored values of one key show the same in every column. Their bytes may differ
+    /// if a column was added, dropped or converted in between. One that cannot be read differs.
+    pub fn is_same_row(&self, key: &[u8], old: &[u8], new: &[u8]) -> bool {
+        let has_todays_shape = |value| row::cells(value).count() == self.columns.len();
+        let is_untouched = usize::from(self.width) == self.columns.len();
+        if old == new || is_untouched && has_todays_shape(old) && has_todays_shape(new) {
+            return old == new;
+        }
+        let mut values = Vec::new();
+        let decoded = [old, new].iter().all(|it| self.decode(key, it, None, &mut values).is_ok());
+        let (old, new) = values.split_at(values.len() / 2);
+        decoded && old.iter().zip(new).all(|(old, new)| old.is_identical(new))
+    }
+
     /// Appends a row's stored value. Each value must already have its column's type.
     pub fn encode_value(&self, values: &[Value], out: &mut Vec<u8>) -> Result<()> {
         let mut next_cell = 0;

@@ -4,7 +4,7 @@ use daybook_format::{Op, Position};
 
 use crate::source::{Heap, Held, Source, Window};
 use crate::table::Trail;
-use crate::{Cursor, Result, VersionRef, View};
+use crate::{Cursor, Result, SameRow, VersionRef, View};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Deletes {
@@ -103,17 +103,23 @@ pub struct Diff {
     changes: Latest,
     view: View,
     inserts: Inserts,
+    is_same: Box<SameRow>,
     trail: Trail,
     found: Held,
 }
 
 impl Diff {
     pub fn new(changes: Latest, view: View, inserts: Inserts) -> Self {
-        Self { changes, view, inserts, trail: Trail::default(), found: Held::default() }
+        let is_same = Box::new(|_: &[u8], old: &[u8], new: &[u8]| old == new);
+        Self { changes, view, inserts, is_same, trail: Trail::default(), found: Held::default() }
     }
 }
 
 impl Cursor for Diff {
+    fn compare_rows_by(&mut self, is_same: Box<SameRow>) {
+        self.is_same = is_same;
+    }
+
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         let from = self.changes.window.after;
         while self.changes.next(Deletes::Keep)?.is_some() {
@@ -130,7 +136,7 @@ impl Cursor for Diff {
                 (None, Op::Delete) => continue,
                 (None, _) => (Op::Insert, new.value),
                 (Some(old), Op::Delete) => (Op::Delete, &*old.value),
-                (Some(old), _) if old.value == new.value => continue,
+                (Some(old), _) if (self.is_same)(new.key, &old.value, new.value) => continue,
                 (Some(_), _) => (Op::Update, new.value),
             };
             self.found.set(VersionRef { op, value, ..new });

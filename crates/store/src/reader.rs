@@ -45,7 +45,13 @@ pub trait Cursor: Send {
     fn skip_to(&mut self, _key: &[u8]) -> Result<()> {
         Ok(())
     }
+
+    /// Tells a diff to leave out the updates that change the stored bytes but not the row.
+    fn compare_rows_by(&mut self, _is_same: Box<SameRow>) {}
 }
+
+/// Takes a key, and two of its values.
+pub type SameRow = dyn Fn(&[u8], &[u8], &[u8]) -> bool + Send;
 
 /// See [`Reader::getter`].
 pub type Getter<'a> = dyn FnMut(&[u8]) -> Result<Option<Version>> + 'a;

@@ -239,11 +239,15 @@ impl ScanPlan {
         Ok(match &self.scan.versions {
             Versions::Live => env.reader.scan(range)?,
             Versions::History => env.reader.history(range)?,
-            Versions::Diff(ends) => env.reader.diff_of_rows(
-                range,
-                position(&ends[0], row, env)?,
-                position(&ends[1], row, env)?,
-            )?,
+            Versions::Diff(ends) => {
+                let (from, to) = (position(&ends[0], row, env)?, position(&ends[1], row, env)?);
+                let mut diff = env.reader.diff_of_rows(range, from, to)?;
+                let table = self.scan.table.clone();
+                diff.compare_rows_by(Box::new(move |key, old, new| {
+                    table.is_same_row(key, old, new)
+                }));
+                diff
+            }
         })
     }
 
