@@ -1,6 +1,5 @@
 //! Deciding whether an answer is one that the model allows.
 
-use bytes::BytesMut;
 use rayon::prelude::*;
 
 use super::model::{Model, Version};
@@ -105,10 +104,8 @@ impl Judge<'_> {
     }
 
     pub(super) fn expected(&self, version: &Version) -> Seen {
-        let mut bytes = BytesMut::with_capacity(320);
         let row = self.rows.prescription(version.rx, version.fills, version.change);
-        row.cells().iter().for_each(|cell| cell.put_with_length(&mut bytes));
-        Seen::new(version.position, &bytes)
+        Seen::of_cells(version.position, &row.cells())
     }
 
     fn describe(&self, answer: &Answer, rows: &[Seen]) -> String {

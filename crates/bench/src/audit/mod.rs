@@ -1,5 +1,6 @@
 //! Judging a round: a model built from acknowledgements, against which every answer is checked.
 
+mod dispensings;
 mod doubts;
 mod judge;
 mod ledger;

@@ -12,6 +12,8 @@ pub struct Version {
     pub position: Position,
     pub fills: u32,
     pub change: Serial,
+    /// The write that made this version if it was a dispensing, or else [`Serial::ORIGINAL`].
+    pub dispensing: Serial,
 }
 
 #[derive(Default)]
@@ -56,15 +58,19 @@ impl Model {
 }
 
 fn next_version(current: Option<Version>, &Ack { write, position }: &Ack) -> Option<Version> {
+    let dispensing =
+        if write.kind == WriteKind::Dispense { write.serial } else { Serial::ORIGINAL };
     match (current, write.kind) {
         (None, WriteKind::Prescribe) => {
-            Some(Version { rx: write.rx, position, fills: 0, change: Serial::ORIGINAL })
+            Some(Version { rx: write.rx, position, fills: 0, change: Serial::ORIGINAL, dispensing })
         }
         (None, _) | (Some(_), WriteKind::Prescribe) => None,
         (Some(old), _) if position <= old.position => None,
-        (Some(old), WriteKind::Change) => Some(Version { position, change: write.serial, ..old }),
+        (Some(old), WriteKind::Change) => {
+            Some(Version { position, change: write.serial, dispensing, ..old })
+        }
         (Some(old), WriteKind::Dispense | WriteKind::Bump) => {
-            Some(Version { position, fills: old.fills + 1, ..old })
+            Some(Version { position, fills: old.fills + 1, dispensing, ..old })
         }
     }
 }

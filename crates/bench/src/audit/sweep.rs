@@ -1,16 +1,17 @@
 //! Reading back after a round. Auditors choose evenly, so they seldom meet the busiest rows or the
 //! exact position of a write, and they never read dispensings.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
-use super::Model;
+use super::{Model, dispensings};
 use crate::cluster::{Cluster, LagProbe, Role, is_transient};
 use crate::engine::{Ack, Record, Seen};
 use crate::error::{Error, Result};
 use crate::load::{Marks, Position, Question, Rows, Rx};
-use crate::pg::Cell;
+use crate::pg::{Cell, Reply};
 
 const WRITES_SAMPLED: usize = 300;
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(300);
@@ -44,7 +45,7 @@ pub fn sweep(
     let oldest = marks.horizon_asked.max(marks.origin);
     let visit = |(turn, host): (usize, &usize)| {
         let mut reader = cluster.client(Role::Auditor, &[*host], 0)?;
-        let mut record = Record::default();
+        let (mut record, mut visited) = (Record::default(), BTreeSet::new());
         for ack in sample.iter().skip(turn).step_by(hosts.len()) {
             let (rx, before) = (ack.write.rx, Position(ack.position.0.saturating_sub(1)));
             let question = Question::Prescription(rx);
@@ -52,13 +53,22 @@ pub fn sweep(
             for at in [before, ack.position, marks.position].into_iter().filter(retained) {
                 let reply = question
                     .bind(at, rows, |statement, cells| reader.call(statement.name(), cells))?;
-                let seen: Vec<_> =
-                    reply.rows.iter().map(|row| Seen::from_row(row.buffer())).collect();
-                record.note_answer(question, at, &seen);
+                record.note_answer(question, at, &seen(&reply));
+            }
+            if !visited.insert(rx) {
+                continue;
+            }
+            let id = rows.rx_id(rx);
+            let got =
+                seen(&reader.query(&dispensings::query(cluster.dialect), &[Cell::Text(&id)])?);
+            if got != dispensings::expected(cluster.dialect, rows, model.versions(rx)) {
+                let host = cluster.host_name(*host);
+                record
+                    .wrong
+                    .add(format!("{id}'s dispensings on {host} are not those acknowledged"));
             }
             // The busy row also has fills without a dispensing.
             if let Some(last) = model.versions(rx).last().filter(|_| rx != Rx::BUSY) {
-                let id = rows.rx_id(rx);
                 let sql = "SELECT count(*) FROM dispensings WHERE rx_id = $1";
                 let count = reader.query(sql, &[Cell::Text(&id)])?.integer()?;
                 if count != u64::from(last.fills) {
@@ -76,6 +86,10 @@ pub fn sweep(
     let mut all = Record::default();
     records.into_iter().for_each(|record| all.merge(record));
     Ok(all)
+}
+
+fn seen(reply: &Reply) -> Vec<Seen> {
+    reply.rows.iter().map(|row| Seen::from_row(row.buffer())).collect()
 }
 
 /// The lag probes have already reported hosts that are down.

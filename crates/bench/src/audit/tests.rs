@@ -6,6 +6,7 @@ use super::*;
 use crate::engine::{Ack, Doubt, HorizonMove, Record, Seen};
 use crate::error::Error;
 use crate::load::WriteKind::{Bump, Change, Dispense, Prescribe};
+use crate::load::sql::Dialect;
 use crate::load::{Marks, Position, Question, Rows, Rx, Serial, Write, WriteKind};
 
 const RX: Rx = Rx(5);
@@ -55,7 +56,8 @@ impl Case {
     }
 
     fn row(&self, rx: Rx, position: u64, fills: u32, change: u64) -> Seen {
-        let version = Version { rx, position: Position(position), fills, change: Serial(change) };
+        let (position, change) = (Position(position), Serial(change));
+        let version = Version { rx, position, fills, change, dispensing: Serial::ORIGINAL };
         self.judge(|judge| judge.expected(&version))
     }
 
@@ -109,6 +111,21 @@ fn any_doctored_byte_of_a_row_is_caught() {
         doctored[index] ^= 1;
         assert!(!passes(&doctored), "byte {index}");
     }
+}
+
+#[test]
+fn only_dispensings_of_any_round_are_expected_each_at_its_position_in_key_order() {
+    let Case { rows, mut model, .. } = Case::new();
+    assert_eq!(model.add(&mut [ack(Bump, RX, 50), ack(Change, RX, 60)]).count, 0);
+    let mut sent = [20, 40].map(|at| (rows.dispensing(RX, Serial(at)), Position(at)));
+    sent.sort_by_key(|(dispensing, _)| dispensing.id);
+    let as_answered = sent.map(|(dispensing, position)| {
+        let mut row = bytes::BytesMut::new();
+        position.cell().put_with_length(&mut row);
+        dispensing.cells().iter().for_each(|cell| cell.put_with_length(&mut row));
+        Seen::from_row(&row)
+    });
+    assert_eq!(dispensings::expected(Dialect::Daybook, &rows, model.versions(RX)), as_answered);
 }
 
 #[test]

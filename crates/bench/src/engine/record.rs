@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use crate::error::ServerError;
 use crate::load::{Micros, Position, Question, Write};
-use crate::pg::first_integer;
+use crate::pg::{Cell, first_integer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
@@ -59,6 +60,13 @@ impl Seen {
     pub fn from_row(row: &[u8]) -> Self {
         let (position, cells) = first_integer(row).unwrap_or((0, row));
         Self::new(Position(position), cells)
+    }
+
+    /// What a row with these values looks like.
+    pub fn of_cells(position: Position, cells: &[Cell<'_>]) -> Self {
+        let mut bytes = BytesMut::with_capacity(320);
+        cells.iter().for_each(|cell| cell.put_with_length(&mut bytes));
+        Self::new(position, &bytes)
     }
 
     pub fn new(position: Position, cells: &[u8]) -> Self {

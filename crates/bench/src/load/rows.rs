@@ -124,13 +124,17 @@ impl Rows {
         Terms { quantity: pick(rng, QUANTITIES), directions }
     }
 
+    pub fn dispensing_id(&self, serial: Serial) -> i64 {
+        self.scramble(serial.0, 62) as i64
+    }
+
     pub fn dispensing(&self, rx: Rx, serial: Serial) -> Dispensing {
         let rng = &mut stream(self.seed, Stream::Dispensing, serial.0);
         let mut lot = Text::new();
         push_code(&mut lot, rng.random());
         Dispensing {
             rx_id: self.rx_id(rx),
-            id: self.scramble(serial.0, 62) as i64,
+            id: self.dispensing_id(serial),
             pharmacy: rng.random_range(1..=PHARMACIES),
             pharmacist: self.person(rng, ""),
             lot,

@@ -221,7 +221,7 @@ impl Write {
                  WHERE rx_id = {id} AND _position > {floor}{condition} ORDER BY _position"
             )
         };
-        let dispensing = rows.dispensing(self.rx, self.serial).id;
+        let dispensing = rows.dispensing_id(self.serial);
         match (self.kind, dialect) {
             (WriteKind::Prescribe | WriteKind::Bump, _) => versions(String::new()),
             (WriteKind::Change, _) => {
