@@ -44,6 +44,7 @@ pub struct Job {
     unanswered_sendings: u32,
     /// The client saw an error, so the request failed even if the write turns out to be saved.
     saw_error: bool,
+    host: Option<u8>,
 }
 
 /// What has arrived for the job in progress. Kept with the connection so that its memory is reused.
@@ -87,6 +88,7 @@ impl Job {
             at,
             unanswered_sendings: 0,
             saw_error: false,
+            host: None,
         }
     }
 
@@ -99,6 +101,7 @@ impl Job {
         now: Micros,
     ) {
         self.sent = now;
+        self.host = self.host.or(connection.host.try_into().ok());
         if matches!(self.stage, Stage::Trip(0) | Stage::Tracing) {
             inbox.rows.clear();
             (inbox.affected, inbox.error) = (0, None);
@@ -202,7 +205,8 @@ impl Job {
             context.record.doubts.push(Doubt { write, floor: self.floor, sendings });
         }
         let wait = now.saturating_sub(self.due);
-        context.record.samples.push(Sample { due: self.due, wait, class: self.class, outcome });
+        let Self { due, class, host, .. } = *self;
+        context.record.samples.push(Sample { due, wait, class, outcome, host });
         Progress::Done
     }
 

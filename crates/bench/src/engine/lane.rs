@@ -164,6 +164,7 @@ impl<'a> Lane<'a> {
                 wait: now - due,
                 class,
                 outcome: Outcome::Unsent,
+                host: None,
             });
         }
         for _ in 0..EVENTS_A_TURN {

@@ -31,6 +31,8 @@ pub struct Sample {
     pub wait: Micros,
     pub class: Class,
     pub outcome: Outcome,
+    /// The first host that it was sent to, if any.
+    pub host: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

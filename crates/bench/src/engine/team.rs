@@ -22,7 +22,7 @@ use crate::error::{Error, Result};
 use crate::load::{Plan, Rows};
 
 /// Opens every link between machines, and carries the version of the messages.
-const GREETING: &[u8; 16] = b"daybook-bench/1\n";
+const GREETING: &[u8; 16] = b"daybook-bench/2\n";
 const GATHERING_TIME: Duration = Duration::from_secs(300);
 /// How long a helper may take to connect its clients, or to send its record.
 const HELPER_PATIENCE: Duration = Duration::from_secs(180);

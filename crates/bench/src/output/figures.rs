@@ -1,5 +1,6 @@
 //! The figures for a span of a round. A request belongs to the second in which it was due.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -57,6 +58,42 @@ pub struct Figures {
     pub longest_lag_ms: f64,
     pub failed: u64,
     pub unsent: u64,
+}
+
+/// The waits of the requests that one host was sent first, in a whole round.
+#[derive(Debug, Serialize)]
+pub struct HostWaits {
+    /// Its place in the URL, from 0.
+    pub host: u8,
+    pub writes: Waits,
+    pub lookups: Waits,
+    /// Each second's longest lookup, which shows whether a stall was on one host or on all.
+    pub longest_lookup_ms: Vec<f64>,
+}
+
+impl HostWaits {
+    pub fn of(samples: &[Sample]) -> Vec<Self> {
+        let mut hosts = BTreeMap::<u8, (Vec<_>, Vec<_>, Vec<f64>)>::new();
+        for sample in samples {
+            let Some(host) = sample.host else { continue };
+            let (writes, lookups, longest) = hosts.entry(host).or_default();
+            if sample.class != Class::Lookup {
+                writes.push(sample.wait);
+                continue;
+            }
+            lookups.push(sample.wait);
+            let second = (sample.due / SECOND) as usize;
+            longest.resize(longest.len().max(second + 1), 0.0);
+            longest[second] = longest[second].max(f64::from(sample.wait) / 1000.0);
+        }
+        let figures = |(host, (writes, lookups, longest_lookup_ms))| Self {
+            host,
+            writes: Waits::of(writes),
+            lookups: Waits::of(lookups),
+            longest_lookup_ms,
+        };
+        hosts.into_iter().map(figures).collect()
+    }
 }
 
 impl Figures {
@@ -154,8 +191,25 @@ mod tests {
     }
 
     #[test]
+    fn a_stall_shows_on_its_own_host_and_second() {
+        let lookup = |host, due, wait| Sample {
+            due,
+            wait,
+            class: Class::Lookup,
+            outcome: Outcome::Answered,
+            host,
+        };
+        let samples =
+            [lookup(Some(3), SECOND, 9000), lookup(Some(0), 0, 1000), lookup(None, 0, SECOND)];
+        let hosts = HostWaits::of(&samples).into_iter();
+        let longest: Vec<_> = hosts.map(|host| (host.host, host.longest_lookup_ms)).collect();
+        assert_eq!(longest, [(0, vec![1.0]), (3, vec![0.0, 9.0])]);
+    }
+
+    #[test]
     fn a_stall_counts_where_it_was_due_and_its_answer_where_it_arrived() {
-        let sample = |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome };
+        let sample =
+            |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome, host: None };
         let samples =
             vec![sample(10, SECOND, Outcome::Answered), sample(SECOND, 5, Outcome::Unsent)];
         let round = Round {

@@ -4,5 +4,5 @@ mod figures;
 mod plot;
 mod report;
 
-pub use figures::{Figures, Waits};
+pub use figures::{Figures, HostWaits, Waits};
 pub use report::{Report, Timing, Window};

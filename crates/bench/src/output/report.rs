@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::Serialize;
 
-use super::{Figures, Waits, plot};
+use super::{Figures, HostWaits, Waits, plot};
 use crate::args::{Args, Mode};
 use crate::bench::{Bench, Round};
 use crate::cluster::{Cluster, Role};
@@ -58,6 +58,7 @@ pub struct RoundReport {
     horizon_moves: usize,
     horizon_error: Option<String>,
     tool: ToolCost,
+    hosts: Vec<HostWaits>,
     pub timeline: Vec<Figures>,
 }
 
@@ -219,6 +220,7 @@ impl RoundReport {
                 system_micros_a_request: record.system_cpu_micros as f64 / sent as f64,
                 send_delay: Waits::of(record.send_delays),
             },
+            hosts: HostWaits::of(&record.samples),
             load: plan.load,
             timeline,
         }

@@ -23,12 +23,14 @@ pub struct Connection {
     pub(super) output: BytesMut,
     input: BytesMut,
     position: Position,
+    /// Which of the URL's hosts it goes to.
+    pub host: usize,
 }
 
 impl Connection {
-    pub(super) fn new(socket: TcpStream, tls: Option<Box<ClientConnection>>) -> Self {
+    pub(super) fn new(host: usize, socket: TcpStream, tls: Option<Box<ClientConnection>>) -> Self {
         let (output, input) = (BytesMut::new(), BytesMut::new());
-        Self { socket, tls, output, input, position: Position::default() }
+        Self { socket, tls, output, input, position: Position::default(), host }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -75,7 +77,7 @@ impl Connection {
             Some(tls) => {
                 tls.writer().write_all(&self.output)?;
                 while tls.wants_write() {
-                    uninterrupted(|| tls.write_tls(&mut self.socket))?;
+                    uninterrupted(|| tls.write_tls(&mut OneBuffer(&self.socket)))?;
                 }
             }
         }
@@ -129,6 +131,19 @@ impl Drop for Connection {
         self.output.clear();
         frontend::terminate(&mut self.output);
         let _ = self.flush();
+    }
+}
+
+/// Has no vectored write, so TLS records leave by `send`, which costs less than `writev`.
+struct OneBuffer<'a>(&'a TcpStream);
+
+impl Write for OneBuffer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -41,7 +41,7 @@ impl Connector {
     /// A blocking connection whose reads fail after `patience`.
     pub fn connect(&self, host: usize, patience: Duration) -> Result<Connection> {
         let attempt = || {
-            let mut connection = self.open(&self.url.hosts[host])?;
+            let mut connection = self.open(host)?;
             self.log_in(&mut connection)?;
             connection.socket().set_read_timeout(Some(patience))?;
             connection.socket().set_write_timeout(Some(patience))?;
@@ -51,12 +51,13 @@ impl Connector {
             .map_err(|cause| Error::Connect { host: self.host_name(host), cause: Box::new(cause) })
     }
 
-    fn open(&self, host: &Host) -> Result<Connection> {
+    fn open(&self, number: usize) -> Result<Connection> {
+        let host = &self.url.hosts[number];
         let mut socket = dial(host)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(LOGIN_PATIENCE))?;
         if self.url.ssl_mode == SslMode::Disable {
-            return Ok(Connection::new(socket, None));
+            return Ok(Connection::new(number, socket, None));
         }
         let mut request = BytesMut::new();
         frontend::ssl_request(&mut request);
@@ -65,7 +66,7 @@ impl Connector {
         socket.read_exact(&mut answer)?;
         match (&answer, self.url.ssl_mode) {
             (b"S", _) => {}
-            (b"N", SslMode::Prefer) => return Ok(Connection::new(socket, None)),
+            (b"N", SslMode::Prefer) => return Ok(Connection::new(number, socket, None)),
             _ => return Err(Error::Protocol("the server does not offer TLS".into())),
         }
         let name =
@@ -75,7 +76,7 @@ impl Connector {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
         }
-        Ok(Connection::new(socket, Some(tls)))
+        Ok(Connection::new(number, socket, Some(tls)))
     }
 
     fn log_in(&self, connection: &mut Connection) -> Result<()> {
