@@ -1,8 +1,9 @@
 //! Creating the tables and filling them with multi-row `INSERT`s from many connections.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use crate::cluster::Cluster;
 use crate::engine::Ack;
@@ -14,6 +15,28 @@ use crate::pg::{Connection, Reply};
 const BATCH_ROWS: u32 = 500;
 const CONNECTIONS: usize = 24;
 const ATTEMPTS: u32 = 20;
+/// How many rows one connection may be ahead of another.
+const MOST_AHEAD: u32 = 200 * BATCH_ROWS;
+
+/// Deals out the rows at the pace of the slowest connection. Nothing else makes the log wait for a
+/// projection on a slower link, and one that is seconds behind refuses to write.
+struct Dealer {
+    count: u32,
+    next: AtomicU32,
+    /// The first row of each connection's batch, or `u32::MAX` once it has ended.
+    at: [AtomicU32; CONNECTIONS],
+}
+
+impl Dealer {
+    fn deal(&self, turn: usize) -> Range<u32> {
+        let first = self.next.fetch_add(BATCH_ROWS, Relaxed);
+        self.at[turn].store(first, Relaxed);
+        while self.at.iter().any(|other| other.load(Relaxed).saturating_add(MOST_AHEAD) < first) {
+            thread::sleep(Duration::from_millis(2));
+        }
+        first..self.count.min(first + BATCH_ROWS)
+    }
+}
 
 pub fn drop_tables(cluster: &Cluster) -> Result<()> {
     let mut admin = cluster.admin(0)?;
@@ -28,13 +51,14 @@ pub fn preload(cluster: &Cluster, rows: &Rows, count: u32) -> Result<Vec<Ack>> {
     if cluster.dialect == Dialect::Postgres {
         admin.execute(sql::POSTGRES_BEFORE_PRELOAD)?;
     }
-    let next = &AtomicU32::new(0);
+    let dealer = &Dealer { count, next: AtomicU32::new(0), at: Default::default() };
     let loaded: Result<Vec<_>> = thread::scope(|scope| {
         let load = |turn| {
-            // One failure stops the other connections too.
             move || {
-                load_batches(cluster, rows, turn, next, count)
-                    .inspect_err(|_| next.store(count, Ordering::Relaxed))
+                let loaded = load_batches(cluster, rows, turn, dealer);
+                dealer.at[turn].store(u32::MAX, Relaxed);
+                // One failure stops the other connections too.
+                loaded.inspect_err(|_| dealer.next.store(count, Relaxed))
             }
         };
         let threads: Vec<_> = (0..CONNECTIONS).map(|turn| scope.spawn(load(turn))).collect();
@@ -53,15 +77,13 @@ fn load_batches(
     cluster: &Cluster,
     rows: &Rows,
     turn: usize,
-    next: &AtomicU32,
-    count: u32,
+    dealer: &Dealer,
 ) -> Result<Vec<(Range<u32>, Position)>> {
     let mut connection = cluster.admin(turn)?;
     let mut prepared = None;
     let mut loaded = Vec::new();
     loop {
-        let first = next.fetch_add(BATCH_ROWS, Ordering::Relaxed);
-        let batch = first..count.min(first + BATCH_ROWS);
+        let batch = dealer.deal(turn);
         if batch.is_empty() {
             return Ok(loaded);
         }
