@@ -27,8 +27,12 @@ struct Pair {
 
 impl Pair {
     async fn new() -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let logs = vec![Address::loopback(listener.local_addr().unwrap().port())];
+        Self::at("127.0.0.1:0").await
+    }
+
+    async fn at(address: &str) -> Self {
+        let listener = TcpListener::bind(address).await.unwrap();
+        let logs: Vec<Address> = vec![listener.local_addr().unwrap().to_string().parse().unwrap()];
         let layout = Layout { logs, projections: vec!["never-dialled.invalid:1".parse().unwrap()] };
         let _folder = tempfile::tempdir().unwrap();
         let home = Home::in_folder(_folder.path()).unwrap();
@@ -69,18 +73,30 @@ async fn next(events: &mut Receiver<Event>) -> Event {
 
 #[tokio::test]
 async fn messages_of_any_size_arrive_in_order_under_the_senders_name() {
-    let pair = Pair::new().await;
+    assert!(bytes_for_assorted_messages(Pair::new().await).await > (6 << 20) + 140_000);
+}
+
+/// Linux dials this address from 127.0.0.1, so the two ends seem to be on different machines.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn between_machines_all_but_the_smallest_and_largest_are_compressed() {
+    let bytes = bytes_for_assorted_messages(Pair::at("127.0.0.2:0").await).await;
+    assert!((5 << 20..(5 << 20) + 10_000).contains(&bytes), "{bytes}");
+}
+
+async fn bytes_for_assorted_messages(pair: Pair) -> u64 {
     let (projection, mut replies) = Network::start(pair.load(PROJECTION));
-    let (_log, mut events) = pair.serve(&pair.load(LOG)).await;
+    let (log, mut events) = pair.serve(&pair.load(LOG)).await;
     assert_eq!(next(&mut replies).await, Event::Connected(LOG));
     assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
 
-    let messages = [0, 1, 70_000, 5 << 20, 3].map(|length| "x".repeat(length));
+    let messages = [0, 1, 70_000, 70_000, 2, 5 << 20, 1 << 20, 3].map(|length| "x".repeat(length));
     messages.iter().for_each(|message| projection.send(LOG, Lane::Main, message));
     for sent in messages {
         let Event::Message { from, message } = next(&mut events).await else { panic!() };
         assert!(from == PROJECTION && frame::decode::<String>(&message).unwrap() == sent);
     }
+    log.traffic().received_bytes.load(std::sync::atomic::Ordering::Relaxed)
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::packing::WORTH_PACKING;
 use super::{Event, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
 use crate::handshake::Connection;
@@ -36,11 +39,20 @@ pub(super) enum Kind {
     Message,
     Roster,
     Busy,
+    /// Holds another frame's content.
+    Packed,
+}
+
+#[derive(Default)]
+struct Queue {
+    bytes: Vec<u8>,
+    /// Where the frames that are worth packing lie, each with its longest field.
+    packable: Vec<(Range<usize>, Range<usize>)>,
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    queue: Mutex<Vec<u8>>,
+    queue: Mutex<Queue>,
     filled: Notify,
     closed: Notify,
 }
@@ -49,9 +61,14 @@ impl Outbox {
     /// Returns whether there was room.
     pub fn push(&self, kind: Kind, message: &impl Serialize) -> bool {
         let mut queue = self.queue.lock();
-        let room = queue.len() < QUEUE_BYTES;
+        let start = queue.bytes.len();
+        let room = start < QUEUE_BYTES;
         if room {
-            frame::put(&mut queue, &(kind as u8, message));
+            let field = frame::put(&mut queue.bytes, &(kind as u8, message));
+            if WORTH_PACKING.contains(&field.len()) {
+                let end = queue.bytes.len();
+                queue.packable.push((start..end, field));
+            }
             drop(queue);
             self.filled.notify_one();
         }
@@ -68,6 +85,7 @@ struct Link<'a> {
     outbox: &'a Outbox,
     peer: Peer,
     lane: Lane,
+    packs: bool,
     /// Since the last beat.
     heard: AtomicBool,
     wrote: AtomicBool,
@@ -81,7 +99,12 @@ struct Link<'a> {
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
     let Connection { peer, lane, certificate, stream } = connection;
     let (heard, wrote, stalled, excused) = Default::default();
-    let link = Link { shared, outbox, peer, lane, heard, wrote, stalled, excused };
+    let socket = stream.get_ref().0.get_ref();
+    let address = |address: io::Result<SocketAddr>| address.ok().map(|address| address.ip());
+    let is_remote = address(socket.local_addr()) != address(socket.peer_addr());
+    // Files, which take the other lane, are compressed already.
+    let packs = is_remote && lane == Lane::Main;
+    let link = Link { shared, outbox, peer, lane, packs, heard, wrote, stalled, excused };
     let (reader, writer) = tokio::io::split(stream);
     let Err(reason) = tokio::select! {
         biased;
@@ -97,21 +120,42 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
 
 impl Link<'_> {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut bytes = Vec::new();
+        let (mut queue, mut packed) = (Queue::default(), Vec::new());
         loop {
             self.outbox.filled.notified().await;
-            std::mem::swap(&mut bytes, &mut *self.outbox.queue.lock());
-            if bytes.is_empty() {
-                continue;
+            std::mem::swap(&mut queue, &mut *self.outbox.queue.lock());
+            let mut sent = 0;
+            for (whole, field) in queue.packable.drain(..).filter(|_| self.packs) {
+                // A backlog is many milliseconds' work, which other links must not wait for.
+                if sent > 0 {
+                    tokio::task::yield_now().await;
+                }
+                let start = whole.start + frame::HEADER_BYTES;
+                let content = &queue.bytes[start..whole.end];
+                let message =
+                    self.shared.packer.pack(content, field.start - start..field.end - start)?;
+                packed.extend_from_slice(&queue.bytes[sent..whole.start]);
+                frame::put(&mut packed, &(Kind::Packed as u8, message));
+                self.send(&mut writer, &packed).await?;
+                packed.clear();
+                sent = whole.end;
             }
-            writer.write_all(&bytes).await?;
+            self.send(&mut writer, &queue.bytes[sent..]).await?;
+            queue.bytes.clear();
+            queue.bytes.shrink_to(KEPT_BYTES);
+            packed.shrink_to(KEPT_BYTES);
+        }
+    }
+
+    async fn send(&self, writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+        if !bytes.is_empty() {
+            writer.write_all(bytes).await?;
             writer.flush().await?;
             self.wrote.store(true, Relaxed);
             self.shared.traffic.writes.fetch_add(1, Relaxed);
             self.shared.traffic.sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
-            bytes.clear();
-            bytes.shrink_to(KEPT_BYTES);
         }
+        Ok(())
     }
 
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
@@ -121,6 +165,9 @@ impl Link<'_> {
             self.heard.store(true, Relaxed);
             while let Some(mut message) = frames.next()? {
                 self.shared.traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
+                if let Some(packed) = message.strip_prefix(&[Kind::Packed as u8]) {
+                    message = self.shared.packer.unpack(frame::decode(packed)?)?;
+                }
                 match message.try_get_u8() {
                     Err(_empty) => {}
                     Ok(kind) if kind == Kind::Roster as u8 => self.adopt(frame::decode(&message)?),
@@ -184,7 +231,7 @@ impl Link<'_> {
     /// Takes and returns the count of silent beats.
     fn beat(&self, silent: u32) -> io::Result<u32> {
         if !self.wrote.swap(false, Relaxed) {
-            self.outbox.queue.lock().extend_from_slice(&frame::EMPTY);
+            self.outbox.queue.lock().bytes.extend_from_slice(&frame::EMPTY);
             self.outbox.filled.notify_one();
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {
