@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::engine::{Ack, Record, Team, Watched};
 use crate::error::{Error, Result, code};
 use crate::load::sql::Dialect;
-use crate::load::{Load, Marks, Plan, Position, Rows, Serial};
+use crate::load::{Flow, Load, Marks, Plan, Position, Rows, Serial};
 use crate::preload;
 
 /// With fewer pharmacies than this to a thread, one thread's are often all busy while another's idle.
@@ -148,8 +148,13 @@ impl Bench {
         }
         let cores = std::thread::available_parallelism()?.get() as u32;
         let busiest = if load.pharmacies > 0 { load.pharmacies } else { load.auditors };
-        // Alone, the tool may be sharing its machine with the servers.
-        let spare = if machines == 1 { cores / 3 } else { cores };
+        // Alone, the tool may be sharing its machine with the servers. And fewer, busier threads
+        // cost less for each request, which only a closed loop would be held back by.
+        let spare = match (machines, &load.writes, &load.lookups) {
+            (1, Flow::Open(_), Flow::Open(_)) => (cores + 2) / 5,
+            (1, ..) => cores / 3,
+            _ => cores,
+        };
         let automatic = spare.min(busiest / machines / CONNECTIONS_A_THREAD);
         let threads = self.threads.unwrap_or(automatic).clamp(1, most);
         Ok(Plan { load, marks: self.marks, machines, threads })
