@@ -43,10 +43,10 @@ pub enum Input {
 }
 
 impl Input {
-    /// About how many bytes handling it copies and hashes at one go.
+    /// About how many bytes handling it, or the entry that it is a piece of, copies and hashes.
     pub fn work_bytes(&self) -> usize {
         match self {
-            Self::Peer { message, .. } => message.completed_bytes(),
+            Self::Peer { message, .. } => message.work_bytes(),
             Self::Client { message, .. } => message.payload_bytes(),
             _ => 0,
         }
@@ -71,10 +71,10 @@ pub enum Effect {
 }
 
 impl Effect {
-    /// About how many bytes sending it copies at one go.
+    /// About how many bytes sending it, or the entry that it is a piece of, copies.
     pub fn work_bytes(&self) -> usize {
         match self {
-            Self::SendPeer { message, .. } => message.fetched_bytes(),
+            Self::SendPeer { message, .. } => message.work_bytes(),
             Self::SendClient {
                 message:
                     FromLog::Feed { stretch, .. }

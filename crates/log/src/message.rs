@@ -17,23 +17,12 @@ impl PeerMessage {
         matches!(self.0, Message::Blocks { .. })
     }
 
-    /// The entries that it carries or, as the last of several pieces, completes.
-    pub(crate) fn completed_bytes(&self) -> usize {
+    /// The size of the entries that it carries, or that it carries a piece of.
+    pub(crate) fn work_bytes(&self) -> usize {
         match &self.0 {
-            Message::Raft { says: Says::Append(append), .. }
-                if !append.piece.is_empty()
-                    && append.piece_offset.saturating_add(append.piece.len())
-                        == append.batch_bytes =>
-            {
+            Message::Raft { says: Says::Append(append), .. } if !append.piece.is_empty() => {
                 append.batch_bytes
             }
-            _ => self.fetched_bytes(),
-        }
-    }
-
-    /// The entries that it carries in answer to a peer's question.
-    pub(crate) fn fetched_bytes(&self) -> usize {
-        match &self.0 {
             Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.0.len(),
             Message::Blocks { blocks, .. } => blocks.iter().map(|block| block.bytes.len()).sum(),
             _ => 0,

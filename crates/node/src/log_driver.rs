@@ -1,7 +1,8 @@
 //! Drives a log replica.
 //!
 //! The core runs on the thread that reads and writes the sockets. Each of its disk lanes has
-//! threads of its own, so a sync runs beside the sends and never behind a read.
+//! threads of its own, so a sync runs beside the sends and never behind a read. A large batch of
+//! proposals is certified on another thread, so that the sockets are served meanwhile.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -13,11 +14,13 @@ use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{LogId, ProjectionId};
 use daybook_log::{
-    ClientId, Config, Effect, Input, Job, Lane as DiskLane, Replica, Role, Status, TICK, Trouble,
+    ClientId, Config, Effect, Input, Job, Lane as DiskLane, LogError, Replica, Role, Status, TICK,
+    Trouble,
 };
 use daybook_proof::{Name, NoteKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::marker::MarkerPlace;
@@ -33,6 +36,8 @@ use crate::{NodeError, clock};
 const OPERATOR: ClientId = ClientId(1 << 32);
 const EVENTS_PER_STEP: usize = 256;
 const READ_THREADS: usize = 4;
+/// Certifying this many proposals takes several times as long as waking another thread.
+const HEAVY_PROPOSALS: usize = 256;
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
 
@@ -51,7 +56,6 @@ async fn ask(local: mpsc::UnboundedSender<Local>, query: Query) -> Option<Answer
 }
 
 pub(crate) struct LogHandle {
-    /// Locked by the driver's own thread only, so never contended.
     replica: Arc<Mutex<Replica>>,
     local: mpsc::UnboundedSender<Local>,
     keeps_marker: bool,
@@ -84,6 +88,7 @@ impl LogHandle {
             chores: workers("seal", 1, Priority::Background, &local),
             queries: BTreeMap::new(),
             last_ask: 0,
+            large_until: Instant::now(),
         };
         let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
         Ok((handle, tokio::spawn(driver.run(events, locals))))
@@ -170,6 +175,8 @@ struct LogDriver {
     chores: blocking::Sender<Job>,
     queries: BTreeMap<u64, oneshot::Sender<Answer>>,
     last_ask: u64,
+    /// Until then, a large entry may still be on its way through this replica.
+    large_until: Instant,
 }
 
 impl LogDriver {
@@ -196,7 +203,7 @@ impl LogDriver {
             inputs.extend(
                 std::iter::from_fn(|| locals.try_recv().ok()).filter_map(|l| self.local_input(l)),
             );
-            self.network.announce_work(arrived.iter().map(Event::bytes).max().unwrap_or(0)).await;
+            self.announce_work(arrived.iter().map(Event::bytes).max().unwrap_or(0)).await;
             inputs.extend(arrived.drain(..).filter_map(remote_input));
             inputs.retain(|input| match input {
                 Input::Client { from, message: ToLog::Query { ask, query } } => {
@@ -222,16 +229,39 @@ impl LogDriver {
         effects: &mut Vec<Effect>,
     ) -> Result<(), NodeError> {
         let largest = inputs.iter().map(Input::work_bytes).max().unwrap_or(0);
-        let mut was_busy = self.network.announce_work(largest).await;
+        let mut was_busy = self.announce_work(largest).await;
         inputs.extend(was_busy.then_some(Input::WasBusy));
-        let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), effects);
+        let stepped = if inputs.iter().filter_map(proposals).sum::<usize>() < HEAVY_PROPOSALS {
+            self.replica.lock().step(clock::now(), inputs.drain(..), effects)
+        } else {
+            self.step_aside(std::mem::take(inputs)).await.map(|made| *effects = made)
+        };
         stepped.map_err(NodeError::Log)?;
         for effect in effects.drain(..) {
-            was_busy |= self.network.announce_work(effect.work_bytes()).await;
+            was_busy |= self.announce_work(effect.work_bytes()).await;
             self.perform(effect);
         }
         inputs.extend(was_busy.then_some(Input::WasBusy));
+        // Each message ends the last excuse, and writing, freeing and feeding the entry all take
+        // time that nothing here announces.
+        if let Some(left) = self.large_until.checked_duration_since(Instant::now()) {
+            self.network.announce_silence(left);
+        }
         Ok(())
+    }
+
+    async fn step_aside(&self, inputs: Vec<Input>) -> Result<Vec<Effect>, LogError> {
+        let (replica, mut effects) = (self.replica.clone(), Vec::new());
+        let step =
+            move || replica.lock().step(clock::now(), inputs, &mut effects).map(|()| effects);
+        spawn_blocking(step).await.expect("a panic in the core stops the process")
+    }
+
+    async fn announce_work(&mut self, bytes: usize) -> bool {
+        if let Some(limit) = Network::time_for_work(bytes) {
+            self.large_until = self.large_until.max(Instant::now() + limit);
+        }
+        self.network.announce_work(bytes).await
     }
 
     fn local_input(&mut self, local: Local) -> Option<Input> {

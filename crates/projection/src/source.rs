@@ -15,8 +15,10 @@ use crate::{Config, FeedFrom};
 const PATIENCE: Duration = Duration::from_millis(120);
 const MAX_PATIENCE: Duration = Duration::from_millis(480);
 const PROBE_EVERY: Duration = Duration::from_millis(50);
-/// How often a healthy source is compared with the preferred one.
+/// How often a healthy source is compared with the preferred one. The wait grows fourfold each
+/// time that the preferred one has to be left again, since the link to it may be too slow.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
+const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
 
 pub(crate) struct Source {
     logs: u8,
@@ -33,6 +35,9 @@ pub(crate) struct Source {
     /// It has committed nothing since the leader changed. Every leader commits something.
     is_doubted: bool,
     patience: Duration,
+    return_every: Duration,
+    /// When it last went back to the preferred source.
+    returned_at: Option<Time>,
     probed_at: Time,
     probe: Option<u64>,
     leader: Option<LogId>,
@@ -50,6 +55,8 @@ impl Source {
             commit: Position::ORIGIN,
             is_doubted: false,
             patience: PATIENCE,
+            return_every: RETURN_EVERY,
+            returned_at: None,
             probed_at: now,
             probe: None,
             leader: None,
@@ -119,7 +126,7 @@ impl Source {
         let idle = now.since(self.probed_at);
         let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
         let targets: Vec<LogId> = if !self.is_troubled(now) {
-            let due = leader_moved || idle >= RETURN_EVERY;
+            let due = leader_moved || idle >= self.return_every;
             others.filter(|&log| due && log == self.preferred()).collect()
         } else if idle < PROBE_EVERY {
             Vec::new()
@@ -145,10 +152,46 @@ impl Source {
         if self.is_troubled(now) {
             reached("source-replaced");
             self.patience = MAX_PATIENCE.min(self.patience * 2);
+            if let Some(returned) = self.returned_at.take() {
+                let has_lasted = now.since(returned) >= MAX_RETURN_EVERY;
+                self.return_every = if has_lasted {
+                    RETURN_EVERY
+                } else {
+                    MAX_RETURN_EVERY.min(self.return_every * 4)
+                };
+            }
         } else if log != self.preferred() || log == self.current {
             return false;
+        } else {
+            self.returned_at = Some(now);
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_format::ProjectionId;
+
+    use super::*;
+
+    #[test]
+    fn it_waits_longer_each_time_before_going_back_to_a_source_that_fell_behind() {
+        let config = Config::new(ProjectionId(0), 3, Vec::new(), 1);
+        let (mut source, mut now) = (Source::new(&config, Time(0)), Time(0));
+        let mut waits = Vec::new();
+        for _ in 0..5 {
+            source.distrust(LogId(0));
+            assert!(source.offered(now, LogId(1)));
+            let left = now;
+            while source.probe(now, None, Position::ORIGIN, 1).is_empty() {
+                now = now + Duration::from_secs(1);
+                source.heard(now, Position::ORIGIN, Position::ORIGIN);
+            }
+            assert!(source.offered(now, LogId(0)));
+            waits.push(now.since(left).as_secs());
+        }
+        assert_eq!(waits, [2, 8, 32, 128, 128]);
     }
 }

@@ -113,13 +113,20 @@ impl Network {
     /// Call it before working on `bytes` at one go. If they are many, it tells every peer not to
     /// take the coming silence for a failure, and returns true once that has had time to leave.
     pub async fn announce_work(&self, bytes: usize) -> bool {
-        if bytes < LARGE_BYTES {
-            return false;
-        }
-        let limit = Duration::from_secs_f64(bytes as f64 / SLOWEST_WORK);
-        self.0.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
+        let Some(limit) = Self::time_for_work(bytes) else { return false };
+        self.announce_silence(limit);
         tokio::time::sleep(Duration::from_millis(1)).await;
         true
+    }
+
+    /// How long work on `bytes` may take, if they are enough to announce.
+    pub fn time_for_work(bytes: usize) -> Option<Duration> {
+        (bytes >= LARGE_BYTES).then(|| Duration::from_secs_f64(bytes as f64 / SLOWEST_WORK))
+    }
+
+    /// Tells every peer that this node's next message may take up to `limit`.
+    pub fn announce_silence(&self, limit: Duration) {
+        self.0.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
     }
 
     /// Carries messages over a connection until it fails, or a newer one replaces it.
