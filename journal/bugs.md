@@ -40,12 +40,25 @@ Eleven seeds missed a bound after healing. None gave a wrong answer. Causes were
 | 90010829, 90039427, 90094416, 90048231 | The source was cut off from the leader. A copy began before the 120 ms of patience with it ran out, and each copy started the patience again. | No copy for speed begins while the source has nothing more |
 | 90077711 | A replica with a hole, needed for the election, had backed off to asking every 2 s while its peer was cut off | A poll cuts that wait to the shortest |
 | 90054216 | A split vote after several leaderless terms waited out a back-off of 0.8 to 1.6 s that is meant for slow disks | A candidate that has every answer tries again within a few heartbeats |
-| 90080715 | A damaged projection copied for 6 s from a donor that knew one of the lent files to be damaged, and then began again. | **Partly fixed:** such a donor refuses at once. The seed still fails: many damaged projections share donors limited to 100 kB/s, a copy takes over 10 s, and a damaged projection never drops a slow copy for a replay. |
+| 90080715 | A damaged projection copied for 6 s from a donor that knew one of the lent files to be damaged, and then began again. | Such a donor refuses at once. The seed still failed, because many damaged projections shared donors limited to 100 kB/s: see the next section. |
 | 91003488, after the fixes above | A projection stayed for ever with a source that could not read the next entries, was cut off from the peers that could repair it, and kept sending heartbeats | A feed whose read fails goes silent, so the projection moves |
-| 90050427; 91002657 looks the same | **The log waits for ever.** Three replicas, none confirmed, so all are needed. One has a hole over 13 and 14, and knows that 13 committed. The others hold 13 without knowing that, and lack 14, so they send nothing; and a hole is never given up below the commit point. | **Open.** The peers need a way to prove 13 without the hash of 14, such as a last term no older than the asker's. By the old-disk rule, starting that replica with an empty folder should end the wait (not tried). |
-| 90062687; 91000475 after these fixes | An append from the lost leader, delayed 0.4 s past the healing, made a needed voter refuse polls for 412 ms more. In the first, a split vote followed. The old leader had committed just after the healing, so the bound ran from then. | **Open.** A follower cannot tell such an append from a fresh one. |
-| 91004813 | Not current in 1.02 s: no leader yet. It fails at 018cc8c too. | **Open,** not traced further |
-| 90039362 | The quorum needed a displaced replica, which takes 3 s. One entry committed at the healing, and the simulator allows those 3 s only before the first commit. | **Open.** The system did as documented; the check is unchanged. |
+| 90050427; 91002657 looks the same | **The log waits for ever.** Three replicas, none confirmed, so all are needed. One has a hole over 13 and 14, and knows that 13 committed. The others hold 13 without knowing that, and lack 14, so they send nothing; and a hole is never given up below the commit point. | See the next section |
+| 90062687; 91000475 after these fixes | An append from the lost leader, delayed 0.4 s past the healing, made a needed voter refuse polls for 412 ms more. In the first, a split vote followed. The old leader had committed just after the healing, so the bound ran from then. | See the next section |
+| 91004813 | Not current in 1.02 s: no leader yet. It fails at 018cc8c too. | Not traced |
+| 90039362 | The quorum needed a displaced replica, which takes 3 s. One entry committed at the healing, and the simulator allows those 3 s only before the first commit. | See the next section |
+
+## Liveness, in 100,000 fresh seeds at 950fea9
+
+Four seeds missed a bound. Each scenario was written first and seen to fail. The choices are in [elections.md](elections.md).
+
+| Seeds | Cause | Fix | Scenario: before, limit |
+|---|---|---|---|
+| 92096831, like 90050427 | **The log waited for ever** on a hole over 110 to 116. Part had committed, and no peer knew it or had entry 116. | The hole is dropped if a peer's log reaches the commit point. The replica starts unconfirmed. | `unprovable-hole`: never, 1 s |
+| 92027285 | After six leaderless terms, a candidate died. Its voters waited out a back-off of 1.6 to 3.2 s. | No back-off. A replica refuses polls until its vote is on disk. | `lost-candidates`: 1.7 to 2.5 s, 0.4 s |
+| 92016433, like 90062687 | A restarted follower took a lost leader's old append for a sign of life, and refused polls for 412 ms | Appends carry the leader's clock, and polls pass it on | `late-append`: 559 ms, 250 ms; `late-append-after-restart`: 428 ms, 300 ms |
+| 92095585, like 90039362 | The quorum needed a displaced replica, which took 3 s. Then four replicas, having made way for one poll, all polled in the same millisecond. | 200 ms while there is no quorum. Those that make way line up again. | `displaced`: `40003`, 0.8 s |
+| 90080715 | A damaged projection never gave up a slow copy | It replays once the copy has taken, and will still take, longer than that | `slow-donors`: over 120 s, 4 s |
+| A test of the log, on the first of these fixes | Replicas that kept making way for each other never finished a poll, so status did not say why there was no leader. By the same rule, a replica that alone could win might never have polled. | A poll that ends early keeps its answers, and only the first rival in each round gets a long wait | `star` |
 
 ## Fuzzing
 
