@@ -2,7 +2,8 @@
 
 use daybook_format::{Op, Position};
 
-use crate::source::{Heap, Held, Source, Window};
+use crate::heap::{Heap, Mark};
+use crate::source::{Held, Source, Window};
 use crate::table::Trail;
 use crate::{Cursor, Result, SameRow, VersionRef, View};
 
@@ -19,7 +20,7 @@ pub struct Latest {
     end: Vec<u8>,
     window: Window,
     /// The key last returned. Empty at first, which no key is.
-    done: Vec<u8>,
+    done: Mark,
     /// The position of that key's first version in the source that it came from.
     first: Position,
     limit: Vec<u8>,
@@ -30,10 +31,10 @@ impl Latest {
     pub fn new(mut sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
         sources.reverse();
         Self {
-            heap: Heap::new(sources),
+            heap: Heap::below(sources, end),
             end: end.to_vec(),
             window,
-            done: Vec::new(),
+            done: Mark::new(&[]),
             first: Position::ORIGIN,
             limit: Vec::new(),
         }
@@ -43,13 +44,13 @@ impl Latest {
     pub fn next(&mut self, deletes: Deletes) -> Result<Option<&mut (dyn Source + 'static)>> {
         let at = self.window.through;
         loop {
-            let Some(top) = self.heap.top().filter(|top| *top.key() < *self.end) else {
-                return Ok(None);
-            };
-            if top.position() <= at && top.key() != self.done {
-                self.first = top.position();
+            let is_done = self.heap.top_is_at(&self.done);
+            let Some(first) = self.heap.top().map(|top| top.position()) else { return Ok(None) };
+            if first <= at && !is_done {
+                self.first = first;
+                self.heap.mark_top(&mut self.done);
+                let top = self.heap.top().expect("it has just been seen");
                 top.settle(at)?;
-                top.key().clone_into(&mut self.done);
                 if top.op() == Op::Delete && deletes == Deletes::Skip {
                     if top.is_among_dead(at) && self.skip_dead()? {
                         continue;
@@ -70,10 +71,10 @@ impl Latest {
     /// Jumps over deleted keys, as far as no older source has a row for them to hide.
     /// Returns whether it moved.
     fn skip_dead(&mut self) -> Result<bool> {
-        let limit = self.heap.least_after_top().unwrap_or(&self.end);
-        if limit == self.done {
+        if self.heap.is_tied() {
             return Ok(false);
         }
+        let limit = self.heap.least_after_top().unwrap_or(&self.end);
         limit.clone_into(&mut self.limit);
         self.heap.move_top(|top| top.skip_dead(self.window.through, &self.limit)).map(|()| true)
     }
@@ -150,9 +151,10 @@ impl Cursor for Diff {
 pub struct History {
     /// Oldest source first.
     heap: Heap<dyn Source>,
-    end: Vec<u8>,
-    /// From the horizon to the position read.
+    /// From the horizon, or later, to the position read, or earlier.
     window: Window,
+    /// Whether it starts with the row that was live at the window's start.
+    shows_start: bool,
     /// Whether the top source's version was returned by the last call.
     top_is_spent: bool,
     at_horizon: Held,
@@ -161,8 +163,13 @@ pub struct History {
 impl History {
     /// Takes sources oldest first.
     pub fn new(sources: Vec<Box<dyn Source>>, end: &[u8], window: Window) -> Self {
-        let (heap, end) = (Heap::new(sources), end.to_vec());
-        Self { heap, end, window, top_is_spent: false, at_horizon: Held::default() }
+        let heap = Heap::below(sources, end);
+        Self { heap, window, shows_start: true, top_is_spent: false, at_horizon: Held::default() }
+    }
+
+    /// Gives only the versions inside its window.
+    pub fn without_start(self) -> Self {
+        Self { shows_start: false, ..self }
     }
 
     /// Passes the top key's versions up to the horizon, and keeps the last.
@@ -190,14 +197,15 @@ impl Cursor for History {
             self.heap.move_top(Source::advance)?;
         }
         loop {
-            let Some(top) = self.heap.top().filter(|top| *top.key() < *self.end) else {
-                return Ok(None);
-            };
-            if top.position() > self.window.through {
+            let Some(position) = self.heap.top().map(|top| top.position()) else { return Ok(None) };
+            if position > self.window.through {
                 self.heap.move_top(Source::skip_key)?;
-            } else if top.position() > self.window.after {
+            } else if position > self.window.after {
                 self.top_is_spent = true;
                 return self.heap.top().map(Source::version).transpose();
+            } else if !self.shows_start {
+                let window = self.window;
+                self.heap.move_top(|top| top.settle(window.after).and_then(|()| top.advance()))?;
             } else {
                 self.pass_horizon(self.window.after)?;
                 if self.at_horizon.op != Op::Delete {

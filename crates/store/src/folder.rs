@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, io};
 
 use daybook_disk::{Disk, File};
-use daybook_format::probe;
+use daybook_format::{Position, Timestamp, probe};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -84,6 +84,8 @@ pub struct Folder {
     handles: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
     /// By file and offset. A name never changes its meaning, so nothing here goes stale.
     pub pages: Cache<(FileId, u32), Page, PageWeight, FixedState>,
+    /// The times of some entries, for finding a position by its time.
+    pub times: Cache<Position, Timestamp, UnitWeighter, FixedState>,
     damage: Mutex<BTreeMap<FileId, StoreError>>,
     fatal: OnceLock<StoreError>,
     next_draft: AtomicU64,
@@ -141,6 +143,11 @@ impl Folder {
             litter: Mutex::new(litter),
             handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
             pages: cache(cache_bytes / 4096 + 1, cache_bytes, PageWeight),
+            times: cache(
+                options.cache_bytes / 4096 + 1,
+                options.cache_bytes / 4096 + 1,
+                UnitWeighter,
+            ),
             damage: Mutex::default(),
             fatal: OnceLock::new(),
             next_draft: AtomicU64::new(next_draft),

@@ -12,10 +12,11 @@ use std::sync::atomic::Ordering;
 
 use daybook_format::{KeyHash, Op, Position, Space, Time, probe};
 
+use crate::heap::Heap;
 use crate::layout::Layout;
 use crate::run::{Merging, Run, RunMeta, Span};
 use crate::run_cursor::RunCursor;
-use crate::source::{Heap, Held, Keyed, Source};
+use crate::source::{Held, Keyed, Source};
 use crate::store::Shared;
 use crate::table::{
     BlockReader, DictionaryFile, Encoder, FULL_SAMPLE_ROWS, RunWriter, Table, Trained, Trainer,

@@ -77,6 +77,27 @@ pub trait Reader: Send + Sync {
     /// and every version after the horizon up to the position read, deletes too.
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>>;
 
+    /// [`Reader::scan`], which may leave out the rows last written up to `after`.
+    fn scan_after(&self, range: &KeyRange, _after: Position) -> Result<Box<dyn Cursor>> {
+        self.scan(range)
+    }
+
+    /// [`Reader::history`], which may leave out the versions up to `after` and those past `through`.
+    fn history_within(
+        &self,
+        range: &KeyRange,
+        _after: Position,
+        _through: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        self.history(range)
+    }
+
+    /// The last position, up to the one read, whose time is at most `time`. `None` if this reader
+    /// would not pass over any versions for knowing it.
+    fn position_at(&self, _time: Timestamp) -> Result<Option<Position>> {
+        Ok(None)
+    }
+
     /// One version for each key whose live row differs between `from` and `to`, in key order.
     ///
     /// Its position is that of the key's last change up to `to`. An insert or an update has the

@@ -69,9 +69,31 @@ impl Reader for Snapshot {
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        let sources = self.view.sources(range, self.window())?;
-        let retained = Window { after: self.horizon(), through: self.position };
-        Ok(Box::new(History::new(sources, end_of(range), retained)))
+        self.history_within(range, Position::ORIGIN, self.position)
+    }
+
+    fn scan_after(&self, range: &KeyRange, after: Position) -> Result<Box<dyn Cursor>> {
+        Ok(Box::new(Live(self.latest(range, Window { after, through: self.position })?)))
+    }
+
+    fn history_within(
+        &self,
+        range: &KeyRange,
+        after: Position,
+        through: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        // Only the versions up to the horizon can tell which of them was live at it.
+        let (horizon, through) = (self.horizon(), through.clamp(self.horizon(), self.position));
+        let (window, end) = (Window { after: after.max(horizon), through }, end_of(range));
+        Ok(Box::new(if after < horizon {
+            History::new(self.view.sources(range, Window::through(through))?, end, window)
+        } else {
+            History::new(self.view.sources(range, window)?, end, window).without_start()
+        }))
+    }
+
+    fn position_at(&self, time: Timestamp) -> Result<Option<Position>> {
+        Ok(Some(self.view.position_at(time)?.min(self.position)))
     }
 
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {

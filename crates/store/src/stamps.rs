@@ -11,7 +11,7 @@ use crate::Stamp;
 pub const SPACE: Space = Space::RESERVED;
 
 /// A pack never crosses a multiple of this position.
-const PACK_ENTRIES: u64 = 128;
+pub const PACK_ENTRIES: u64 = 128;
 const KEY_ENTRIES: u64 = 32 * PACK_ENTRIES;
 
 #[derive(Clone, Copy)]
@@ -32,11 +32,6 @@ pub fn key(position: Position) -> [u8; 12] {
     let mut key = [u8::MAX; 12];
     key[Space::PREFIX_BYTES..].copy_from_slice(&(position.get() / KEY_ENTRIES).to_be_bytes());
     key
-}
-
-/// The first position that may share a pack with `position`.
-pub fn pack_start(position: Position) -> Position {
-    Position::new(position.get() & !(PACK_ENTRIES - 1))
 }
 
 /// The last position that may share a pack with `position`.

@@ -98,36 +98,39 @@ impl View {
 
     /// The last position whose time is at most `time`, or the origin. It may be below the horizon.
     pub fn position_at(&self, time: Timestamp) -> Result<Position> {
-        // The answer is from `low` to `high`. The times are those seen last on either side.
-        let (mut low, mut high) = (0, self.head.tip.position.get());
-        let (mut early, mut late, mut may_guess) = (None, self.time(), true);
-        while low < high {
-            // Entries come at a fairly even rate. Halving every other turn bounds the bad cases.
-            let share = match early {
-                None => 0.0,
-                Some(Timestamp(early)) if may_guess => {
-                    (time.0 as f64 - early as f64) / (late.0 as f64 - early as f64)
-                }
-                Some(_) => 0.5,
-            };
-            let guess = low.saturating_add(((high - low) as f64 * share) as u64).min(high);
-            let on_disk = guess <= self.parts.layout.head.tip.position.get();
-            let first =
-                if on_disk { stamps::pack_start(Position::new(guess)).get() } else { guess }
-                    .max(low + 1);
-            self.with_stamps(Position::new(first), |stamps| {
-                let stamps = &stamps[..stamps.len().min((high - first + 1) as usize)];
-                let count = stamps.partition_point(|stamp| stamp.time <= time);
-                if let Some(after) = stamps.get(count) {
-                    (high, late) = (first + count as u64 - 1, after.time);
-                }
-                if let Some(before) = stamps[..count].last() {
-                    (low, early) = (first + count as u64 - 1, Some(before.time));
-                }
-            })?;
-            may_guess = !may_guess || first == 1;
+        let tip = self.head.tip.position.get();
+        // Every search asks about the same few positions first, so their times stay in the cache.
+        let (mut found, mut stride) = (0, tip.checked_ilog2().map_or(0, |bits| 1 << bits));
+        while stride >= stamps::PACK_ENTRIES {
+            if found + stride <= tip && self.landmark(Position::new(found + stride))? <= time {
+                found += stride;
+            }
+            stride /= 2;
         }
-        Ok(Position::new(low))
+        let mut last = tip.min(stamps::pack_end(Position::new(found)).get());
+        while found < last {
+            self.with_stamps(Position::new(found + 1), |stamps| {
+                let stamps = &stamps[..stamps.len().min((last - found) as usize)];
+                let count = stamps.partition_point(|stamp| stamp.time <= time);
+                found += count as u64;
+                last = if count < stamps.len() { found } else { last };
+            })?;
+        }
+        Ok(Position::new(found))
+    }
+
+    /// The time of an entry that searches often ask about.
+    fn landmark(&self, position: Position) -> Result<Timestamp> {
+        let (layout, read) =
+            (&self.parts.layout, || self.with_stamps(position, |stamps| stamps[0].time));
+        let table = layout.runs.iter().find_map(|run| run.tables.first());
+        let Some(table) = table.filter(|_| position <= layout.head.tip.position) else {
+            return read();
+        };
+        let times = &table.stored.folder.times;
+        times
+            .get(&position)
+            .map_or_else(|| read().inspect(|&time| times.insert(position, time)), Ok)
     }
 
     /// The last write to `key`, if it is later than `after`.

@@ -66,6 +66,8 @@ pub(crate) struct Decoder {
     key_parts: Vec<bool>,
     position: bool,
     time: bool,
+    /// Whether the time's slot gets its date instead.
+    day: bool,
     label: bool,
     until: bool,
     op: bool,
@@ -93,12 +95,17 @@ impl Decoder {
             key_parts,
             position: wants(slots.position()),
             time: wants(slots.time()),
+            day: false,
             label: wants(slots.actor()) || wants(slots.reason()),
             until: wants(slots.until()),
             op: wants(slots.op()),
             key: wants(slots.key()),
             has_hidden: slots.all().skip(table.columns.len()).any(wants),
         }
+    }
+
+    pub(super) fn with_day_for_time(self) -> Self {
+        Self { day: true, ..self }
     }
 
     /// Reads the version that the scan below left in the row.
@@ -190,7 +197,15 @@ impl Decoder {
             row[slots.key().0] = Value::bytes(version.key);
         }
         let is_committed = version.position != Position::UNCOMMITTED;
-        if self.time {
+        if self.day {
+            match (
+                is_committed.then(|| env.stamps.day(version.position, env)).transpose()?,
+                &mut row[slots.time().0],
+            ) {
+                (Some(day), Value::Date(place)) => *place = day,
+                (day, place) => *place = day.into(),
+            }
+        } else if self.time {
             match (
                 is_committed.then(|| env.stamps.time(version.position, env)).transpose()?,
                 &mut row[slots.time().0],

@@ -1,10 +1,13 @@
 //! Joins. Every method gives each outer row's matches in the inner side's own order.
 
+use std::borrow::Cow;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::ops::Range;
 
 use daybook_value::{Result, Value, key};
+use foldhash::quality::FixedState;
 use hashbrown::HashTable;
-use xxhash_rust::xxh3::xxh3_64;
+use smallvec::SmallVec;
 
 use super::merge::Merge;
 use super::records::{Entry, Records, values_in};
@@ -39,11 +42,7 @@ pub(super) fn open<'a>(
             Stream::new(outer.parts, move |part, row, out| {
                 let mut key = Vec::new();
                 (outer.run)(part, row, &mut |row| {
-                    let matches = if put_keys(&mut key, outer_keys, row, env)? {
-                        table.find(&key)
-                    } else {
-                        &[]
-                    };
+                    let matches = table.find(outer_keys, &mut key, row, env)?;
                     pair(join, row, env, out, |row, found| {
                         matches.iter().try_for_each(|entry| {
                             row.tick(env)?;
@@ -120,20 +119,35 @@ fn pair(
     }
 }
 
-/// Replaces `key` with the keys' bytes. False if one is NULL, which matches nothing.
+/// The values of a row's keys. Most are columns, which need no copy.
+type Keys<'a> = SmallVec<[Cow<'a, Value>; 2]>;
+
+/// Appends the keys' values, and hashes them. `None` if one is NULL, which matches nothing.
 #[inline]
-fn put_keys(key: &mut Vec<u8>, keys: &[Expr], row: &[Value], env: &Env) -> Result<bool> {
-    key.clear();
-    let mut bytes = RowBytes::default();
+fn hash_keys<'a>(
+    values: &mut Keys<'a>,
+    keys: &'a [Expr],
+    row: &'a [Value],
+    env: &Env,
+) -> Result<Option<u64>> {
+    let (mut hasher, mut bytes) = (FixedState::default().build_hasher(), RowBytes::default());
     for expr in keys {
         let value = expr.value(row, env)?;
-        bytes.count(&value)?;
-        if value.is_null() {
-            return Ok(false);
+        match &*value {
+            Value::Null => return Ok(None),
+            Value::Int(_) => {}
+            other => bytes.count(other)?,
         }
-        key::put(key, &value);
+        value.hash(&mut hasher);
+        values.push(value);
     }
-    Ok(true)
+    Ok(Some(hasher.finish()))
+}
+
+#[inline]
+fn put_keys(key: &mut Vec<u8>, values: &Keys) {
+    key.clear();
+    values.iter().for_each(|value| key::put(key, value));
 }
 
 /// The inner side of a hash join, in shards that are built side by side.
@@ -168,10 +182,10 @@ impl Table {
             env,
             || (Records::default(), Vec::new()),
             |(records, key), part, row| {
-                if !put_keys(key, keys, row, env)? {
-                    return Ok(());
-                }
-                records.push([xxh3_64(key), 0], part, key, key.len(), values_in(carried, row))
+                let mut values = Keys::new();
+                let Some(hash) = hash_keys(&mut values, keys, row, env)? else { return Ok(()) };
+                put_keys(key, &values);
+                records.push([hash, 0], part, key, key.len(), values_in(carried, row))
             },
         )?;
         let mut pile = Pile(threads.into_iter().map(|(records, _)| records).collect());
@@ -193,13 +207,24 @@ impl Table {
         Ok(Self { pile, shards })
     }
 
+    /// `key` is scratch space. It is written only once a hash has matched.
     #[inline]
-    fn find(&self, key: &[u8]) -> &[Entry] {
-        let hash = xxh3_64(key);
-        let Shard { entries, keys, .. } = &self.shards[shard_of(hash, self.shards.len())];
+    fn find(
+        &self,
+        exprs: &[Expr],
+        key: &mut Vec<u8>,
+        row: &[Value],
+        env: &Env,
+    ) -> Result<&[Entry]> {
+        let mut values = Keys::new();
+        let Some(hash) = hash_keys(&mut values, exprs, row, env)? else { return Ok(&[]) };
+        let Shard { entries, keys } = &self.shards[shard_of(hash, self.shards.len())];
         let found = keys.find(hash, |(known, run)| {
-            *known == hash && self.pile.record(&entries[run.start as usize]).key == key
+            *known == hash && {
+                put_keys(key, &values);
+                self.pile.record(&entries[run.start as usize]).key == key.as_slice()
+            }
         });
-        found.map_or(&[], |(_, run)| &entries[run.start as usize..run.end as usize])
+        Ok(found.map_or(&[], |(_, run)| &entries[run.start as usize..run.end as usize]))
     }
 }

@@ -10,7 +10,7 @@ use super::{Flow, Out, Row, Stream};
 use crate::expr::{all_true, slots_of};
 use crate::plan::{Path, Tail};
 use crate::tree::{Scan, Versions};
-use crate::{Env, Expr, Slots};
+use crate::{Env, Expr, Slot, Slots};
 
 /// A sample takes runs of this many versions, from this many places.
 const SAMPLE_RUN: usize = 48;
@@ -23,9 +23,9 @@ pub(crate) struct ScanPlan {
     pub filter: Vec<Expr>,
     /// Whether the path names one live row by the table's own key.
     pub is_point: bool,
-    /// Each stage reads more columns, then tests `filter` up to this place. Most rows are thus
+    /// Each stage reads more columns, then tests these conditions. Most rows are thus
     /// dropped before their other columns, or their entry's time and actor, are read.
-    stages: Vec<(Decoder, usize)>,
+    stages: Vec<(Decoder, Vec<Expr>)>,
     /// Whether later steps decode more of each version.
     holds: bool,
     wants_until: bool,
@@ -38,13 +38,19 @@ impl ScanPlan {
         let (mut stages, mut read, mut tested) = (Vec::new(), Slots::new(), 0);
         for end in [cheap, filter.len()] {
             if end > tested {
-                let slots = &slots_of(&filter[tested..end]) - &read;
-                stages.push((Decoder::new(&scan, &slots), end));
+                let mut tests = filter[tested..end].to_vec();
+                let mut slots = &slots_of(&tests) - &read;
+                let mut decoder = Decoder::new(&scan, &slots);
+                if let Some(by_day) = by_day(&tests, scan.slots.time()) {
+                    (tests, decoder) = (by_day, decoder.with_day_for_time());
+                    slots.remove(&scan.slots.time());
+                }
+                stages.push((decoder, tests));
                 read.extend(slots);
                 tested = end;
             }
         }
-        stages.push((Decoder::new(&scan, &(wanted - &read)), tested));
+        stages.push((Decoder::new(&scan, &(wanted - &read)), Vec::new()));
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
         let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
         Self { scan, path, filter, is_point, stages, holds: false, wants_until }
@@ -83,13 +89,11 @@ impl ScanPlan {
         row: &mut Row,
         env: &Env,
     ) -> Result<bool> {
-        let mut tested = 0;
-        for (decoder, end) in &self.stages {
+        for (decoder, tests) in &self.stages {
             decoder.read(&self.scan, version, until, row, env)?;
-            if !all_true(&self.filter[tested..*end], row, env)? {
+            if !all_true(tests, row, env)? {
                 return Ok(false);
             }
-            tested = *end;
         }
         Ok(true)
     }
@@ -237,7 +241,14 @@ impl ScanPlan {
         env: &Env,
     ) -> Result<Box<dyn Cursor>> {
         Ok(match &self.scan.versions {
+            Versions::Live if let Some(span) = self.path.span => {
+                env.reader.scan_after(range, span.after)?
+            }
             Versions::Live => env.reader.scan(range)?,
+            Versions::History if let Some(span) = self.path.span => {
+                let through = if self.wants_until { env.reader.position() } else { span.through };
+                env.reader.history_within(range, span.after, through)?
+            }
             Versions::History => env.reader.history(range)?,
             Versions::Diff(ends) => {
                 let (from, to) = (position(&ends[0], row, env)?, position(&ends[1], row, env)?);
@@ -288,6 +299,7 @@ impl ScanPlan {
         let is_closed =
             slots_of(&self.filter).is_subset(&own) && slots_of(self.path.exprs()).is_empty();
         let is_plain = self.path.index.is_none()
+            && self.path.span.is_none()
             && !matches!(self.scan.versions, Versions::Diff(_))
             && !self.filter.iter().any(Expr::has_subquery);
         if self.filter.is_empty() || !is_closed || !is_plain {
@@ -307,6 +319,19 @@ impl ScanPlan {
         }
         Some(env.reader.estimate(&range).ok()? as f64 * (passed + 0.5) / (tried + 1.0))
     }
+}
+
+/// If conditions read `time` only for its date, the same conditions for a row that has the date in
+/// that slot. An entry's date is far cheaper to find than its time.
+fn by_day(conditions: &[Expr], time: Slot) -> Option<Vec<Expr>> {
+    let with = |day: Expr| {
+        let mut conditions = conditions.to_vec();
+        let mut swap = |term: &Expr| term.is_day_of(time).then(|| day.clone());
+        conditions.iter_mut().for_each(|condition| condition.replace(&mut swap));
+        conditions
+    };
+    let reads_time = |conditions: &[Expr]| slots_of(conditions).contains(&time);
+    (reads_time(conditions) && !reads_time(&with(Expr::NULL))).then(|| with(Expr::Slot(time)))
 }
 
 #[derive(Default)]

@@ -4,11 +4,11 @@
 //! in no order. So a long scan reads them a block at a time, and keeps the blocks.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicUsize};
 
 use daybook_format::{Position, Timestamp};
-use daybook_value::{Result, Value};
+use daybook_value::{Date, Result, Value};
 
 use crate::Env;
 
@@ -19,6 +19,10 @@ const UNCACHED_READS: usize = 1_024;
 
 /// The cache may take this share of the statement's memory. It then stops growing.
 const MEMORY_SHARE: usize = 8;
+
+/// No entry has these dates.
+const UNKNOWN: i32 = i32::MIN;
+const MIXED: i32 = i32::MAX;
 
 /// An actor and a reason. Each is NULL if none was given.
 type Label = [Value; 2];
@@ -32,6 +36,9 @@ pub(crate) struct StampCache {
     bytes: AtomicUsize,
     /// Without labels, and with. Block `n` can only be at `n` modulo the length.
     blocks: [OnceLock<Blocks>; 2],
+    /// For each block, the date that all its entries have, or [`UNKNOWN`] or [`MIXED`]. Unlike the
+    /// times, these stay in a core's own cache.
+    days: OnceLock<Box<[AtomicI32]>>,
 }
 
 struct Block {
@@ -52,6 +59,36 @@ impl StampCache {
             Some(block) => Ok(block.times[(position.get() % BLOCK_ENTRIES) as usize]),
             None => Ok(env.reader.stamp(position)?.time),
         }
+    }
+
+    /// The date of a committed entry, in the session's zone.
+    #[inline]
+    pub(super) fn day(&self, position: Position, env: &Env) -> Result<Date> {
+        let known =
+            self.days.get().and_then(|days| days.get((position.get() / BLOCK_ENTRIES) as usize));
+        match known.map(|known| known.load(Relaxed)) {
+            None | Some(UNKNOWN | MIXED) => self.find_day(position, known, env),
+            Some(day) => Ok(Date(day)),
+        }
+    }
+
+    #[inline(never)]
+    fn find_day(&self, position: Position, known: Option<&AtomicI32>, env: &Env) -> Result<Date> {
+        let day_of = |time: Timestamp| env.context.settings.zone.date_at(time.into());
+        if let Some(known) = known.filter(|known| known.load(Relaxed) == UNKNOWN) {
+            let ((first, last), mut days) =
+                (entries_of(position.get() / BLOCK_ENTRIES, env), Vec::new());
+            env.reader.stamps(first, last, &mut |time, _, _| days.push(day_of(time).ok()))?;
+            days.dedup();
+            known.store(if let [Some(day)] = days[..] { day.0 } else { MIXED }, Relaxed);
+            return self.day(position, env);
+        }
+        if self.days.get().is_none() && self.reads.load(Relaxed) >= UNCACHED_READS {
+            let all = (env.reader.position().get() / BLOCK_ENTRIES) as usize + 1;
+            let count = all.min(env.context.limits.memory_bytes / MEMORY_SHARE / size_of::<i32>());
+            self.days.get_or_init(|| (0..count).map(|_| AtomicI32::new(UNKNOWN)).collect());
+        }
+        day_of(self.time(position, env)?)
     }
 
     pub(super) fn label(&self, position: Position, env: &Env) -> Result<Label> {
@@ -97,14 +134,19 @@ impl StampCache {
     }
 }
 
+/// A block's first and last entries.
+fn entries_of(number: u64, env: &Env) -> (Position, Position) {
+    let last = Position::new((number + 1) * BLOCK_ENTRIES - 1).min(env.reader.position());
+    (Position::new((number * BLOCK_ENTRIES).max(1)), last)
+}
+
 impl Block {
     fn read(number: u64, labelled: bool, env: &Env) -> Result<Box<Self>> {
-        let first = (number * BLOCK_ENTRIES).max(1);
-        let last = Position::new((number + 1) * BLOCK_ENTRIES - 1).min(env.reader.position());
+        let (first, last) = entries_of(number, env);
         let mut block =
             Box::new(Self { times: [Timestamp(0); _], label_of: [0; _], labels: Vec::new() });
-        let mut index = (first % BLOCK_ENTRIES) as usize;
-        env.reader.stamps(Position::new(first), last, &mut |time, actor, reason| {
+        let mut index = (first.get() % BLOCK_ENTRIES) as usize;
+        env.reader.stamps(first, last, &mut |time, actor, reason| {
             block.times[index] = time;
             if labelled {
                 let label = label(actor, reason);

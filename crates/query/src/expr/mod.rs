@@ -240,6 +240,11 @@ impl Expr {
         if let Self::Slot(slot) = self { Some(*slot) } else { None }
     }
 
+    /// Whether it is the date, in the session's zone, of the `timestamptz` in `slot`.
+    pub(crate) fn is_day_of(&self, slot: Slot) -> bool {
+        matches!(self, Self::Cast { cast, input } if cast.to == Type::Date && input.as_slot() == Some(slot))
+    }
+
     pub fn as_const(&self) -> Option<&Value> {
         if let Self::Const(Constant(value)) = self { Some(value) } else { None }
     }

@@ -148,9 +148,14 @@ impl Printer<'_> {
             Tail::OneOf(array) => parts.push(part(path.equal.len(), "= ANY", array)),
             Tail::Like(pattern) => parts.push(part(path.equal.len(), "LIKE", pattern)),
         }
+        let span = path.span.map(|span| format!("after {}, through {}", span.after, span.through));
         (
             title,
-            vec![("Key", parts.join(" AND ")), ("Filter", self.list(&plan.filter, " AND "))],
+            vec![
+                ("Key", parts.join(" AND ")),
+                ("Positions", span.unwrap_or_default()),
+                ("Filter", self.list(&plan.filter, " AND ")),
+            ],
             vec![],
         )
     }

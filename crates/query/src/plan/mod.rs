@@ -8,6 +8,7 @@ mod join;
 mod join_order;
 mod path;
 mod scan;
+mod span;
 mod step;
 mod unnest;
 
@@ -15,6 +16,7 @@ use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail};
+pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
 
 use crate::expr::slots_of;

@@ -4,6 +4,7 @@ use daybook_catalog::Index;
 use daybook_format::{KeyRange, Space};
 use daybook_value::{Result, Value, key, like_prefix};
 
+use super::Span;
 use crate::expr::sorted_set;
 use crate::tree::{Scan, Versions};
 use crate::{Comparison, Constant, Env, Expr, Slot, Slots, Test};
@@ -20,6 +21,8 @@ pub(crate) struct Path {
     pub is_unique: bool,
     /// The conditions, by their place in the list given, that the keys read are sure to pass.
     pub ensured: Vec<usize>,
+    /// The versions outside it need not be read.
+    pub span: Option<Span>,
 }
 
 #[derive(Clone, Debug)]
@@ -113,6 +116,7 @@ impl Path {
             tail,
             is_unique,
             ensured,
+            span: None,
         }
     }
 

@@ -4,7 +4,7 @@ use daybook_value::Result;
 
 use super::path::paths;
 use super::step::selectivity;
-use super::{Op, Path, Planner, Step, Tail, Wanted, cost};
+use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
 use crate::exec::ScanPlan;
 use crate::tree::{Scan, Versions};
 use crate::{Expr, Slots};
@@ -14,6 +14,12 @@ const BLIND_VERSIONS: f64 = 1e6;
 
 /// A list's size is estimated from this many of its items.
 const ESTIMATED_RANGES: usize = 8;
+
+/// Finding a time's position costs about as much as this.
+const LEAST_SPANNED_COST: f64 = 2.0 * cost::SEEK;
+
+/// Runs are read whole, so even a short span costs about this share of the table.
+const RUN_SHARE: f64 = 0.05;
 
 /// What reading a path is likely to take.
 #[derive(Clone, Copy)]
@@ -35,9 +41,23 @@ impl Planner<'_> {
             self.fold(ends.iter_mut());
         }
         let mut best: Option<(f64, f64, Path)> = None;
-        for path in paths(&scan, &wanted.filter) {
-            let Reach { versions, ranges } = self.reach(&scan, &path)?;
+        for mut path in paths(&scan, &wanted.filter) {
+            let Reach { mut versions, ranges } = self.reach(&scan, &path)?;
             let mut cost = path_cost(&scan, &path, versions, ranges);
+            if let Some(env) =
+                self.env.filter(|_| path.index.is_none() && cost > LEAST_SPANNED_COST)
+                && !matches!(scan.versions, Versions::Diff(_))
+                && let Some(span) = Span::of(&scan, &wanted.filter, env)?
+            {
+                // A live row may be hidden by any later version.
+                let read = if scan.versions == Versions::Live {
+                    Span { through: env.reader.position(), ..span }
+                } else {
+                    span
+                };
+                cost *= (read.share(env) + RUN_SHARE).min(1.0);
+                (versions, path.span) = (versions * span.share(env), Some(span));
+            }
             if let (Some(first), None, true) =
                 (wanted.first, &path.index, path.ensured.len() == wanted.filter.len())
             {

@@ -40,7 +40,7 @@ impl Database {
         let mut database =
             Self { store, catalog: Catalog::default(), hidden_keys: 0, _folder: folder };
         database.write(script);
-        database.store.flush().unwrap();
+        database.flush();
         database
     }
 
@@ -186,6 +186,10 @@ impl Database {
         batch.push(&entry);
         let batch = batch.finish();
         self.store.apply(&batch, batch.chain(before).unwrap()).unwrap();
+    }
+
+    pub fn flush(&self) {
+        self.store.flush().unwrap();
     }
 
     pub fn latest(&self) -> Snapshot {

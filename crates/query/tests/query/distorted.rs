@@ -1,6 +1,6 @@
 //! A reader that gives true rows but false estimates, and so makes the planner choose otherwise.
 
-use daybook_format::{KeyRange, Position};
+use daybook_format::{KeyRange, Position, Timestamp};
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -48,6 +48,23 @@ impl Reader for Distorted {
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
         self.snapshot.history(range)
+    }
+
+    fn scan_after(&self, range: &KeyRange, after: Position) -> Result<Box<dyn Cursor>> {
+        self.snapshot.scan_after(range, after)
+    }
+
+    fn history_within(
+        &self,
+        range: &KeyRange,
+        after: Position,
+        through: Position,
+    ) -> Result<Box<dyn Cursor>> {
+        self.snapshot.history_within(range, after, through)
+    }
+
+    fn position_at(&self, time: Timestamp) -> Result<Option<Position>> {
+        self.snapshot.position_at(time)
     }
 
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {

@@ -1,8 +1,8 @@
 //! AS OF, the hidden columns, `history()` and `diff()`.
 
 use daybook_format::Position;
-use daybook_query::{Limits, ReadPoint, parse};
-use daybook_value::{Context, Type, Value};
+use daybook_query::{Env, Limits, ReadPoint, parse};
+use daybook_value::{Context, TimeZone, Type, Value};
 use itertools::Itertools;
 
 use crate::database::{Database, answer};
@@ -113,4 +113,63 @@ fn a_long_scan_gets_the_same_stamps_from_its_cache_whatever_room_that_has() {
         let (plan, _, snapshot) = database.prepare(sql).unwrap();
         assert_eq!(answer(&plan, &snapshot, &[], limits).unwrap().rows, ["3000"]);
     }
+}
+
+/// Entry `n` has the time of `n` seconds past 1970, so this zone puts a midnight among them.
+#[test]
+fn conditions_on_position_time_and_day_narrow_a_scan_and_keep_its_rows() {
+    let mut database = Database::new("CREATE TABLE t (k INT, v INT, PRIMARY KEY (k))");
+    for n in 0..400 {
+        database.write(&match n % 9 {
+            8 => format!("DELETE FROM t WHERE k % 97 = {n} % 97"),
+            _ => format!(
+                "INSERT INTO t SELECT (n * 131 + {n} * 7) % 3000, {n} FROM generate_series(0, 19) n"
+            ),
+        });
+        if n % 70 == 69 {
+            database.flush();
+        }
+    }
+    let bounds = [
+        ("_position", ["-5", "140", "211", "9223372036854775807"]),
+        (
+            "_time",
+            ["'-infinity'", "'1970-01-01 00:02:20Z'", "'1970-01-01 00:03:30.5Z'", "'infinity'"],
+        ),
+        ("_time::date", ["'1969-12-31'", "'1970-01-01'", "'1971-01-01'", "'infinity'"]),
+    ];
+    let sources =
+        ["k, v, _position, _time FROM t", "* FROM history('t')", "k, _op FROM history('t')"];
+    let (mut narrowed, mut rows) = (0, 0);
+    for ((term, values), source) in bounds.iter().cartesian_product(sources) {
+        for (value, op) in values.iter().cartesian_product(["<", "<=", "=", ">=", ">", "<>"]) {
+            // The second form hides the term from the planner, and makes it read each exact time.
+            let hidden =
+                term.replacen('_', "(CASE WHEN _time >= _time THEN _", 1).replace("::date", "");
+            let hidden =
+                format!("{hidden} END){}", if term.ends_with("date") { "::date" } else { "" });
+            let [sql, plain] =
+                [*term, &hidden].map(|term| format!("SELECT {source} WHERE {term} {op} {value}"));
+            narrowed += usize::from(database.explain(&sql).contains("Positions:"));
+            assert!(!database.explain(&plain).contains("Positions:"), "{plain}");
+            let settings =
+                Context { zone: TimeZone::parse("XXX0:03:20").unwrap(), ..Context::default() };
+            let [found, expected] = [&sql, &plain].map(|sql| {
+                let ((plan, _, snapshot), mut found) = (database.prepare(sql).unwrap(), Vec::new());
+                let context = daybook_query::Context::new(&settings);
+                plan.execute(&Env::new(&snapshot, &[], &context), &mut |row| {
+                    found.push(row.to_vec());
+                    Ok(())
+                })
+                .unwrap();
+                found
+            });
+            assert!(found == expected, "{sql}");
+            rows += found.len();
+        }
+    }
+    assert!(narrowed > 80 && rows > 300_000, "{narrowed} narrowed scans gave {rows} rows");
+    // An earlier condition's error is not hidden.
+    let failing = "SELECT * FROM history('t') WHERE 1 / v > 0 AND _time::date > '1980-01-01'";
+    assert_eq!(database.run(failing).unwrap_err().code.as_str(), "22012");
 }

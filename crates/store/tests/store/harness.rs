@@ -123,6 +123,19 @@ pub fn check_some(view: &View, model: &mut Model) -> Result<()> {
     );
     assert_eq!(drain(view.latest().diff(&range, from, at))?, model.diff(&range, from, at), "diff");
 
+    let after = Position::new(from.get() * (at.get() % 5) / 3).min(at);
+    let through = Position::new(after.get().midpoint(at.get()) + from.get() % 2).min(at);
+    let between = |mut rows: Vec<Row>, through| {
+        rows.retain(|row| after < row.1 && row.1 <= through);
+        rows
+    };
+    assert_eq!(drain(snapshot.scan_after(&range, after))?, between(model.scan(&range, at), at));
+    assert_eq!(
+        between(drain(snapshot.history_within(&range, after, through))?, through),
+        between(model.history(&range, horizon, at), through),
+        "history at {at}, after {after} through {through}"
+    );
+
     let mut get = snapshot.getter();
     for key in [&key, &range.start, &range.end, &key] {
         assert_eq!(get(key)?, snapshot.get(key)?, "getter at {at}");

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use jiff::tz::{self, AmbiguousOffset, Offset, TimeZoneDatabase};
 
 use super::calendar::CYCLE_DAYS;
-use super::{DAY, SECOND, Timestamp};
+use super::{DAY, Date, SECOND, Timestamp};
 use crate::{Result, SqlError};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
@@ -114,6 +114,11 @@ impl TimeZone {
 
     pub(crate) fn to_local(&self, time: Timestamp) -> Result<Timestamp> {
         time.plus_micros(self.offset_at(time) * SECOND)
+    }
+
+    /// What a cast of a `timestamptz` to `date` gives.
+    pub fn date_at(&self, time: Timestamp) -> Result<Date> {
+        self.to_local(time).map(Timestamp::date)
     }
 
     pub(crate) fn to_utc(&self, local: Timestamp) -> Result<Timestamp> {
