@@ -13,17 +13,39 @@ pub struct Reads {
     /// Keys of which it saw only that they have a live row, as a foreign key does of its parent.
     /// A later write conflicts only if it leaves the key without one.
     pub live: Vec<Vec<u8>>,
+    pub guesses: Vec<Guess>,
+}
+
+/// A row that was read from another proposal, not from the snapshot. It holds only if the key's
+/// latest write is after the snapshot, and left exactly this image.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guess {
+    pub key: Vec<u8>,
+    pub image: Bytes,
 }
 
 impl Reads {
     pub fn payload_bytes(&self) -> usize {
-        size_of_val(&self.keys[..]) + self.live.iter().map(Vec::len).sum::<usize>()
+        let guessed = self.guesses.iter().map(|guess| guess.key.len() + guess.image.len());
+        size_of_val(&self.keys[..]) + self.live.iter().map(Vec::len).chain(guessed).sum::<usize>()
     }
+}
+
+/// What a turn is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TurnKind {
+    /// One transaction. The turn ends when that is accepted.
+    Single,
+    /// Any number of transactions, each of which may guess at the writes of those before it.
+    Chain,
+    /// One transaction that can be rebased, and so needs only a gap between the other kinds.
+    /// It holds back no write, and shares its time with others of its kind.
+    Gap,
 }
 
 /// Accepted if no entry after `snapshot`, committed or not, wrote anything in `reads` or
 /// [`crate::key::SCHEMA`], and each row in `rebases` is either unwritten since or rebases.
-/// [`Reads::live`] asks less.
+/// [`Reads::live`] asks less, and [`Reads::guesses`] ask for a write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// Rises within a link. The leader ignores, without a reply, a number that is not above

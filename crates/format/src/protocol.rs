@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Hash, LinkName, LogId, Position, Proposal, Reads, Refusal, Term, Timestamp, Tip,
+    TurnKind,
 };
 
 /// From a projection to a log replica.
@@ -26,7 +27,7 @@ pub enum ToLog {
     /// To the leader, for a transaction that keeps losing: until `EndTurn`, and for at most
     /// `micros`, refuse as busy any other proposal that writes into `reads`. Turns are granted
     /// in order of asking, by [`FromLog::Turn`]. They affect progress only, never safety.
-    AskTurn { link: Position, turn: u64, reads: Reads, micros: u32 },
+    AskTurn { link: Position, turn: u64, kind: TurnKind, reads: Reads, micros: u32 },
     /// To the leader: the turn's holder has proposed, or given up.
     EndTurn { link: Position, turn: u64 },
     /// To the leader: a commit point confirmed by a quorum after this message arrived.

@@ -6,7 +6,8 @@
 use daybook_format::codec::Decoder;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{
-    Body, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Rebase, Refusal, Write, key,
+    Body, Guess, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Rebase, Refusal, Write,
+    key,
 };
 
 use smallvec::SmallVec;
@@ -145,6 +146,28 @@ impl Certifier {
             Since::Written(with, offset) => {
                 live_image(storage, with, offset, key).map(drop).ok_or(Refusal::Conflict { with })
             }
+        })
+    }
+
+    /// Refuses unless each guess is its key's latest write, and that came after `snapshot`.
+    pub fn check_guesses(
+        &self,
+        storage: &Storage,
+        snapshot: Position,
+        guesses: &[Guess],
+    ) -> Result<(), Refusal> {
+        guesses.iter().try_for_each(|Guess { key, image }| {
+            let Since::Written(with, offset) = self.since(snapshot, KeyHash::of(key)) else {
+                reached("log-guess-unwritten");
+                let is_waved_on = planted("guess-of-refused-write");
+                return is_waved_on.then_some(()).ok_or(Refusal::Conflict { with: snapshot });
+            };
+            if live_image(storage, with, offset, key) != Some(image) && !planted("guess-unchecked")
+            {
+                reached("log-guess-wrong");
+                return Err(Refusal::Conflict { with });
+            }
+            Ok(())
         })
     }
 

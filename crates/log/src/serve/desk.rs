@@ -120,8 +120,8 @@ impl Desk {
             ToLog::Propose { link, proposals } => {
                 self.propose(core, pen, client, link, proposals, is_open)
             }
-            ToLog::AskTurn { link, turn, reads, micros } => {
-                self.turns.ask(core, client, (link, turn), reads, micros)
+            ToLog::AskTurn { link, turn, kind, reads, micros } => {
+                self.turns.ask(core, client, (link, turn), kind, reads, micros)
             }
             ToLog::EndTurn { link, turn } => self.turns.end((link, turn)),
             ToLog::OpenLink(name) if is_open => self.open_link(core, pen, client, name),
@@ -193,10 +193,12 @@ impl Desk {
         }
         let (mut bytes, turn) = (&bytes[..], turn.map(|turn| (link, turn)));
         let mut body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
+        // One that has lost is told so even if it is held back, so that it queues for a turn.
+        self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
+        self.certifier.check_guesses(&core.storage, snapshot, &reads.guesses)?;
         if self.turns.holds_back(turn, &body) {
             return Err(Refusal::Busy);
         }
-        self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
         self.certifier.check_live(&core.storage, snapshot, &reads.live)?;
         let rebased = self.certifier.rebase(
             &core.storage,
@@ -212,7 +214,7 @@ impl Desk {
         }
         let position = pen.append(core, Kind::Transaction { link, sequence }, bytes);
         self.certifier.record(position, &body, bytes);
-        turn.into_iter().for_each(|turn| self.turns.end(turn));
+        turn.into_iter().for_each(|turn| self.turns.used(turn));
         Ok(())
     }
 }

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::FromLog;
-use daybook_format::{Body, KeyHash, Position, Reads, Time};
+use daybook_format::{Body, KeyHash, Position, Reads, Time, TurnKind};
 
 use super::ranges::RangeSet;
 use crate::ClientId;
 use crate::core::Core;
 
 const MAX_HELD: usize = 16;
+/// Gaps cost other proposals nothing, so many may be open.
+const MAX_GAPS: usize = 256;
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING: usize = 1 << 14;
 /// This many at the head of the queue are overtaken by no turn that overlaps them. Every turn
@@ -30,6 +32,7 @@ pub type TurnName = (Position, u64);
 #[derive(Debug)]
 struct Turn {
     name: TurnName,
+    kind: TurnKind,
     client: ClientId,
     /// In order.
     keys: Vec<KeyHash>,
@@ -41,6 +44,8 @@ struct Turn {
 pub struct Turns {
     /// In order of granting, each with its end.
     held: Vec<(Turn, Time)>,
+    /// The same, for [`TurnKind::Gap`].
+    gaps: Vec<(Turn, Time)>,
     waiting: VecDeque<Turn>,
     /// Of every turn that is held or waiting.
     names: BTreeSet<TurnName>,
@@ -65,24 +70,31 @@ impl Turn {
 }
 
 impl Turns {
+    fn granted(&self) -> impl Iterator<Item = &(Turn, Time)> {
+        self.held.iter().chain(&self.gaps)
+    }
+
     pub fn ask(
         &mut self,
         core: &mut Core,
         client: ClientId,
         name: TurnName,
+        kind: TurnKind,
         reads: Reads,
         micros: u32,
     ) {
-        if let Some((turn, _)) = self.held.iter().find(|(turn, _)| turn.name == name) {
+        if let Some((turn, _)) = self.granted().find(|(turn, _)| turn.name == name) {
             return turn.announce(core);
         }
         if self.waiting.len() < MAX_WAITING && self.names.insert(name) {
-            let Reads { mut keys, ranges, live } = reads;
+            let Reads { mut keys, ranges, live, guesses } = reads;
+            keys.extend(guesses.iter().map(|guess| KeyHash::of(&guess.key)));
             keys.extend(live.iter().map(|key| KeyHash::of(key)));
             keys.sort_unstable();
             let length = Duration::from_micros(micros.into()).min(MAX_LENGTH);
             self.waiting.push_back(Turn {
                 name,
+                kind,
                 client,
                 keys,
                 ranges: RangeSet::new(ranges),
@@ -97,9 +109,18 @@ impl Turns {
             return;
         }
         self.has_changed = true;
-        match self.held.iter().position(|(turn, _)| turn.name == name) {
-            Some(place) => drop(self.held.remove(place)),
-            None => self.waiting.retain(|turn| turn.name != name),
+        for granted in [&mut self.held, &mut self.gaps] {
+            if let Some(place) = granted.iter().position(|(turn, _)| turn.name == name) {
+                return drop(granted.remove(place));
+            }
+        }
+        self.waiting.retain(|turn| turn.name != name);
+    }
+
+    /// A proposal made in this turn has been accepted.
+    pub fn used(&mut self, name: TurnName) {
+        if !self.held.iter().any(|(turn, _)| turn.name == name && turn.kind == TurnKind::Chain) {
+            self.end(name);
         }
     }
 
@@ -121,24 +142,38 @@ impl Turns {
     /// Ends the turns whose time is up, and grants those that can now begin.
     pub fn grant(&mut self, core: &mut Core) {
         let now = core.now.time;
-        while let Some((turn, _)) = self.held.iter().find(|(_, ends)| now >= *ends) {
+        let expired = |turns: &Self| {
+            turns.granted().find(|(_, ends)| now >= *ends).map(|(turn, _)| turn.name)
+        };
+        while let Some(name) = expired(self) {
             reached("log-turn-expired");
-            self.end(turn.name);
+            self.end(name);
         }
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
         let mut place = 0;
         while place < self.waiting.len().min(LOOKAHEAD) && self.held.len() < MAX_HELD {
-            let protected = self.waiting.range(..place.min(PROTECTED));
-            let mut earlier = self.held.iter().map(|(turn, _)| turn).chain(protected);
-            if earlier.any(|turn| turn.overlaps(&self.waiting[place])) {
+            if self.must_wait(place) {
                 place += 1;
             } else if let Some(turn) = self.waiting.remove(place) {
                 turn.announce(core);
                 let ends = now + turn.length;
-                self.held.push((turn, ends));
+                let granted =
+                    if turn.kind == TurnKind::Gap { &mut self.gaps } else { &mut self.held };
+                granted.push((turn, ends));
             }
         }
+    }
+
+    fn must_wait(&self, place: usize) -> bool {
+        let turn = &self.waiting[place];
+        let held = self.held.iter().map(|(turn, _)| turn);
+        let mut earlier = held.chain(self.waiting.range(..place.min(PROTECTED)));
+        if turn.kind == TurnKind::Gap {
+            return self.gaps.len() >= MAX_GAPS
+                || earlier.any(|other| other.kind != TurnKind::Gap && other.overlaps(turn));
+        }
+        earlier.chain(self.gaps.iter().map(|(gap, _)| gap)).any(|other| other.overlaps(turn))
     }
 }

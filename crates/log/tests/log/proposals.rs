@@ -2,7 +2,8 @@
 
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{
-    KeyHash, KeyRange, LinkName, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Refusal, Write, key,
+    Guess, KeyHash, KeyRange, LinkName, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Refusal,
+    TurnKind, Write, key,
 };
 use daybook_log::Sizes;
 
@@ -37,7 +38,7 @@ fn reading(keys: &[&[u8]], prefixes: &[&[u8]], snapshot: Position) -> Proposal {
     let reads = Reads {
         keys: keys.iter().map(|key| KeyHash::of(&full_key(key))).collect(),
         ranges: prefixes.iter().map(|prefix| KeyRange::prefixed(&full_key(prefix))).collect(),
-        live: Vec::new(),
+        ..Reads::default()
     };
     Proposal { reads, ..writing(Op::Insert, &full_key(b"~"), b"", snapshot) }
 }
@@ -194,7 +195,8 @@ fn a_turn_holds_back_writers_until_it_is_used_or_runs_out() {
     let (link, last) = (script.link, script.link);
     for turn in [1, 2] {
         let reads = reading(&[], &[b"rx/"], last).reads;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, reads, micros: 200_000 });
+        let kind = TurnKind::Single;
+        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 200_000 });
     }
     cluster.run(5);
     assert_eq!(cluster.heard, [FromLog::Turn { turn: 1, last }]);
@@ -210,12 +212,56 @@ fn a_turn_holds_back_writers_until_it_is_used_or_runs_out() {
 }
 
 #[test]
+fn a_guess_holds_only_if_it_is_the_latest_write_and_after_the_snapshot() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (key, snapshot) = (full_key(b"row"), script.put(cluster, b"row", b"1"));
+    let guessing = |image: &'static [u8]| {
+        let guesses = vec![Guess { key: key.clone(), image: image.into() }];
+        Proposal { reads: Reads { guesses, ..Reads::default() }, ..reading(&[], &[], snapshot) }
+    };
+    assert_eq!(script.propose(cluster, guessing(b"1")), Err(Refusal::Conflict { with: snapshot }));
+    script.propose(cluster, writing(Op::Update, &key, b"2", snapshot)).unwrap();
+    assert!(script.propose(cluster, guessing(b"2")).is_ok());
+    let with = script.propose(cluster, writing(Op::Update, &key, b"3", snapshot)).unwrap();
+    assert_eq!(script.propose(cluster, guessing(b"2")), Err(Refusal::Conflict { with }));
+    let with = script.propose(cluster, writing(Op::Delete, &key, b"3", snapshot)).unwrap();
+    assert_eq!(script.propose(cluster, guessing(b"3")), Err(Refusal::Conflict { with }));
+}
+
+#[test]
+fn a_chains_turn_outlasts_its_proposals_and_gaps_hold_back_only_turns() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (link, last) = (script.link, script.link);
+    for (kind, turn) in
+        [TurnKind::Chain, TurnKind::Gap, TurnKind::Gap, TurnKind::Chain].into_iter().zip(1..)
+    {
+        let reads = reading(&[b"row"], &[], last).reads;
+        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 900_000 });
+    }
+    cluster.run(5);
+    assert_eq!(cluster.heard, [FromLog::Turn { turn: 1, last }]);
+    let write = writing(Op::Insert, &full_key(b"row"), b"", last);
+    script.propose(cluster, Proposal { turn: Some(1), ..write.clone() }).unwrap();
+    let last = script.propose(cluster, Proposal { turn: Some(1), ..write.clone() }).unwrap();
+    assert_eq!(script.propose(cluster, write.clone()), Err(Refusal::Busy));
+
+    cluster.send(script.leader, ToLog::EndTurn { link, turn: 1 });
+    cluster.run(5);
+    assert_eq!(cluster.heard, [2, 3].map(|turn| FromLog::Turn { turn, last }));
+    let last = script.propose(cluster, write).unwrap();
+    [2, 3].into_iter().for_each(|turn| cluster.send(script.leader, ToLog::EndTurn { link, turn }));
+    cluster.run(5);
+    assert_eq!(cluster.heard, [FromLog::Turn { turn: 4, last }]);
+}
+
+#[test]
 fn a_long_queue_for_one_row_does_not_hold_up_a_turn_for_another() {
     let (cluster, script) = &mut start(Sizes::default());
     let (link, last) = (script.link, script.link);
     for turn in 1..=500 {
         let reads = reading(&[if turn < 500 { b"busy" } else { b"else" }], &[], last).reads;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, reads, micros: 200_000 });
+        let kind = TurnKind::Single;
+        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 200_000 });
         cluster.run(u64::from(turn == 1 || turn >= 499) * 5);
     }
     assert_eq!(cluster.heard, [1, 500].map(|turn| FromLog::Turn { turn, last }));

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::{Label, Position, Refusal, Time};
+use daybook_format::{Label, Position, Refusal, Space, Time, TurnKind};
 use daybook_store::{Reader, View};
 
+use super::chaining::Chaining;
 use super::waits::Waits;
-use crate::desk::Verdict;
+use crate::desk::{TurnAsk, Verdict};
 use crate::{Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
 
 /// After this many conflicts, a transaction asks the leader for a turn.
@@ -16,6 +17,8 @@ const TURN_AFTER: u32 = 2;
 const LEAST_RUNS: u32 = 4;
 /// How long to wait for an entry that the leader named, and that may never commit.
 const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
+/// A rebasable transaction that has been held back this long asks for a gap between turns.
+const GAP_AFTER: Duration = Duration::from_millis(30);
 /// A commit may wait a second beyond its limit for each this many bytes of its entry.
 const BYTES_PER_EXTRA_SECOND: usize = 2 << 20;
 
@@ -49,6 +52,7 @@ pub struct Attempts {
     first_conflict: Option<Time>,
     begun: Time,
     turn: Option<u64>,
+    chaining: Chaining,
     ack: Ack,
 }
 
@@ -63,6 +67,7 @@ impl Projection {
             first_conflict: None,
             begun: Time::default(),
             turn: None,
+            chaining: Chaining::default(),
             ack: Ack::OnApply,
         }
     }
@@ -72,6 +77,7 @@ impl Attempts {
     /// Starts a run at the applied position, once that has reached `floor`. It may be stale,
     /// so no result may leave before `confirm` or `finish` has passed it.
     pub async fn begin(&mut self, floor: Position) -> Result<Transaction, ReadError> {
+        self.chaining.leave(&self.waits);
         let view = self.waits.at_least(floor.max(self.floor)).await?;
         self.begun = self.waits.now();
         Ok(Transaction::new(view.latest()))
@@ -79,8 +85,29 @@ impl Attempts {
 
     /// Starts a run at a fresh commit point, so that its results may leave as they come.
     pub async fn begin_fresh(&mut self, floor: Position) -> Result<Transaction, ReadError> {
+        self.chaining.leave(&self.waits);
         self.fresh_view().await?;
         self.begin(floor).await
+    }
+
+    /// Lets a transaction that loses wait in a chain, where it guesses at rows in `first_space`
+    /// and later ones. It must then try [`Attempts::begin_chained`] before each further run.
+    /// `None`, the default, is for one that has shown results, or that runs slowly.
+    pub fn set_chaining(&mut self, first_space: Option<Space>) {
+        self.chaining.first_space = first_space;
+    }
+
+    /// Starts a run in a chain, if its time has come. Others wait for it, so it must go straight
+    /// to `finish` or `leave_chain`. No result or error of it may leave unless it commits.
+    pub fn begin_chained(&mut self) -> Option<Transaction> {
+        let run = self.chaining.begin()?;
+        self.begun = self.waits.now();
+        Some(run)
+    }
+
+    /// Gives up a run from [`Attempts::begin_chained`].
+    pub fn leave_chain(&mut self, run: &Transaction) {
+        self.chaining.drop_out(&self.waits, run);
     }
 
     /// Gives later waits their whole limit again: for the next statement of an open transaction.
@@ -105,6 +132,9 @@ impl Attempts {
     /// A fresh position at which everything read so far is true, or `None` if the transaction
     /// must run again. A run begun after this call always passes, at no cost.
     pub async fn confirm(&mut self, run: &Transaction) -> Result<Option<Position>, ReadError> {
+        if run.has_guessed() {
+            return Ok(None);
+        }
         if self.fresh.is_some_and(|fresh| fresh <= run.position()) || planted("stale-no-op") {
             return Ok(Some(run.position()));
         }
@@ -118,6 +148,10 @@ impl Attempts {
         run: &Transaction,
         label: Label<'_>,
     ) -> Result<Finish, CommitError> {
+        if self.chaining.is_running() && (run.is_spoilt() || !run.has_writes()) {
+            self.leave_chain(run);
+            return Ok(Finish::RunAgain);
+        }
         if !run.has_writes() {
             self.end_turn();
             return Ok(self.confirm(run).await?.map_or(Finish::RunAgain, Finish::Held));
@@ -131,11 +165,14 @@ impl Attempts {
         let is_awaited = run.writes_cluster_keys() || !extra.is_zero();
         let ack = if is_awaited { Ack::OnApply } else { self.ack };
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
-        let mut snapshot = proposal.snapshot;
+        let (mut snapshot, mut held_back) = (proposal.snapshot, None);
         loop {
             (proposal.snapshot, proposal.turn) = (snapshot, self.turn.take());
-            let verdict =
-                self.waits.reply(Duration::MAX, |desk, by| desk.propose(proposal, ack, by));
+            let chained = self.chaining.hand_on(&self.waits, run);
+            let verdict = self.waits.reply(Duration::MAX, |desk, by| match chained {
+                Some(chained) => desk.propose_chained(chained, proposal, ack, by),
+                None => desk.propose(proposal, ack, by),
+            });
             let newer = match verdict.await.unwrap_or(Verdict::Unknown) {
                 Verdict::Committed(position) => return Ok(Finish::Committed(position)),
                 Verdict::Unknown => return Err(CommitError::Unknown),
@@ -149,12 +186,7 @@ impl Attempts {
                     self.waits.try_applied(oldest, UNCOMMITTED_WAIT).await
                 }
                 Verdict::Refused(Refusal::Busy) => {
-                    let next = self.waits.projection.view().tip().position.next();
-                    self.waits.try_applied(next, TICK).await;
-                    if !extra.is_zero() {
-                        // Each try costs the leader a copy of the entry.
-                        self.waits.try_applied(Position::UNCOMMITTED, extra / 32).await;
-                    }
+                    self.wait_out_busy(run, &mut held_back, extra).await;
                     None
                 }
                 Verdict::Lost => None,
@@ -171,6 +203,35 @@ impl Attempts {
         }
     }
 
+    async fn wait_out_busy(
+        &mut self,
+        run: &Transaction,
+        since: &mut Option<Time>,
+        extra: Duration,
+    ) {
+        let (now, view) = (self.waits.now(), self.waits.projection.view());
+        // Turns for a row can follow each other without a break.
+        if now.since(*since.get_or_insert(now)) >= GAP_AFTER
+            && extra.is_zero()
+            && run.has_rebases()
+            && matches!(run.holds_in(&view, run.position()), Ok(false))
+        {
+            *since = None;
+            drop(view);
+            if self.ask_turn(run, TurnKind::Gap, UNCOMMITTED_WAIT).await.is_some() {
+                reached("gap-taken");
+            }
+            return;
+        }
+        let next = view.tip().position.next();
+        drop(view);
+        self.waits.try_applied(next, TICK).await;
+        if !extra.is_zero() {
+            // Each try costs the leader a copy of the entry.
+            self.waits.try_applied(Position::UNCOMMITTED, extra / 32).await;
+        }
+    }
+
     async fn conflicted(
         &mut self,
         run: &Transaction,
@@ -183,27 +244,36 @@ impl Attempts {
         if overdue || self.waits.left.is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
-        if self.conflicts >= TURN_AFTER {
-            self.take_turn(run, run_time.saturating_mul(2) + UNCOMMITTED_WAIT).await;
+        let needs_turn = self.conflicts >= TURN_AFTER;
+        let is_chained = self.chaining.wait(&mut self.waits, run, needs_turn).await;
+        if !is_chained.map_err(ReadError::from)? && needs_turn {
+            let hold = run_time.saturating_mul(2) + UNCOMMITTED_WAIT;
+            if let Some(last) = self.ask_turn(run, TurnKind::Single, hold).await {
+                reached("turn-taken");
+                self.waits.try_applied(last, UNCOMMITTED_WAIT).await;
+            }
         }
         Ok(Finish::RunAgain)
     }
 
-    async fn take_turn(&mut self, run: &Transaction, hold: Duration) {
-        let (reads, turn) = (run.all_reads(), &mut self.turn);
-        // Some of the limit is kept for the commit itself.
-        let granted = self.waits.reply(self.waits.left.mul_f64(0.9), |desk, by| {
-            let (number, reply) = desk.ask_turn(reads, hold, by);
+    /// Returns the last entry before the turn, if that is granted in time.
+    async fn ask_turn(
+        &mut self,
+        run: &Transaction,
+        kind: TurnKind,
+        hold: Duration,
+    ) -> Option<Position> {
+        let (ask, turn) = (TurnAsk { kind, reads: run.all_reads(), hold }, &mut self.turn);
+        let granted = self.waits.reply(self.waits.for_turn(), |desk, by| {
+            let (number, reply) = desk.ask_turn(ask, by);
             *turn = Some(number);
             reply
         });
-        match granted.await {
-            Some(last) => {
-                reached("turn-taken");
-                self.waits.try_applied(last, UNCOMMITTED_WAIT).await;
-            }
-            None => self.end_turn(),
+        let last = granted.await;
+        if last.is_none() {
+            self.end_turn();
         }
+        last
     }
 
     fn end_turn(&mut self) {
@@ -215,6 +285,7 @@ impl Attempts {
 
 impl Drop for Attempts {
     fn drop(&mut self) {
+        self.chaining.leave(&self.waits);
         self.end_turn();
     }
 }

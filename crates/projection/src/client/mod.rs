@@ -1,6 +1,8 @@
 //! The clients' side of a projection: reads at a position, and transactions.
 
 mod attempts;
+mod chaining;
+mod guessing;
 mod overlay;
 mod read;
 mod read_set;

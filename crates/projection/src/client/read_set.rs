@@ -101,6 +101,21 @@ impl ReadSet {
         reads
     }
 
+    /// How many keys and ranges were read.
+    pub fn count(&self) -> usize {
+        self.keys.len() + self.ranges.len() + self.spaces.len()
+    }
+
+    /// The keys whose values were read.
+    pub fn valued_keys(&self) -> impl Iterator<Item = &[u8]> {
+        let valued = (0..self.keys.len()).filter(|&index| self.keys[index].kind != ReadKind::Live);
+        valued.map(|index| self.key(index))
+    }
+
+    pub fn scanned(&self, key: &[u8]) -> bool {
+        self.all_ranges().any(|range| range.contains(key))
+    }
+
     /// Whether anything here has been changed after `after`.
     pub fn written_since(&self, view: &View, after: Position) -> Result<bool> {
         for index in 0..self.keys.len() {

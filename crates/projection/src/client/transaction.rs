@@ -6,21 +6,29 @@ use std::ops::Bound;
 use bytes::Bytes;
 use daybook_format::probe::planted;
 use daybook_format::{
-    Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Space, Step,
-    Write,
+    Body, Guess, KeyHash, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase,
+    Space, Step, Write,
 };
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version, View};
 use parking_lot::Mutex;
 
+use super::guessing::Guessing;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
+use crate::desk::{Baton, Loser, Proposed};
 use crate::{TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
 const WRITE_FRAME_BYTES: usize = 8;
+/// A transaction that reads or writes more would hold up a chain, and takes a turn of its own.
+const MAX_CHAINED_READS: usize = 128;
+const MAX_CHAINED_BYTES: usize = 256 << 10;
 
 /// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
 /// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
+///
+/// In a chain, a key's row may be a guess, at [`Position::GUESSED`]. Whoever needs more of such a
+/// row than its value must ask for its stamp, which fails.
 ///
 /// A write is not a read. Whoever calls `insert`, `update` or `delete` must have read something
 /// that proves the key absent or present: the key itself, or the row that an index key is for.
@@ -29,6 +37,7 @@ pub struct Transaction {
     snapshot: Snapshot,
     reads: Mutex<ReadSet>,
     writes: Writes,
+    guessing: Option<Box<Mutex<Guessing>>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,7 +60,7 @@ pub struct Savepoint(Writes);
 
 impl Transaction {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, reads: Mutex::default(), writes: Writes::default() }
+        Self { snapshot, reads: Mutex::default(), writes: Writes::default(), guessing: None }
     }
 
     /// Reads from this are not recorded. It is for the catalog, which every transaction
@@ -86,11 +95,23 @@ impl Transaction {
     }
 
     fn read_key(&self, key: &[u8], kind: ReadKind) -> Result<Option<Version>> {
-        let own = self.writes.by_key.get(key);
-        self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });
-        let Some(Pending { op, value, .. }) = own else { return self.snapshot.get(key) };
+        let (own, guess) = (self.writes.by_key.get(key), self.guess(key));
+        // A guess is never a peek, so nothing computed from one is rebased.
+        if guess.is_none() {
+            self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });
+        }
+        let Some(Pending { op, value, .. }) = own else { return self.or_stored(guess, key) };
         let position = Position::UNCOMMITTED;
         Ok((*op != Op::Delete).then(|| Version { position, op: *op, value: value.clone() }))
+    }
+
+    fn guess(&self, key: &[u8]) -> Option<Version> {
+        let value = self.guessing.as_ref()?.lock().take(key)?;
+        Some(Version { position: Position::GUESSED, op: Op::Update, value })
+    }
+
+    fn or_stored(&self, guess: Option<Version>, key: &[u8]) -> Result<Option<Version>> {
+        guess.map_or_else(|| self.snapshot.get(key), |guess| Ok(Some(guess)))
     }
 
     /// Writes a key that has no live row.
@@ -139,7 +160,9 @@ impl Transaction {
                 return Ok(());
             }
             // History must show the row that had committed, not one that never did.
-            Some(_) => self.snapshot.get(&key)?.map_or_else(|| old.into(), |row| row.value),
+            Some(_) => {
+                self.or_stored(self.guess(&key), &key)?.map_or_else(|| old.into(), |row| row.value)
+            }
             None => old.into(),
         };
         Ok(self.write(key, Pending { op: Op::Delete, value, rebase: None })?)
@@ -198,7 +221,7 @@ impl Transaction {
             sequence: 0,
             snapshot: self.position(),
             turn: None,
-            reads: self.reads.lock().for_leader(is_rebased),
+            reads: self.reads_for_leader(is_rebased),
             rebases: rebases.collect(),
             body: body.into(),
         })
@@ -210,23 +233,90 @@ impl Transaction {
 
     /// Every read, rebased ones too.
     pub(super) fn all_reads(&self) -> Reads {
-        self.reads.lock().for_leader(|_| false)
+        self.reads_for_leader(|_| false)
+    }
+
+    fn reads_for_leader(&self, is_rebased: impl Fn(&[u8]) -> bool) -> Reads {
+        Reads { guesses: self.guesses(), ..self.reads.lock().for_leader(is_rebased) }
+    }
+
+    pub(super) fn has_rebases(&self) -> bool {
+        self.writes.by_key.values().any(|own| own.rebase.is_some())
     }
 
     /// Whether the reads, known to be true at `since`, are still true at the view's tip.
     pub(super) fn holds_in(&self, view: &View, since: Position) -> Result<bool> {
         // Below the horizon, the evidence of a change may have been cleaned up.
-        if since < view.horizon() || since < view.schema_changed() {
+        if since < view.horizon() || since < view.schema_changed() || self.has_guessed() {
             return Ok(false);
         }
         Ok(since == view.tip().position || !self.reads.lock().written_since(view, since)?)
     }
 
     fn record(&self, range: &KeyRange) {
+        self.guessing.iter().for_each(|guessing| guessing.lock().note_scan(range));
         if !planted("index-keys-unchecked") {
             self.reads.lock().add_range(range);
         }
     }
+}
+
+/// Chains.
+impl Transaction {
+    pub(super) fn chained(Baton { snapshot, guesses }: Baton) -> Self {
+        Self { guessing: Some(Box::new(Mutex::new(Guessing::new(guesses)))), ..Self::new(snapshot) }
+    }
+
+    /// Whether it has read a row that has not committed. If so, all that it gave is true only if
+    /// it commits, and then of the position before its own.
+    pub fn has_guessed(&self) -> bool {
+        self.guessing.as_ref().is_some_and(|guessing| !guessing.lock().taken.is_empty())
+    }
+
+    fn guesses(&self) -> Vec<Guess> {
+        self.guessing.as_ref().map_or_else(Vec::new, |guessing| guessing.lock().taken.clone())
+    }
+
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.guessing.as_ref().is_some_and(|guessing| guessing.lock().is_spoilt)
+    }
+
+    /// Its writes, for the next in its chain. Only updates in `first` or a later space have images.
+    pub(super) fn hand_on(&self, first: Space) -> Proposed {
+        self.guessing.iter().for_each(|guessing| guessing.lock().close());
+        let image = |key, own: &Pending| is_guessable(key, own, first).then(|| own.value.clone());
+        self.writes.by_key.iter().map(|(key, own)| (key.clone(), image(key, own))).collect()
+    }
+
+    /// What it has lost on by the view's tip, unless it does not suit a chain.
+    pub(super) fn as_loser(&self, view: &View, first: Space) -> Result<Option<Loser>> {
+        let (since, all) = (self.position(), self.reads.lock().count());
+        let is_small = all <= MAX_CHAINED_READS && self.writes.bytes <= MAX_CHAINED_BYTES;
+        if !is_small
+            || self.writes_cluster_keys()
+            || !(view.horizon()..=view.tip().position).contains(&since)
+        {
+            return Ok(None);
+        }
+        let mut loser = Loser { reads: self.all_reads(), busy: Vec::new(), rows: Vec::new() };
+        let (guesses, reads) = (self.guesses(), self.reads.lock());
+        let mut written: Vec<_> = guesses.iter().map(|guess| (&guess.key[..], since)).collect();
+        for key in reads.valued_keys() {
+            written.extend(view.written_since(since, key)?.map(|position| (key, position)));
+        }
+        for (key, position) in written {
+            loser.busy.push(KeyHash::of(key));
+            let own = self.writes.by_key.get(key);
+            if own.is_some_and(|own| is_guessable(key, own, first)) && !reads.scanned(key) {
+                loser.rows.push((KeyHash::of(key), position));
+            }
+        }
+        Ok(Some(loser).filter(|loser| !loser.rows.is_empty()))
+    }
+}
+
+fn is_guessable(key: &[u8], write: &Pending, first: Space) -> bool {
+    write.op == Op::Update && Space::of(key) >= Some(first)
 }
 
 fn size(key: &[u8], write: &Pending) -> usize {
@@ -272,6 +362,9 @@ impl Reader for Transaction {
     }
 
     fn stamp(&self, position: Position) -> Result<Stamp> {
+        if let (Some(guessing), Position::GUESSED) = (&self.guessing, position) {
+            guessing.lock().is_spoilt = true;
+        }
         self.snapshot.stamp(position)
     }
 

@@ -45,9 +45,20 @@ impl Waits {
     ) -> Option<T> {
         let started = self.now();
         let deadline = started + longest.min(self.left);
-        let reply = self.leave(|desk| request(desk, deadline)).await.ok();
+        let reply = self.leave(|desk| request(desk, deadline));
+        self.wait(reply, started).await
+    }
+
+    /// Waits for the reply to a request that was made at `started`.
+    pub async fn wait<T>(&mut self, reply: Reply<T>, started: Time) -> Option<T> {
+        let reply = reply.await.ok();
         self.left = self.left.saturating_sub(self.now().since(started));
         reply
+    }
+
+    /// The longest to wait for a turn. Some of the limit is kept for the commit itself.
+    pub fn for_turn(&self) -> Duration {
+        self.left.mul_f64(0.9)
     }
 
     pub fn refusal(&self, awaited: Awaited) -> ReadError {

@@ -1,5 +1,6 @@
 //! The desk: the state that clients and the driver share, under one briefly held lock.
 
+mod chains;
 mod commit_points;
 mod link;
 mod roll_call;
@@ -10,14 +11,16 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
-use daybook_format::{Header, Kind, LogId, Position, Proposal, Reads, Time, Timestamp, Tip};
+use daybook_format::{Header, Kind, LogId, Position, Proposal, Time, Timestamp, Tip};
 use daybook_store::View;
 
 use crate::{Ack, Config, Effect, Failure, State};
+use chains::Chains;
+pub(crate) use chains::{Baton, Guesses, Loser, Proposed, Seat};
 pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
 use link::Link;
-pub(crate) use link::Verdict;
+pub(crate) use link::{TurnAsk, Verdict};
 use roll_call::RollCall;
 pub(crate) use waiter::{Reply, Waiter};
 
@@ -41,6 +44,7 @@ pub(crate) struct Desk {
     leadership: Leadership,
     commit_points: CommitPoints,
     link: Link,
+    chains: Chains,
     roll_call: RollCall,
     /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
     repairing: bool,
@@ -69,6 +73,7 @@ impl Desk {
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
             link: Link::new(config.process),
+            chains: Chains::default(),
             positions: BTreeMap::new(),
             queries: BTreeMap::new(),
             next_number: config.process >> 1,
@@ -148,8 +153,24 @@ impl Desk {
         self.link.propose(proposal, ack, deadline)
     }
 
-    pub fn ask_turn(&mut self, reads: Reads, hold: Duration, by: Time) -> (u64, Reply<Position>) {
-        self.link.ask_turn(reads, hold, by)
+    pub fn ask_turn(&mut self, ask: TurnAsk, by: Time) -> (u64, Reply<Position>) {
+        self.link.ask_turn(ask, by)
+    }
+
+    pub fn chains(&mut self) -> &mut Chains {
+        &mut self.chains
+    }
+
+    /// Queues a proposal in its chain's turn, and lets the next member run on its writes.
+    pub fn propose_chained(
+        &mut self,
+        (seat, writes, now): (Seat, Proposed, Time),
+        mut proposal: Proposal,
+        ack: Ack,
+        deadline: Time,
+    ) -> Reply<Verdict> {
+        proposal.turn = self.chains.pass_on(seat, writes, now);
+        self.link.propose(proposal, ack, deadline)
     }
 
     pub fn end_turn(&mut self, turn: u64) {
@@ -183,6 +204,7 @@ impl Desk {
         effects.append(&mut self.outbox);
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
+            self.chains.advance(now, &mut self.link, &self.view);
             self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
         }
         if let Some(ask) = self.commit_points.ask(now, self.view.tip().position) {
@@ -195,6 +217,7 @@ impl Desk {
     pub fn expire(&mut self, now: Time) {
         self.commit_points.expire(now);
         self.roll_call.expire(now);
+        self.chains.expire(now, &mut self.link);
         self.link.expire(now, self.commit_points.complete_at());
         self.positions.retain(|_, waiter| waiter.is_waiting(now));
         self.queries.retain(|_, waiter| waiter.is_waiting(now));
@@ -312,6 +335,7 @@ impl Desk {
         }
         let never = Time(u64::MAX);
         self.commit_points.expire(never);
+        self.chains = Chains::default();
         self.link.expire(never, None);
         self.positions.clear();
         self.queries.clear();

@@ -177,6 +177,12 @@ impl Decoder {
         env: &Env,
     ) -> Result<()> {
         let slots = scan.slots;
+        if version.position == Position::GUESSED
+            && (self.position || self.time || self.label || self.op)
+        {
+            // This fails, and tells the transaction that it must do without guesses.
+            env.reader.stamp(version.position)?;
+        }
         if self.position {
             set_position(&mut row[slots.position().0], Some(version.position));
         }

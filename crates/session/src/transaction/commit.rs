@@ -60,10 +60,11 @@ impl Work {
     }
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
-    async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
+    pub(super) async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
         self.choose_late_row();
         let ack = if self.steps.iter().any(has_more) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
+        self.attempts.set_chaining(self.chaining());
         let run = self.run.as_mut().expect("a run has begun");
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);
@@ -117,6 +118,9 @@ impl Work {
         }
         let position = loop {
             if let Some(position) = self.try_commit(&settings.reason).await? {
+                break position;
+            }
+            if let Some(position) = Box::pin(self.commit_in_chain(&settings.reason)).await? {
                 break position;
             }
             Box::pin(self.run_again()).await?;

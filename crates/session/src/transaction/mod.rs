@@ -7,6 +7,7 @@
 //! changes a result which has left ends the transaction with `40001`.
 
 mod budget;
+mod chain;
 mod commit;
 mod run;
 mod streaming;
@@ -57,6 +58,8 @@ pub struct Work {
     /// The step, not yet seen, at which the run stopped with an error.
     failure: Option<usize>,
     is_fresh: bool,
+    /// A statement has needed a thread of its own.
+    is_long: bool,
     /// The client's token: no run may be older.
     floor: Position,
     /// The position that the results seen so far are true at, or that the commit took.
@@ -90,6 +93,7 @@ impl Work {
             seen: 0,
             failure: None,
             is_fresh: false,
+            is_long: false,
             floor: Position::ORIGIN,
             position: None,
             own_catalog: None,
@@ -250,7 +254,7 @@ impl Work {
         for step in &self.steps[self.seen..] {
             let Ok(effect) = &step.result else { break };
             if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
-                step.order.job.witness_count(self.run.as_ref().map(Run::position));
+                step.order.job.witness_count(self.read_position());
             }
             released.extend(effect.streamed.is_none().then(|| effect.outcome.clone()));
             self.seen += 1;
@@ -328,6 +332,7 @@ impl Work {
 
     /// Long work is done on a fresh snapshot, so that it is seldom done twice.
     async fn perform_long(&mut self, order: &Order) -> Result<(Effect, Option<RowStream>)> {
+        self.is_long = true;
         self.confirm().await?;
         if order.job.call.is_write() || order.fingerprint.is_some() {
             return Ok((self.lend(order.clone(), perform_patiently).await?, None));

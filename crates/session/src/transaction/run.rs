@@ -51,8 +51,12 @@ impl Effect {
     pub fn rows_matched(&self) -> Option<u64> {
         let tag =
             self.outcome.tag.as_ref().filter(|t| matches!(&*t.command, "UPDATE" | "DELETE"))?;
+        tag.count.filter(|_| !self.shows_rows())
+    }
+
+    pub fn shows_rows(&self) -> bool {
         let columns = self.outcome.table.as_ref().map_or(0, |table| table.layout.columns.len());
-        tag.count.filter(|_| columns == self.stamps.len())
+        columns > self.stamps.len()
     }
 
     pub fn is_identical(&self, other: &Self) -> bool {

@@ -20,11 +20,11 @@ async fn start(options: Options) -> (Cluster, Session, Session) {
 }
 
 impl Cluster {
-    fn deliver(&self) {
+    pub fn deliver(&self) {
         self.engines.iter().for_each(|engine| drop(tokio::spawn(engine.clone().housekeep())));
     }
 
-    async fn flush(&self) {
+    pub async fn flush(&self) {
         for engine in &self.engines {
             engine.flush_read_log().await;
         }

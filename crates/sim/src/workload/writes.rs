@@ -1,6 +1,6 @@
 //! A client's transaction, run through a projection's production retry loop.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,11 +11,15 @@ use daybook_projection::{
 use daybook_store::{Reader, StoreError};
 use rand::Rng;
 
+use super::program::ROWS;
 use super::reads::all_rows;
 use super::{Outcome, Outputs, Pairs, Program, Receipt, Statement, Tables};
 use crate::check::{Checker, Row};
 use crate::profile::up_to;
 use crate::world::{Stopwatch, Surroundings, World};
+
+/// How long some clients stand still in a chain: enough to be passed over.
+const DAWDLING: Duration = Duration::from_millis(35);
 
 /// How a client behaves around its statements.
 #[derive(Clone, Copy, Default)]
@@ -55,7 +59,8 @@ impl World {
         let began = checker.borrow().commit();
         let number = checker.borrow_mut().transactions.begin(program.clone(), began);
         let wait_limit = self.profile.wait_limit;
-        let client = Client { number, program, manner, wait_limit, checker };
+        let client =
+            Client { number, program, manner, wait_limit, dawdled: Cell::default(), checker };
         let own = receipt.clone();
         self.spawn(index, |projection, around| client.run(projection, around, own));
         receipt
@@ -67,6 +72,7 @@ struct Client {
     program: Program,
     manner: Manner,
     wait_limit: Duration,
+    dawdled: Cell<Duration>,
     checker: Rc<RefCell<Checker>>,
 }
 
@@ -74,7 +80,7 @@ impl Client {
     async fn run(self, projection: Projection, around: Surroundings, receipt: Receipt) {
         let stopwatch = around.stopwatch();
         let result = self.commit(&projection, &around).await;
-        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking);
+        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking + self.dawdled.get());
         let outcome = self.check(&projection, result, &stopwatch);
         if let (Outcome::Acknowledged(position), [Statement::AdvanceHorizon(to)]) =
             (outcome, &self.program.0[..])
@@ -99,10 +105,17 @@ impl Client {
         let (early, late) = (Program(early.to_vec()), Program(late.to_vec()));
         let mut attempts = projection.attempts(self.wait_limit);
         attempts.set_ack(if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord });
+        attempts.set_chaining((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
         loop {
-            let mut run = match begins_fresh {
-                true => attempts.begin_fresh(token).await?,
-                false => attempts.begin(token).await?,
+            let mut run = match attempts.begin_chained() {
+                Some(run) => {
+                    if self.number % 16 == 2 && self.dawdled.replace(DAWDLING).is_zero() {
+                        around.pause(DAWDLING).await;
+                    }
+                    run
+                }
+                None if begins_fresh => attempts.begin_fresh(token).await?,
+                None => attempts.begin(token).await?,
             };
             assert!(run.position() >= token, "a transaction ran before its token, {token}");
             let mut outputs = early.run(&mut run).map_err(ReadError::from)?;

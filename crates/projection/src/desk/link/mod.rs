@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
-use daybook_format::{Header, Kind, LinkName, Position, Proposal, Reads, Refusal, Term, Time};
+use daybook_format::{
+    Header, Kind, LinkName, Position, Proposal, Reads, Refusal, Term, Time, TurnKind,
+};
 
 use super::waiter::{Reply, Waiter};
 use crate::Ack;
@@ -29,6 +31,14 @@ pub(crate) enum Verdict {
     Lost,
     /// It was sent, and the wait ended before its fate was known.
     Unknown,
+}
+
+#[derive(Clone)]
+pub(crate) struct TurnAsk {
+    pub kind: TurnKind,
+    pub reads: Reads,
+    /// The longest that the leader is to keep the turn.
+    pub hold: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -93,15 +103,25 @@ impl Link {
         reply
     }
 
+    pub fn is_open(&self) -> bool {
+        self.open().is_some()
+    }
+
     /// Asks for a turn. The reply is dropped unanswered if there is no link, or it ends.
-    pub fn ask_turn(&mut self, reads: Reads, hold: Duration, by: Time) -> (u64, Reply<Position>) {
+    pub fn ask_turn(&mut self, ask: TurnAsk, by: Time) -> (u64, Reply<Position>) {
         let (turn, (waiter, reply)) = (self.number(), Waiter::until(by));
-        if let Some(Opened { position: link, .. }) = self.open() {
-            let micros = u32::try_from(hold.as_micros()).unwrap_or(u32::MAX);
-            self.notes.push(ToLog::AskTurn { link, turn, reads, micros });
+        if self.is_open() {
+            self.send_ask(turn, ask);
             self.turns.insert(turn, waiter);
         }
         (turn, reply)
+    }
+
+    /// The leader takes a repeated ask for the same one.
+    pub fn send_ask(&mut self, turn: u64, TurnAsk { kind, reads, hold }: TurnAsk) {
+        let micros = u32::try_from(hold.as_micros()).unwrap_or(u32::MAX);
+        let link = self.open().map(|open| open.position);
+        self.notes.extend(link.map(|link| ToLog::AskTurn { link, turn, kind, reads, micros }));
     }
 
     pub fn turn_granted(&mut self, turn: u64, last: Position) {
@@ -111,6 +131,7 @@ impl Link {
     }
 
     pub fn end_turn(&mut self, turn: u64) {
+        self.turns.remove(&turn);
         self.notes.extend(self.open().map(|open| ToLog::EndTurn { link: open.position, turn }));
     }
 
@@ -127,7 +148,7 @@ impl Link {
             let (mut proposals, mut bytes) = (Vec::with_capacity(self.queued.len()), 0);
             while let Some((proposal, waiter)) = self.queued.pop_front_if(|_| bytes < MESSAGE_BYTES)
             {
-                bytes += proposal.body.len();
+                bytes += proposal.payload_bytes();
                 self.sent.insert(proposal.sequence, (now, waiter));
                 proposals.push(proposal);
             }
