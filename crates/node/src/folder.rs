@@ -46,3 +46,19 @@ fn step_aside(wait: &mut dyn FnMut()) {
         _ => wait(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    #[test]
+    fn a_thread_s_other_tasks_go_on_while_one_waits_for_the_disk() {
+        let runtime = crate::client_threads::runtime().unwrap();
+        let reading = runtime.spawn(async {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            tokio::spawn(async move { sender.send(()) });
+            super::step_aside(&mut || receiver.recv_timeout(Duration::from_secs(60)).unwrap());
+        });
+        runtime.block_on(reading).unwrap();
+    }
+}

@@ -1,19 +1,25 @@
 //! Turns the tail into a run, and the run into a manifest.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use daybook_format::{KeyHash, Op, Position, Time};
 
+use crate::keys::SortItem;
 use crate::run::{Run, RunMeta, Span};
 use crate::store::Shared;
-use crate::table::{Encoder, FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trained, Trainer};
+use crate::table::{
+    DictionaryFile, Encoder, FULL_SAMPLE_ROWS, Lexicon, RunWriter, Trained, Trainer,
+};
 use crate::tail::{Sealed, Segment};
 use crate::tally::Tally;
-use crate::{FileId, Progress, Result, VersionRef, keys, stamps};
+use crate::{Progress, Result, VersionRef, keys, stamps};
 
 /// A dictionary is questioned once this many times the rows that last tested it have been flushed.
 const DICTIONARY_LIFE: u64 = 64;
+
+/// A new dictionary must shrink values to this share, since the next merge has to code some again.
+const WORTHWHILE_PERCENT: usize = 96;
 
 #[derive(Default)]
 pub struct Flusher {
@@ -24,10 +30,12 @@ pub struct Flusher {
     due: Time,
     /// Whether the last attempt failed, so that even a full tail waits until `due`.
     failed: bool,
-    /// That of the last flush's dictionary, whose file it does not keep.
-    lexicon: Option<(Option<FileId>, Arc<Lexicon>)>,
+    /// The last flush's dictionary, for as long as some run keeps its file.
+    dictionary: Option<(Arc<Lexicon>, Weak<DictionaryFile>)>,
     /// Versions to flush before trying a new one.
     dictionary_life: u64,
+    /// Kept, so that the system need not clear new memory for each sorting.
+    heads: Vec<SortItem>,
 }
 
 impl Flusher {
@@ -72,7 +80,7 @@ impl Flusher {
         let Some(mut job) = self.job.take() else {
             let versions = Versions::new(sealed.segments);
             let dictionary = self.dictionary(store, &versions)?;
-            self.job = Some(Job::new(store, versions, dictionary));
+            self.job = Some(Job::new(store, versions, dictionary, &mut self.heads));
             return Ok(());
         };
         if job.write_some(store.options.step_versions)? {
@@ -92,26 +100,29 @@ impl Flusher {
         Ok(())
     }
 
-    /// Flushes go on with the newest run's dictionary, so that merges can copy their values.
+    /// Flushes keep to one dictionary, so that merges can copy their values.
     fn dictionary(&mut self, store: &Shared, versions: &Versions) -> Result<Trained> {
-        let layout = store.layout();
-        let newest = layout.runs.iter().rev().find_map(|run| run.tables.last());
-        let file = newest.and_then(|table| table.dictionary.clone());
-        let mut dictionary = match self.lexicon.take() {
-            Some((id, lexicon)) if id == file.as_ref().map(|file| file.stored.file.id) => {
-                Trained { lexicon, file }
-            }
+        let mut dictionary = if let Some((lexicon, file)) = self.dictionary.take()
+            && let Some(file) = file.upgrade()
+        {
+            Trained { lexicon, file: Some(file) }
+        } else {
+            self.dictionary_life = 0;
+            let layout = store.layout();
+            let newest = layout.runs.iter().rev().find_map(|run| run.tables.last());
             // A damaged dictionary has been reported, and need not stop the flushes too.
-            _ => Trained::load(file).or_else(|_| Trained::load(None))?,
+            Trained::load(newest.and_then(|table| table.dictionary.clone()))
+                .or_else(|_| Trained::load(None))?
         };
         let count = u64::from(versions.count);
         if let Some(left) = self.dictionary_life.checked_sub(count) {
             self.dictionary_life = left;
         } else {
-            dictionary = versions.sample().finish(dictionary, &store.folder)?;
+            dictionary = versions.sample().finish(dictionary, WORTHWHILE_PERCENT, &store.folder)?;
             self.dictionary_life = DICTIONARY_LIFE * count.min(FULL_SAMPLE_ROWS);
         }
-        self.lexicon = Some((dictionary.id(), dictionary.lexicon.clone()));
+        self.dictionary =
+            dictionary.file.as_ref().map(|file| (dictionary.lexicon.clone(), Arc::downgrade(file)));
         Ok(dictionary)
     }
 }
@@ -189,10 +200,15 @@ impl Output {
 }
 
 impl Job {
-    fn new(store: &Shared, versions: Versions, dictionary: Trained) -> Self {
+    fn new(
+        store: &Shared,
+        versions: Versions,
+        dictionary: Trained,
+        heads: &mut Vec<SortItem>,
+    ) -> Self {
         let first = versions.segments[0].1.first;
         let span = Span { first, last: versions.segment_at(Position::UNCOMMITTED).last() };
-        let mut heads = Vec::with_capacity(versions.count as usize);
+        heads.clear();
         for (first, segment) in &versions.segments {
             heads.extend(segment.heads().iter().map(|head| head.renumbered(*first)));
         }

@@ -98,7 +98,7 @@ impl SortItem {
 }
 
 /// Sorts ids by their keys, and then by themselves. Each item is of its id's whole key.
-pub fn sort_ids<'k>(mut items: Vec<SortItem>, key: impl Fn(u32) -> &'k [u8]) -> Vec<u32> {
+pub fn sort_ids<'k>(items: &mut [SortItem], key: impl Fn(u32) -> &'k [u8]) -> Vec<u32> {
     let mut unsorted = vec![(0..items.len(), 0)];
     while let Some((range, depth)) = unsorted.pop() {
         let mut start = range.start;
@@ -141,7 +141,8 @@ mod tests {
         let keys: Vec<_> = (0..5000).map(|_| key()).collect();
         let mut expected: Vec<u32> = (0..5000).collect();
         expected.sort_by_key(|&id| &keys[id as usize]);
-        let items = keys.iter().zip(0..).map(|(key, id)| SortItem::new(key, id)).collect();
-        assert_eq!(sort_ids(items, |id| &keys[id as usize]), expected);
+        let mut items: Vec<_> =
+            keys.iter().zip(0..).map(|(key, id)| SortItem::new(key, id)).collect();
+        assert_eq!(sort_ids(&mut items, |id| &keys[id as usize]), expected);
     }
 }

@@ -24,6 +24,10 @@ use crate::table::{
 use crate::tally::Tally;
 use crate::{FileId, Progress, Result, VersionRef, policy, stamps};
 
+/// A new dictionary means coding every value again, which doubles the cost of a merge. So it must
+/// shrink them to this share.
+const WORTHWHILE_PERCENT: usize = 90;
+
 #[derive(Default)]
 pub struct Merger {
     jobs: Vec<Job>,
@@ -157,7 +161,8 @@ impl Job {
                     self.plan.inputs(&layout).flat_map(|run| &run.tables).collect();
                 if !sampler.step(&tables, store.options.step_versions)? {
                     let usual = Trained::load(usual_dictionary(&tables))?;
-                    let dictionary = sampler.trainer.finish(usual, &store.folder)?;
+                    let dictionary =
+                        sampler.trainer.finish(usual, WORTHWHILE_PERCENT, &store.folder)?;
                     let writing = Writing::new(store, &self.plan, dictionary)?;
                     self.phase = Phase::Writing(Box::new(writing));
                 }

@@ -1,6 +1,6 @@
 //! Runs: all stored versions of a range of positions, as tables in key order.
 
-use daybook_format::{KeyRange, Position};
+use daybook_format::{KeyHash, KeyRange, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::table::Table;
@@ -82,6 +82,13 @@ impl Run {
             return None;
         }
         self.find_table(key, lead, at).map(|index| &self.tables[index])
+    }
+
+    /// False only if it has no key in `range`, whose keys all have the stem with this hash.
+    pub fn may_have_stem(&self, range: &KeyRange, hash: KeyHash) -> Result<bool> {
+        let first = self.tables.partition_point(|table| table.meta.last_key < range.start);
+        let mut tables = self.tables[first..].iter().take_while(|it| it.meta.first_key < range.end);
+        tables.try_fold(false, |found, table| Ok(found || table.may_have_stem(hash)?))
     }
 
     /// The tables that meet `range`, each with the numbers of the blocks that do.

@@ -12,7 +12,7 @@ use crate::run::Run;
 use crate::run_cursor::RunCursor;
 use crate::source::{Keyed, Source, Window};
 use crate::stamps::{self, StampRef};
-use crate::table::Trail;
+use crate::table::{STEM_BYTES, Trail};
 use crate::tail::Segment;
 use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
@@ -239,12 +239,16 @@ impl View {
 
     fn run_sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
         let mut sources: Vec<Box<dyn Source>> = Vec::new();
+        let stem = range.start.get(..STEM_BYTES);
+        let stem = stem.filter(|stem| range.end <= KeyRange::prefixed(stem).end).map(KeyHash::of);
         for run in self.runs(window) {
             if let Some(key) = range.as_single() {
                 let table = run.table_for(key, keys::lead(key), window.through);
                 if !table.map_or(Ok(false), |table| table.may_have(key, KeyHash::of(key)))? {
                     continue;
                 }
+            } else if !stem.map_or(Ok(true), |stem| run.may_have_stem(range, stem))? {
+                continue;
             }
             let start = range.start.as_slice().max(&run.meta.from);
             if start < end_of(range)

@@ -58,8 +58,8 @@ const CHORES: [Chore; 3] = [
 /// A merge is many seconds' work, which every projection meets at about the same time. While
 /// clients crowd in, it takes only the share of a core that the pile of runs calls for.
 fn rest_after_merging(store: &Store, worked: Duration) -> Duration {
-    const LEAST_SHARE: f64 = 0.2;
-    const PILE_FROM: f64 = 48.0;
+    const LEAST_SHARE: f64 = 0.125;
+    const PILE_FROM: f64 = 36.0;
     const PILE_FULL: f64 = 144.0;
     if !naps::is_crowded() {
         return Duration::ZERO;

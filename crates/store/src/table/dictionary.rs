@@ -75,6 +75,10 @@ impl Lexicon {
         Arc::new(Self { words, buckets: buckets.into() })
     }
 
+    pub fn len(&self) -> usize {
+        self.words.len()
+    }
+
     #[inline(always)]
     fn bucket(&self, hash: u32) -> &[u32; 2] {
         &self.buckets[hash as usize & (self.buckets.len() - 1)]

@@ -8,6 +8,10 @@ use daybook_format::KeyHash;
 
 use crate::memory::prefetch;
 
+/// A filter also has each key's **stem**: this many of its first bytes. So a scan of the keys that
+/// share a stem, such as one value's entries in an index, can pass most runs by.
+pub const STEM_BYTES: usize = 8;
+
 pub const LINE_BYTES: usize = 64;
 pub const LINES_PER_PAGE: usize = 64;
 

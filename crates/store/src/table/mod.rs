@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use block::BlockReader;
 pub use dictionary::{DictionaryFile, Lexicon, Trained};
-pub use filter::{Filter, Line, Probe};
+pub use filter::{Filter, Line, Probe, STEM_BYTES};
 pub use index::Index;
 pub use trail::Trail;
 pub use trainer::{FULL_SAMPLE_ROWS, Trainer};
@@ -62,6 +62,8 @@ pub struct Root {
     /// Lists the index pages. The filter starts where they end.
     pages: Index,
     filter_checksums: Vec<u64>,
+    /// Whether the filter has them. A root of format 1 ends before this.
+    has_stems: bool,
 }
 
 /// A checked part of a table, in the cache.
@@ -135,7 +137,8 @@ impl Table {
     }
 
     fn read_root(&self) -> Result<Arc<Root>> {
-        let bytes = self.stored.read(self.meta.root)?;
+        let mut bytes = self.stored.read(self.meta.root)?;
+        bytes.push(false.into());
         postcard::from_bytes(&bytes).map_err(|cause| self.stored.damaged(cause))
     }
 
@@ -198,6 +201,14 @@ impl Table {
             Some(filter) => Ok(filter.line(hash).may_have(&probe)),
             None => Ok(*key <= *self.meta.last_key && self.read_line(hash)?.may_have(&probe)),
         }
+    }
+
+    /// False only if no key in the table starts with the stem that has this hash.
+    pub fn may_have_stem(&self, hash: KeyHash) -> Result<bool> {
+        // A page of the filter would cost as much to read as the block that it might save.
+        let Some(whole) = &self.filter else { return Ok(true) };
+        let line = get_or_read(whole, || self.read_filter())?.line(hash);
+        Ok(line.may_have(&Probe::new(hash)) || !self.root()?.has_stems)
     }
 
     fn read_line(&self, hash: KeyHash) -> Result<Line> {

@@ -21,10 +21,6 @@ const MAX_COUNTED_WORDS: usize = 12 * MAX_WORDS;
 /// One row in this many is not counted, and tests the result instead.
 const TEST_EVERY: u64 = 31;
 
-/// A new dictionary must shrink the test rows to this share of what the one in use does, because
-/// merges then have to code values again.
-const WORTHWHILE_PERCENT: usize = 96;
-
 /// Counts the words in a sample of rows.
 #[derive(Default)]
 pub struct Trainer {
@@ -45,8 +41,18 @@ impl Trainer {
         self.rows += 1;
     }
 
-    /// Keeps `current`, unless the most common words do clearly better. Then it writes their file.
-    pub fn finish(&self, current: Trained, folder: &Arc<Folder>) -> Result<Trained> {
+    /// Keeps `current`, unless the most common words shrink its result to under `percent`.
+    /// Then it writes their file.
+    pub fn finish(
+        &self,
+        current: Trained,
+        percent: usize,
+        folder: &Arc<Folder>,
+    ) -> Result<Trained> {
+        // A few rows say little about a dictionary that many more have shaped.
+        if self.rows < current.lexicon.len() as u64 {
+            return Ok(current);
+        }
         let common = self.sightings.iter().filter(|(_, sightings)| **sightings >= MIN_SIGHTINGS);
         let mut common: Vec<_> = common.map(|(&word, &sightings)| (sightings, word)).collect();
         common.sort_unstable();
@@ -54,7 +60,7 @@ impl Trainer {
             common.iter().rev().take(MAX_WORDS).map(|&(_, word)| word).collect();
         let lexicon = Lexicon::new(words.clone());
         let (new, old) = (self.test(&lexicon), self.test(&current.lexicon));
-        if words.is_empty() || new * 100 >= old * WORTHWHILE_PERCENT {
+        if words.is_empty() || new * 100 >= old * percent {
             return Ok(current);
         }
         Ok(Trained { lexicon, file: Some(DictionaryFile::write(words, folder)?) })

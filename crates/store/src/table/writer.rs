@@ -6,7 +6,7 @@ use daybook_format::{KeyHash, Op, Position};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::block::{BlockWriter, Packer};
-use super::filter::{self, Filter, LINES_PER_PAGE};
+use super::filter::{self, Filter, LINES_PER_PAGE, STEM_BYTES};
 use super::index::{DeadFrom, Fence, Index, Listed};
 use super::{DictionaryFile, Root, Table, TableMeta};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
@@ -154,6 +154,9 @@ impl RunWriter {
         }
         let table = self.table.as_mut().expect("a block was started");
         if !same_key || table.hashes.is_empty() {
+            if version.key.len() > STEM_BYTES && (shared < STEM_BYTES || table.hashes.is_empty()) {
+                table.hashes.push(KeyHash::of(&version.key[..STEM_BYTES]));
+            }
             table.hashes.push(hash);
             table.dead_from = table.dead_from.max(table.key_dead_from);
         }
@@ -222,7 +225,7 @@ impl RunWriter {
             .chunks(LINES_PER_PAGE)
             .map(|page| Ok(output.append(|out| filter::encode(page, out))?.checksum))
             .collect::<Result<_>>()?;
-        let root = Root { pages: Index::new(&pages), filter_checksums };
+        let root = Root { pages: Index::new(&pages), filter_checksums, has_stems: true };
         let root = postcard::to_stdvec(&root).expect("a root can be encoded");
         let root = output.append(|out| out.extend_from_slice(&root))?;
         output.write()?;

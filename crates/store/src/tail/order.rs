@@ -61,9 +61,10 @@ impl Order {
         }
         self.passed += unsorted.len();
         if self.passed < SORTING_COST * unsorted.len()
-            && let Some(few) = pick(segment, unsorted.clone(), range, unsorted.len() / SORTING_COST)
+            && let Some(mut few) =
+                pick(segment, unsorted.clone(), range, unsorted.len() / SORTING_COST)
         {
-            let few = keys::sort_ids(few, |id| segment.key(id));
+            let few = keys::sort_ids(&mut few, |id| segment.key(id));
             return self.pieces.iter().cloned().chain([few.into()]).collect();
         }
         self.catch_up(segment, only_space(range));
@@ -74,8 +75,8 @@ impl Order {
         let new = std::mem::replace(&mut self.covered, segment.versions())..self.covered;
         self.passed = 0;
         let range = space.map_or_else(KeyRange::all, Space::range);
-        let wanted = pick(segment, new, &range, usize::MAX).unwrap_or_default();
-        let mut piece = keys::sort_ids(wanted, |id| segment.key(id));
+        let mut wanted = pick(segment, new, &range, usize::MAX).unwrap_or_default();
+        let mut piece = keys::sort_ids(&mut wanted, |id| segment.key(id));
         if piece.is_empty() {
             return;
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use daybook_disk::Disk;
 use daybook_format::{Batch, KeyRange, Op, Position, Space, Time, Tip, key, probe, row};
 use daybook_store::{Options, Reader, Store, StoreError};
 use rand::Rng;
@@ -241,4 +242,65 @@ fn a_bad_batch_changes_nothing() {
     node.apply(&model, 10);
     assert_eq!(node.store.view().schema_changed(), Position::new(1));
     check_all(&node.store.view(), &model).unwrap();
+}
+
+#[test]
+fn a_narrow_scan_is_right_in_a_growing_tail_and_reads_only_the_runs_that_have_its_stem() {
+    let options = Options { small_run_versions: 1, ..Options::default() };
+    let (mut node, mut model) = (Node::with(1, options), Model::new(1));
+    let patient = |number: u32| [Space(1).prefix(), number.reverse_bits().to_be_bytes()].concat();
+    let check = |node: &Node, model: &mut Model, number| {
+        let (view, range) = (node.store.view(), KeyRange::prefixed(&patient(number)));
+        let at = model.any_position(Position::ORIGIN, view.tip().position);
+        for at in [at, view.tip().position] {
+            assert_eq!(drain(view.at(at).unwrap().scan(&range)).unwrap(), model.scan(&range, at));
+        }
+    };
+    for round in 0..8 {
+        for number in 200 * round..200 * (round + 1) {
+            let entry =
+                |rx: u8| ([patient(number), vec![rx; rx.into()]].concat(), (Op::Insert, vec![]));
+            model.append((0..3).map(entry).collect());
+            node.apply(&model, 1);
+            // Some rounds scan often enough to have the tail sorted.
+            if number % (1 + round * round) == 0 {
+                check(&node, &mut model, number.saturating_sub(7));
+            }
+        }
+        node.store.flush().unwrap();
+    }
+    node.reopen();
+    (0..1600).for_each(|number| check(&node, &mut model, number));
+    let reads = node.disk.reads();
+    (0..1600).for_each(|number| check(&node, &mut model, number));
+    assert_eq!(node.store.runs(), 8);
+    assert!(node.disk.reads() - reads < 2 * 1600, "{} reads", node.disk.reads() - reads);
+}
+
+#[test]
+fn runs_share_a_dictionary_until_the_vocabulary_changes() {
+    let options = Options { fan_in: 3, small_run_versions: 1, ..Options::default() };
+    let (mut node, mut model) = (Node::with(1, options), Model::new(1));
+    let mut dictionaries_after = |language: &str| {
+        for _ in 0..9 {
+            for _ in 0..1000 {
+                let word = |_| format!("{language}{} ", model.random.random_range(0..20));
+                let (text, mut value): (String, _) = ((0..8).map(word).collect(), Vec::new());
+                row::put_cell(&mut value, Some(text.as_bytes()));
+                model.append([(key_of(1, model.entries.len() as u32), (Op::Insert, value))].into());
+            }
+            node.apply(&model, usize::MAX);
+            node.store.flush().unwrap();
+        }
+        node.settle(&mut model);
+        node.reopen();
+        check_all(&node.store.view(), &model).unwrap();
+        let is_dictionary =
+            |name: &String| node.disk.read(name).unwrap().unwrap().starts_with(b"daydict");
+        node.run_files().into_iter().filter(is_dictionary).collect::<Vec<_>>()
+    };
+    let first = dictionaries_after("english");
+    assert_eq!(first.len(), 1);
+    assert_eq!(dictionaries_after("english"), first);
+    assert!(dictionaries_after("welsh").iter().any(|name| *name != first[0]));
 }

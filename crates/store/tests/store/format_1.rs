@@ -33,6 +33,8 @@ fn check(node: &Node, model: &Model) {
     for at in (horizon.get()..=tip.get()).step_by(23).map(Position::new) {
         let snapshot = view.at(at).unwrap();
         snapshot.stamp(at).unwrap();
+        let stem = KeyRange::prefixed(&key_of(1, 2)[..8]);
+        assert_eq!(drain(snapshot.scan(&stem)).unwrap(), model.scan(&stem, at));
         for (key, _, _, value) in model.scan(&all, at) {
             assert_eq!(snapshot.get(&key).unwrap().unwrap().value, value);
         }

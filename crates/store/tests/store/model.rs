@@ -72,11 +72,12 @@ impl Model {
 
     pub fn any_range(&mut self) -> KeyRange {
         let (a, b) = (self.any_key(), self.any_key());
-        match self.random.random_range(0..6) {
+        match self.random.random_range(0..7) {
             0 => KeyRange { start: Vec::new(), end: vec![u8::MAX; 20] },
             1 => Space(1).range(),
             2 => KeyRange::single(&a),
             3 => KeyRange::prefixed(&a[..5]),
+            4 => KeyRange::prefixed(&a[..self.random.random_range(5..=a.len())]),
             _ => KeyRange { start: a, end: b },
         }
     }
