@@ -1,8 +1,7 @@
 //! Drives a log replica.
 //!
 //! The core runs on the thread that reads and writes the sockets. Each of its disk lanes has
-//! threads of its own, so a sync runs beside the sends and never behind a read. A large batch of
-//! proposals is certified on another thread, so that the sockets are served meanwhile.
+//! threads of its own, so a sync runs beside the sends and never behind a read.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -14,13 +13,11 @@ use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{LogId, ProjectionId};
 use daybook_log::{
-    ClientId, Config, Effect, Input, Job, Lane as DiskLane, LogError, Replica, Role, Status, TICK,
-    Trouble,
+    ClientId, Config, Effect, Input, Job, Lane as DiskLane, Replica, Role, Status, TICK, Trouble,
 };
 use daybook_proof::{Name, NoteKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::marker::MarkerPlace;
@@ -36,8 +33,6 @@ use crate::{NodeError, clock};
 const OPERATOR: ClientId = ClientId(1 << 32);
 const EVENTS_PER_STEP: usize = 256;
 const READ_THREADS: usize = 4;
-/// Certifying this many proposals takes several times as long as waking another thread.
-const HEAVY_PROPOSALS: usize = 256;
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
 
@@ -56,6 +51,7 @@ async fn ask(local: mpsc::UnboundedSender<Local>, query: Query) -> Option<Answer
 }
 
 pub(crate) struct LogHandle {
+    /// Locked by the driver's own thread only, so never contended.
     replica: Arc<Mutex<Replica>>,
     local: mpsc::UnboundedSender<Local>,
     keeps_marker: bool,
@@ -231,11 +227,7 @@ impl LogDriver {
         let largest = inputs.iter().map(Input::work_bytes).max().unwrap_or(0);
         let mut was_busy = self.announce_work(largest).await;
         inputs.extend(was_busy.then_some(Input::WasBusy));
-        let stepped = if inputs.iter().filter_map(proposals).sum::<usize>() < HEAVY_PROPOSALS {
-            self.replica.lock().step(clock::now(), inputs.drain(..), effects)
-        } else {
-            self.step_aside(std::mem::take(inputs)).await.map(|made| *effects = made)
-        };
+        let stepped = self.replica.lock().step(clock::now(), inputs.drain(..), effects);
         stepped.map_err(NodeError::Log)?;
         for effect in effects.drain(..) {
             was_busy |= self.announce_work(effect.work_bytes()).await;
@@ -248,13 +240,6 @@ impl LogDriver {
             self.network.announce_silence(left);
         }
         Ok(())
-    }
-
-    async fn step_aside(&self, inputs: Vec<Input>) -> Result<Vec<Effect>, LogError> {
-        let (replica, mut effects) = (self.replica.clone(), Vec::new());
-        let step =
-            move || replica.lock().step(clock::now(), inputs, &mut effects).map(|()| effects);
-        spawn_blocking(step).await.expect("a panic in the core stops the process")
     }
 
     async fn announce_work(&mut self, bytes: usize) -> bool {
