@@ -94,14 +94,20 @@ fn change(system: &System<'_>, entry: &Entry<'_>, write: Write<'_>) -> Result<Op
     let table_in = |catalog: &Catalog| catalog.table_by_id(Space::of(write.key)?).cloned();
     let (old_table, new_table) = (table_in(&old_catalog), table_in(&new_catalog));
     let Some(table) = new_table.as_ref().or(old_table.as_ref()) else { return Ok(None) };
-    let document = |table: &Table, value: &[u8]| row_document(system, table, write.key, value);
-    let old_table = old_table.as_ref().unwrap_or(table);
-    let (op, old, new) = match write.op {
-        Op::Insert => ("insert", None, Some(document(table, write.value)?)),
-        Op::Delete => ("delete", Some(document(old_table, write.value)?), None),
-        Op::Update => {
-            let old = before.get(write.key)?.map(|old| document(old_table, &old.value));
-            ("update", old.transpose()?, Some(document(table, write.value)?))
+    // The entry's own copy of a deleted row is in the schema that its transaction had by then.
+    let old = match old_table.as_ref().filter(|_| write.op != Op::Insert) {
+        Some(table) => before.get(write.key)?.map(|old| (table, old.value)),
+        None => None,
+    };
+    let old =
+        old.map(|(table, value)| row_document(system, table, write.key, &value)).transpose()?;
+    let (op, new) = match (write.op, &new_table) {
+        (Op::Delete, _) => ("delete", None),
+        // The same entry dropped the table, so no position has this row.
+        (_, None) => return Ok(None),
+        (op, Some(table)) => {
+            let new = row_document(system, table, write.key, write.value)?;
+            (if op == Op::Insert { "insert" } else { "update" }, Some(new))
         }
     };
     Ok(Some([
