@@ -11,6 +11,7 @@ mod input;
 mod login;
 mod scram;
 mod server;
+mod socket;
 mod tls;
 
 use daybook_value::SqlError;

@@ -14,6 +14,7 @@ use crate::backend::{Authentication, Messages, Severity};
 use crate::frontend::{Fields, Opening, Startup, violation};
 use crate::input::Input;
 use crate::scram::{self, Exchange};
+use crate::socket::Socket;
 use crate::tls::ALPN;
 use crate::{Fault, Tls};
 
@@ -25,7 +26,7 @@ const MAX_WAITING: usize = 4096;
 /// The first byte of a TLS handshake. No startup message is long enough to begin with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-pub type Stream = TlsStream<TcpStream>;
+pub type Stream = TlsStream<Socket>;
 
 pub struct Door {
     tls: parking_lot::RwLock<Tls>,
@@ -86,7 +87,7 @@ impl Door {
         let mut first = [0];
         socket.peek(&mut first).await?;
         if first == [TLS_HANDSHAKE] {
-            let stream = tls.acceptor.accept(socket).await?;
+            let stream = tls.acceptor.accept(Socket(socket)).await?;
             return Ok((stream.get_ref().1.alpn_protocol() == Some(ALPN)).then_some(stream));
         }
         loop {
@@ -94,7 +95,7 @@ impl Door {
                 Opening::AskGss => socket.write_all(b"N").await?,
                 Opening::AskTls => {
                     socket.write_all(b"S").await?;
-                    return Ok(Some(tls.acceptor.accept(socket).await?));
+                    return Ok(Some(tls.acceptor.accept(Socket(socket)).await?));
                 }
                 // Before version 17, libpq cancels without TLS.
                 Opening::Cancel(key) => return Ok(self.cancel(key)),

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use daybook_format::Position;
 use daybook_query::ReadPoint;
-use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
+use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
@@ -70,7 +70,7 @@ pub struct Session {
     reported: Option<Arc<Settings>>,
     position: Option<Position>,
     is_position_reported: bool,
-    statements: HashMap<Box<str>, Statement>,
+    statements: HashMap<Text, Statement>,
     /// Invariant: the sum of the memory of `statements`.
     statement_bytes: usize,
     cursors: HashMap<String, RowStream>,

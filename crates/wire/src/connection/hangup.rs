@@ -24,7 +24,7 @@ pub fn watch<T>(
     poll_fn(move |task| {
         let polled = work.as_mut().poll(task);
         if polled.is_pending() && session.has_long_work() {
-            let hangup = watcher.get_or_insert_with(|| Box::pin(hangup(stream.get_ref().0)));
+            let hangup = watcher.get_or_insert_with(|| Box::pin(hangup(&stream.get_ref().0.0)));
             if let Poll::Ready(()) = hangup.as_mut().poll(task) {
                 watcher = None;
                 session.cancel();
