@@ -19,6 +19,9 @@ const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// time that the preferred one has to be left again, since the link to it may be too slow.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
+/// After a change of leader, the comparison waits for a commit point of the new one's. A deposed
+/// leader that is cut off holds every earlier one.
+const SETTLE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Source {
     logs: u8,
@@ -36,6 +39,7 @@ pub(crate) struct Source {
     is_doubted: bool,
     patience: Duration,
     return_every: Duration,
+    return_due: Time,
     /// When it last went back to the preferred source.
     returned_at: Option<Time>,
     probed_at: Time,
@@ -56,6 +60,7 @@ impl Source {
             is_doubted: false,
             patience: PATIENCE,
             return_every: RETURN_EVERY,
+            return_due: now + RETURN_EVERY,
             returned_at: None,
             probed_at: now,
             probe: None,
@@ -117,18 +122,22 @@ impl Source {
         ask: u64,
     ) -> Vec<LogId> {
         let old_leader = std::mem::replace(&mut self.leader, leader);
-        let leader_moved = old_leader != leader;
-        self.is_doubted |= leader_moved && old_leader.is_some();
+        if old_leader != leader {
+            self.is_doubted |= old_leader.is_some();
+            (self.return_due, self.probe) = (now + SETTLE, None);
+        }
         // It has probably been left behind with the old leader, so patience would be wasted.
         if self.is_doubted && known > self.commit {
             (self.healthy_at, self.owed, self.is_doubted) = (None, known, false);
         }
-        let idle = now.since(self.probed_at);
         let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
         let targets: Vec<LogId> = if !self.is_troubled(now) {
-            let due = leader_moved || idle >= self.return_every;
+            let due = now >= self.return_due;
+            if due {
+                self.return_due = now + self.return_every;
+            }
             others.filter(|&log| due && log == self.preferred()).collect()
-        } else if idle < PROBE_EVERY {
+        } else if now.since(self.probed_at) < PROBE_EVERY {
             Vec::new()
         } else if self.logs == 1 {
             vec![self.current]
@@ -160,6 +169,7 @@ impl Source {
                     MAX_RETURN_EVERY.min(self.return_every * 4)
                 };
             }
+            self.return_due = now + self.return_every;
         } else if log != self.preferred() || log == self.current {
             return false;
         } else {
@@ -175,6 +185,18 @@ mod tests {
     use daybook_format::ProjectionId;
 
     use super::*;
+
+    #[test]
+    fn it_does_not_go_to_a_deposed_leader_on_the_strength_of_an_old_commit_point() {
+        let config = Config::new(ProjectionId(0), 3, Vec::new(), 1);
+        let (mut source, known) = (Source::new(&config, Time(0)), Position::new(5));
+        assert_eq!(source.probe(Time(0), Some(LogId(0)), known, 1), []);
+        assert!(source.offered(Time(0), LogId(1)));
+        source.heard(Time(0), known, known);
+        assert_eq!(source.probe(Time(0), Some(LogId(2)), known, 2), []);
+        source.heard(Time(0) + SETTLE, known.next(), known.next());
+        assert_eq!(source.probe(Time(0) + SETTLE, Some(LogId(2)), known.next(), 3), [LogId(0)]);
+    }
 
     #[test]
     fn it_waits_longer_each_time_before_going_back_to_a_source_that_fell_behind() {
