@@ -11,6 +11,7 @@ use daybook_cluster::{Membership, Network, Roster};
 use daybook_projection::{PeerInput, Projection, TICK};
 use daybook_store::{Progress, Store, StoreError};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
 use crate::process::{Priority, spawn_worker};
@@ -25,9 +26,17 @@ struct Chore {
     name: &'static str,
     priority: Priority,
     step: fn(&Store) -> Result<Progress, StoreError>,
-    /// The rest after a step that took this long.
-    after_work: fn(&Store, Duration) -> Duration,
+    /// The rest after a step.
+    after_work: fn(&Store, Spent) -> Duration,
     after_idle: Duration,
+}
+
+/// A step's time.
+#[derive(Clone, Copy)]
+struct Spent {
+    working: Duration,
+    /// For the disk, or for a core.
+    waiting: Duration,
 }
 
 const CHORES: [Chore; 3] = [
@@ -56,8 +65,10 @@ const CHORES: [Chore; 3] = [
 ];
 
 /// A merge is many seconds' work, which every projection meets at about the same time. While
-/// clients crowd in, it takes only the share of a core that the pile of runs calls for.
-fn rest_after_merging(store: &Store, worked: Duration) -> Duration {
+/// clients crowd in, it takes only the share of a core that the pile of runs calls for. Time spent
+/// waiting counts many times over: it shows that the disk or the cores are needed elsewhere.
+fn rest_after_merging(store: &Store, spent: Spent) -> Duration {
+    const WAITING_WEIGHT: u32 = 4;
     const LEAST_SHARE: f64 = 0.125;
     const PILE_FROM: f64 = 36.0;
     const PILE_FULL: f64 = 144.0;
@@ -65,6 +76,7 @@ fn rest_after_merging(store: &Store, worked: Duration) -> Duration {
         return Duration::ZERO;
     }
     let share = (store.runs() as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
+    let worked = spent.working + WAITING_WEIGHT * spent.waiting;
     worked.mul_f64(1.0 / share.clamp(LEAST_SHARE, 1.0) - 1.0).min(AFTER_ERROR)
 }
 
@@ -111,14 +123,20 @@ pub(super) fn start(
     peers
 }
 
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 impl Chore {
     fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
         loop {
-            let started = Instant::now();
+            let (started, cpu_before) = (Instant::now(), thread_cpu());
             let outcome = (self.step)(store);
+            let working = thread_cpu().saturating_sub(cpu_before);
+            let spent = Spent { working, waiting: started.elapsed().saturating_sub(working) };
             health.note(self.name, outcome.as_ref().err());
             sleep(match outcome {
-                Ok(Progress::Worked) => (self.after_work)(store, started.elapsed()),
+                Ok(Progress::Worked) => (self.after_work)(store, spent),
                 Ok(Progress::Idle) => self.after_idle,
                 Err(error) => {
                     _ = peers.send(PeerInput::StoreFailed(error));
