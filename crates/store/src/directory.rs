@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use daybook_format::KeyHash;
-use smallvec::SmallVec;
 
-use crate::keys;
 use crate::memory::prefetch;
 use crate::run::{Run, Span};
 use crate::source::Window;
-use crate::table::{Filter, Line, Probe};
+use crate::table::{Filter, Probe};
+use crate::{Result, keys};
+
+/// How many filters' lines are fetched together: about as many as a core can wait for at once.
+const WAVE: usize = 16;
 
 #[derive(Clone, Default)]
 pub struct Directory {
@@ -24,9 +26,6 @@ pub struct Directory {
     /// Each table's filter, once it has been seen to be in memory.
     filters: Vec<OnceLock<Filter>>,
 }
-
-/// The runs that a key must be looked for in, whose filters' lines are on their way to the cache.
-pub struct Suspects<'a>(SmallVec<[(&'a Arc<Run>, Option<&'a Line>); 64]>);
 
 impl Directory {
     pub fn new(runs: &[Arc<Run>]) -> Self {
@@ -43,51 +42,47 @@ impl Directory {
         directory
     }
 
+    /// Offers `search` the runs that may have a key, newest first, until it finds something.
     /// Takes the runs that it was made from. `lead` and `hash` are the key's.
     #[inline]
-    pub fn suspects<'a>(
-        &'a self,
-        runs: &'a [Arc<Run>],
+    pub fn search<T>(
+        &self,
+        runs: &[Arc<Run>],
         window: Window,
         lead: u128,
         hash: KeyHash,
-        out: &mut Suspects<'a>,
-    ) {
-        for (run, (span, tables)) in runs.iter().zip(&self.runs).rev() {
-            if !window.meets(span.first, span.last) {
-                continue;
-            }
-            let leads = &self.leads[tables.clone()];
-            let Some(table) = leads.partition_point(|&first| first <= lead).checked_sub(1) else {
-                continue;
-            };
+        mut search: impl FnMut(&Run) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let probe = Probe::new(hash);
+        let mut waiting = runs.iter().zip(&self.runs).rev().filter_map(|(run, (span, tables))| {
+            let leads = window.meets(span.first, span.last).then(|| &self.leads[tables.clone()])?;
+            let table = leads.partition_point(|&first| first <= lead).checked_sub(1)?;
             // With equal leads, only the whole key can choose the table.
-            let known = (leads[table] != lead).then(|| &self.filters[tables.start + table]);
-            let filter = known.and_then(|known| {
-                known.get().or_else(|| {
-                    let filter = run.tables[table].filter_in_memory()?;
-                    Some(known.get_or_init(|| filter.clone()))
-                })
-            });
-            out.0.push((
-                run,
-                filter.map(|filter| filter.line(hash)).inspect(|line| prefetch(*line)),
-            ));
+            let filter = (leads[table] != lead).then(|| self.filter(run, table, tables.start));
+            let line = filter.flatten().map(|filter| filter.line(hash));
+            Some((run, line.inspect(|line| prefetch(*line))))
+        });
+        loop {
+            let mut wave = [None; WAVE];
+            wave.iter_mut().for_each(|place| *place = waiting.next());
+            for place in wave {
+                let Some((run, line)) = place else { return Ok(None) };
+                if line.is_none_or(|line| line.may_have(&probe))
+                    && let Some(found) = search(run)?
+                {
+                    return Ok(Some(found));
+                }
+            }
         }
     }
-}
 
-impl<'a> Suspects<'a> {
+    /// That of one of a run's tables, the first of which has place `start`.
     #[inline]
-    pub fn none() -> Self {
-        Self(SmallVec::new())
-    }
-
-    /// Those that their line does not rule out, newest first.
-    #[inline]
-    pub fn remaining(&self, hash: KeyHash) -> impl Iterator<Item = &'a Arc<Run>> {
-        let probe = Probe::new(hash);
-        let stays = move |line: &Option<&Line>| line.is_none_or(|line| line.may_have(&probe));
-        self.0.iter().filter(move |(_, line)| stays(line)).map(|&(run, _)| run)
+    fn filter(&self, run: &Run, table: usize, start: usize) -> Option<&Filter> {
+        let known = &self.filters[start + table];
+        known.get().or_else(|| {
+            let filter = run.tables[table].filter_in_memory()?;
+            Some(known.get_or_init(|| filter.clone()))
+        })
     }
 }

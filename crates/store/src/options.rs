@@ -86,7 +86,7 @@ impl Options {
 
     /// The part of `cache_bytes` that holds the newest runs' indexes for good.
     pub(crate) fn kept_index_bytes(&self) -> usize {
-        self.cache_bytes / 2
+        self.cache_bytes / 4
     }
 
     pub(crate) fn check(&self) -> Result<()> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
 
 use crate::cursors::{Deletes, Latest};
-use crate::directory::Suspects;
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
@@ -215,26 +214,22 @@ impl View {
     ) -> Result<Option<Version>> {
         let (hash, lead, at) = (KeyHash::of(key), keys::lead(key), window.through);
         let in_window = |version: Version| (version.position > window.after).then_some(version);
-        // Ask for every cache line first, so that the waits for them overlap.
         self.segments(window).for_each(|segment| segment.prefetch_bucket(hash));
-        let (Layout { runs, directory, .. }, mut suspects) =
-            (&*self.parts.layout, Suspects::none());
-        directory.suspects(runs, window, lead, hash, &mut suspects);
         for segment in self.segments(window).rev() {
             if let Some(id) = segment.find(key, hash, at) {
                 return Ok(in_window(segment.version(id).to_version()));
             }
         }
-        for table in suspects.remaining(hash).filter_map(|run| run.table_for(key, lead, at)) {
-            if table.may_have(key, hash)?
-                && let Some(version) = trail
-                    .as_mut()
-                    .map_or_else(|| table.get(key, at), |trail| trail.get(table, key, at))?
-            {
-                return Ok(in_window(version));
+        let Layout { runs, directory, .. } = &*self.parts.layout;
+        let found = directory.search(runs, window, lead, hash, |run| {
+            let Some(table) = run.table_for(key, lead, at) else { return Ok(None) };
+            match &mut trail {
+                _ if !table.may_have(key, hash)? => Ok(None),
+                Some(trail) => trail.get(table, key, at),
+                None => table.get(key, at),
             }
-        }
-        Ok(None)
+        })?;
+        Ok(found.and_then(in_window))
     }
 
     fn run_sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {

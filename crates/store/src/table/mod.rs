@@ -25,14 +25,14 @@ use serde::{Deserialize, Serialize};
 
 pub use block::BlockReader;
 pub use dictionary::{DictionaryFile, Lexicon, Trained};
-pub use filter::{Filter, Line, Probe, STEM_BYTES};
+pub use filter::{Filter, Probe, STEM_BYTES};
 pub use index::Index;
 pub use trail::Trail;
 pub use trainer::{FULL_SAMPLE_ROWS, Trainer};
 pub use value::Encoder;
 pub use writer::RunWriter;
 
-use self::filter::{LINE_BYTES, LINES_PER_PAGE};
+use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
 use crate::folder::{Extent, FileId, FileRef, StoredFile};
 use crate::tally::Tally;
 use crate::{Result, StoreError, Version, VersionRef};
