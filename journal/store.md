@@ -8,7 +8,8 @@ All figures come from `crates/bench/examples/store_fill`, which feeds the main j
 versions an entry) straight to a store and checks every lookup. The machine was a 32-core Xeon
 virtual machine that was heavily loaded (load average 10 to 60). Each figure is one run,
 and CPU times moved by 10 to 20% between runs. Rows are in [store-encoding.md](store-encoding.md),
-and RocksDB is in [store-rocksdb.md](store-rocksdb.md).
+and RocksDB is in [store-rocksdb.md](store-rocksdb.md). Later work on these costs is in
+[store-cost.md](store-cost.md), and on the disk in [shared-disk.md](shared-disk.md).
 
 ## The tail is hashed, not sorted
 
@@ -85,8 +86,6 @@ signal.
   carry them without knowing. They are never cleaned up.
 - **A merge hands over a file at a time**, by giving its inputs a lower key bound in the manifest.
   That bounds spare disk, and makes a merge resumable for free.
-- **Merges decode and hash every value**, about a third of their cost. Copying stored bytes would be
-  quicker, but the tally would then no longer cover the rows.
 - **Blocks know when all their keys are deleted.** A scan over half a million deleted keys in one
   run took 63 ms, and now takes 0.04. It is still linear in the tail (58 ms), and while the inserts
   are in an older run than the deletes.
