@@ -31,8 +31,22 @@ const STACK_BYTES: usize = 4 << 20;
 /// `None` if the system would not start its threads.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let pool = ThreadPoolBuilder::new().num_threads((2 * *MACHINE_CORES).max(8));
-    pool.thread_name(|_| "query".to_owned()).stack_size(STACK_BYTES).build().ok()
+    pool.start_handler(|_| give_way())
+        .thread_name(|_| "query".to_owned())
+        .stack_size(STACK_BYTES)
+        .build()
+        .ok()
 });
+
+/// Lets every other thread go first, so that a query on all the cores delays no lookup or write.
+/// Only on Linux does a thread have a priority of its own.
+fn give_way() {
+    const NICENESS: i32 = 10;
+    if cfg!(target_os = "linux") {
+        // If this is refused, queries merely compete as equals.
+        _ = rustix::process::nice(NICENESS);
+    }
+}
 
 static THREADS_IN_USE: AtomicUsize = AtomicUsize::new(0);
 

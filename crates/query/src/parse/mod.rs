@@ -11,6 +11,7 @@ mod shape;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -22,7 +23,19 @@ const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
 
 /// The parser cannot be stopped halfway, so this much is booked before it starts.
 const TOKEN_BYTES: usize = 2 * size_of::<TokenWithSpan>();
-const TREE_BYTES_PER_TOKEN: usize = 512;
+
+/// About what a token adds to the tree. The shortest list has room for four items.
+fn tree_bytes(token: &TokenWithSpan) -> usize {
+    match &token.token {
+        Token::Word(word)
+            if matches!(word.keyword, Keyword::SELECT | Keyword::FROM | Keyword::JOIN) =>
+        {
+            8 << 10
+        }
+        Token::LParen => 2 << 10,
+        _ => 512,
+    }
+}
 
 /// One statement, and the position that it asks to be read at.
 #[derive(Clone, Debug)]
@@ -112,7 +125,7 @@ fn parse_whole<T>(
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
     shape::check_shape(&tokens)?;
-    let _room = daybook_memory::book(tokens.len() * TREE_BYTES_PER_TOKEN)?;
+    let _room = daybook_memory::book(tokens.iter().map(tree_bytes).sum())?;
     // Above anything that passed that check, since the parser may report it as a syntax error.
     let mut parser = Parser::new(&DIALECT)
         .with_recursion_limit(3 * MAX_NESTING + MAX_CHAIN)
