@@ -193,12 +193,8 @@ impl Desk {
         }
         let (mut bytes, turn) = (&bytes[..], turn.map(|turn| (link, turn)));
         let mut body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
-        // One that has lost is told so even if it is held back, so that it queues for a turn.
         self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
         self.certifier.check_guesses(&core.storage, snapshot, &reads.guesses)?;
-        if self.turns.holds_back(turn, &body) {
-            return Err(Refusal::Busy);
-        }
         self.certifier.check_live(&core.storage, snapshot, &reads.live)?;
         let rebased = self.certifier.rebase(
             &core.storage,
@@ -207,6 +203,10 @@ impl Desk {
             &rebases,
             &mut self.rebased_body,
         )?;
+        // Last, so that one that has lost is told so, and queues for a turn.
+        if self.turns.holds_back(turn, &body) {
+            return Err(Refusal::Busy);
+        }
         if rebased > 0 {
             core.storage.counters.rows_rebased += rebased as u64;
             bytes = &self.rebased_body;

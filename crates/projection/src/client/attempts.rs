@@ -211,12 +211,12 @@ impl Attempts {
     ) {
         let (now, view) = (self.waits.now(), self.waits.projection.view());
         // Turns for a row can follow each other without a break.
-        if now.since(*since.get_or_insert(now)) >= GAP_AFTER
+        since.get_or_insert(now);
+        if since.take_if(|since| now.since(*since) >= GAP_AFTER).is_some()
             && extra.is_zero()
             && run.has_rebases()
             && matches!(run.holds_in(&view, run.position()), Ok(false))
         {
-            *since = None;
             drop(view);
             if self.ask_turn(run, TurnKind::Gap, UNCOMMITTED_WAIT).await.is_some() {
                 reached("gap-taken");

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,6 +59,7 @@ pub(crate) struct Loser {
 
 struct Member {
     number: u64,
+    thread: ThreadId,
     reads: Reads,
     waiter: Waiter<Baton>,
 }
@@ -119,8 +121,9 @@ impl Chains {
         }
         self.last_number += 1;
         let (waiter, reply) = Waiter::until(deadline);
-        chain.queue.push_back(Member { number: self.last_number, reads: loser.reads, waiter });
-        Some((Seat(row, self.last_number), reply))
+        let (number, thread) = (self.last_number, thread::current().id());
+        chain.queue.push_back(Member { number, thread, reads: loser.reads, waiter });
+        Some((Seat(row, number), reply))
     }
 
     /// Ends a member's run, and starts the next. Returns the turn, unless it was passed over.
@@ -170,6 +173,17 @@ impl Chains {
 }
 
 impl Chain {
+    /// Waking another thread takes longer than a member's run. The first member stays first.
+    fn group_by_thread(&mut self) {
+        let mut threads = Vec::new();
+        self.queue.make_contiguous().sort_by_cached_key(|member| {
+            threads.iter().position(|&known| known == member.thread).unwrap_or_else(|| {
+                threads.push(member.thread);
+                threads.len() - 1
+            })
+        });
+    }
+
     fn next_phase(
         &mut self,
         now: Time,
@@ -201,6 +215,7 @@ impl Chain {
                 if view.tip().position < last && now.since(self.since) < MAX_CATCH_UP {
                     return None;
                 }
+                self.group_by_thread();
                 let (snapshot, guesses) = (view.latest(), Arc::default());
                 let mut running =
                     Running { turn, snapshot, guesses, bytes: 0, last_number, holder: None };

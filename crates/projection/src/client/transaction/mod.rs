@@ -1,13 +1,15 @@
 //! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
 
+mod chained;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
 use daybook_format::probe::planted;
 use daybook_format::{
-    Body, Guess, KeyHash, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase,
-    Space, Step, Write,
+    Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Space, Step,
+    Write,
 };
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version, View};
 use parking_lot::Mutex;
@@ -15,14 +17,10 @@ use parking_lot::Mutex;
 use super::guessing::Guessing;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
-use crate::desk::{Baton, Loser, Proposed};
 use crate::{TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
 const WRITE_FRAME_BYTES: usize = 8;
-/// A transaction that reads or writes more would hold up a chain, and takes a turn of its own.
-const MAX_CHAINED_READS: usize = 128;
-const MAX_CHAINED_BYTES: usize = 256 << 10;
 
 /// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
 /// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
@@ -259,64 +257,6 @@ impl Transaction {
             self.reads.lock().add_range(range);
         }
     }
-}
-
-/// Chains.
-impl Transaction {
-    pub(super) fn chained(Baton { snapshot, guesses }: Baton) -> Self {
-        Self { guessing: Some(Box::new(Mutex::new(Guessing::new(guesses)))), ..Self::new(snapshot) }
-    }
-
-    /// Whether it has read a row that has not committed. If so, all that it gave is true only if
-    /// it commits, and then of the position before its own.
-    pub fn has_guessed(&self) -> bool {
-        self.guessing.as_ref().is_some_and(|guessing| !guessing.lock().taken.is_empty())
-    }
-
-    fn guesses(&self) -> Vec<Guess> {
-        self.guessing.as_ref().map_or_else(Vec::new, |guessing| guessing.lock().taken.clone())
-    }
-
-    pub(super) fn is_spoilt(&self) -> bool {
-        self.guessing.as_ref().is_some_and(|guessing| guessing.lock().is_spoilt)
-    }
-
-    /// Its writes, for the next in its chain. Only updates in `first` or a later space have images.
-    pub(super) fn hand_on(&self, first: Space) -> Proposed {
-        self.guessing.iter().for_each(|guessing| guessing.lock().close());
-        let image = |key, own: &Pending| is_guessable(key, own, first).then(|| own.value.clone());
-        self.writes.by_key.iter().map(|(key, own)| (key.clone(), image(key, own))).collect()
-    }
-
-    /// What it has lost on by the view's tip, unless it does not suit a chain.
-    pub(super) fn as_loser(&self, view: &View, first: Space) -> Result<Option<Loser>> {
-        let (since, all) = (self.position(), self.reads.lock().count());
-        let is_small = all <= MAX_CHAINED_READS && self.writes.bytes <= MAX_CHAINED_BYTES;
-        if !is_small
-            || self.writes_cluster_keys()
-            || !(view.horizon()..=view.tip().position).contains(&since)
-        {
-            return Ok(None);
-        }
-        let mut loser = Loser { reads: self.all_reads(), busy: Vec::new(), rows: Vec::new() };
-        let (guesses, reads) = (self.guesses(), self.reads.lock());
-        let mut written: Vec<_> = guesses.iter().map(|guess| (&guess.key[..], since)).collect();
-        for key in reads.valued_keys() {
-            written.extend(view.written_since(since, key)?.map(|position| (key, position)));
-        }
-        for (key, position) in written {
-            loser.busy.push(KeyHash::of(key));
-            let own = self.writes.by_key.get(key);
-            if own.is_some_and(|own| is_guessable(key, own, first)) && !reads.scanned(key) {
-                loser.rows.push((KeyHash::of(key), position));
-            }
-        }
-        Ok(Some(loser).filter(|loser| !loser.rows.is_empty()))
-    }
-}
-
-fn is_guessable(key: &[u8], write: &Pending, first: Space) -> bool {
-    write.op == Op::Update && Space::of(key) >= Some(first)
 }
 
 fn size(key: &[u8], write: &Pending) -> usize {
