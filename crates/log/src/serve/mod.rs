@@ -3,6 +3,7 @@
 mod certifier;
 mod desk;
 mod feeds;
+mod held;
 mod ranges;
 mod turns;
 

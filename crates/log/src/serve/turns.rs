@@ -7,14 +7,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::probe::reached;
-use daybook_format::protocol::FromLog;
-use daybook_format::{Body, KeyHash, Position, Reads, Time, TurnKind};
+use daybook_format::{Body, KeyHash, Position, Reads, TurnKind};
 
+use super::held::{Granted, Held, Turn, TurnName, take};
 use super::ranges::RangeSet;
 use crate::ClientId;
 use crate::core::Core;
 
-const MAX_HELD: usize = 16;
 /// Gaps cost other proposals nothing, so many may be open.
 const MAX_GAPS: usize = 256;
 /// Asks beyond this many are dropped, as if lost.
@@ -26,51 +25,19 @@ const PROTECTED: usize = 32;
 const LOOKAHEAD: usize = 4096;
 const MAX_LENGTH: Duration = Duration::from_secs(10);
 
-/// A link, and a turn's number on it.
-pub type TurnName = (Position, u64);
-
-#[derive(Debug)]
-struct Turn {
-    name: TurnName,
-    kind: TurnKind,
-    client: ClientId,
-    /// In order.
-    keys: Vec<KeyHash>,
-    ranges: RangeSet,
-    length: Duration,
-}
-
 #[derive(Debug, Default)]
 pub struct Turns {
-    /// In order of granting, each with its end.
-    held: Vec<(Turn, Time)>,
-    /// The same, for [`TurnKind::Gap`].
-    gaps: Vec<(Turn, Time)>,
+    held: Held,
+    gaps: Vec<Granted>,
+    grants: u64,
     waiting: VecDeque<Turn>,
     /// Of every turn that is held or waiting.
     names: BTreeSet<TurnName>,
     has_changed: bool,
 }
 
-impl Turn {
-    fn has_key(&self, hash: &KeyHash) -> bool {
-        self.keys.binary_search(hash).is_ok()
-    }
-
-    fn overlaps(&self, other: &Self) -> bool {
-        let (few, many) =
-            if self.keys.len() < other.keys.len() { (self, other) } else { (other, self) };
-        few.keys.iter().any(|hash| many.has_key(hash)) || self.ranges.overlaps(&other.ranges)
-    }
-
-    fn announce(&self, core: &mut Core) {
-        let last = core.storage.last().position;
-        core.out.client(self.client, FromLog::Turn { turn: self.name.1, last });
-    }
-}
-
 impl Turns {
-    fn granted(&self) -> impl Iterator<Item = &(Turn, Time)> {
+    fn granted(&self) -> impl Iterator<Item = &Granted> {
         self.held.iter().chain(&self.gaps)
     }
 
@@ -83,8 +50,8 @@ impl Turns {
         reads: Reads,
         micros: u32,
     ) {
-        if let Some((turn, _)) = self.granted().find(|(turn, _)| turn.name == name) {
-            return turn.announce(core);
+        if let Some(granted) = self.granted().find(|granted| granted.turn.name == name) {
+            return granted.turn.announce(core);
         }
         if self.waiting.len() < MAX_WAITING && self.names.insert(name) {
             let Reads { mut keys, ranges, live, guesses } = reads;
@@ -109,17 +76,14 @@ impl Turns {
             return;
         }
         self.has_changed = true;
-        for granted in [&mut self.held, &mut self.gaps] {
-            if let Some(place) = granted.iter().position(|(turn, _)| turn.name == name) {
-                return drop(granted.remove(place));
-            }
+        if !self.held.remove(name) && take(&mut self.gaps, name).is_none() {
+            self.waiting.retain(|turn| turn.name != name);
         }
-        self.waiting.retain(|turn| turn.name != name);
     }
 
     /// A proposal made in this turn has been accepted.
     pub fn used(&mut self, name: TurnName) {
-        if !self.held.iter().any(|(turn, _)| turn.name == name && turn.kind == TurnKind::Chain) {
+        if self.held.find(name).is_none_or(|held| held.turn.kind != TurnKind::Chain) {
             self.end(name);
         }
     }
@@ -131,19 +95,14 @@ impl Turns {
 
     /// Whether `body` writes into the reads of a turn that comes before `own`.
     pub fn holds_back(&self, own: Option<TurnName>, body: &Body<'_>) -> bool {
-        let mut earlier = self.held.iter().take_while(|(turn, _)| Some(turn.name) != own);
-        earlier.any(|(turn, _)| {
-            body.writes().any(|write| {
-                turn.has_key(&KeyHash::of(write.key)) || turn.ranges.contains(write.key)
-            })
-        })
+        self.held.holds_back(own, body)
     }
 
     /// Ends the turns whose time is up, and grants those that can now begin.
     pub fn grant(&mut self, core: &mut Core) {
         let now = core.now.time;
         let expired = |turns: &Self| {
-            turns.granted().find(|(_, ends)| now >= *ends).map(|(turn, _)| turn.name)
+            turns.granted().find(|granted| now >= granted.ends).map(|granted| granted.turn.name)
         };
         while let Some(name) = expired(self) {
             reached("log-turn-expired");
@@ -153,27 +112,32 @@ impl Turns {
             return;
         }
         let mut place = 0;
-        while place < self.waiting.len().min(LOOKAHEAD) && self.held.len() < MAX_HELD {
+        while place < self.waiting.len().min(LOOKAHEAD) && !self.held.is_full() {
             if self.must_wait(place) {
                 place += 1;
             } else if let Some(turn) = self.waiting.remove(place) {
                 turn.announce(core);
-                let ends = now + turn.length;
-                let granted =
-                    if turn.kind == TurnKind::Gap { &mut self.gaps } else { &mut self.held };
-                granted.push((turn, ends));
+                self.grants += 1;
+                let granted = Granted { ends: now + turn.length, number: self.grants, turn };
+                match granted.turn.kind {
+                    TurnKind::Gap => self.gaps.push(granted),
+                    TurnKind::Single | TurnKind::Chain => self.held.add(granted),
+                }
             }
         }
     }
 
     fn must_wait(&self, place: usize) -> bool {
         let turn = &self.waiting[place];
-        let held = self.held.iter().map(|(turn, _)| turn);
-        let mut earlier = held.chain(self.waiting.range(..place.min(PROTECTED)));
-        if turn.kind == TurnKind::Gap {
-            return self.gaps.len() >= MAX_GAPS
-                || earlier.any(|other| other.kind != TurnKind::Gap && other.overlaps(turn));
-        }
-        earlier.chain(self.gaps.iter().map(|(gap, _)| gap)).any(|other| other.overlaps(turn))
+        let mut earlier = self.waiting.range(..place.min(PROTECTED));
+        self.held.blocks(turn)
+            || if turn.kind == TurnKind::Gap {
+                self.gaps.len() >= MAX_GAPS
+                    || earlier.any(|other| other.kind != TurnKind::Gap && other.overlaps(turn))
+            } else {
+                earlier
+                    .chain(self.gaps.iter().map(|gap| &gap.turn))
+                    .any(|other| other.overlaps(turn))
+            }
     }
 }

@@ -255,6 +255,25 @@ fn a_chains_turn_outlasts_its_proposals_and_gaps_hold_back_only_turns() {
 }
 
 #[test]
+fn a_hundred_rows_have_turns_at_once_and_yield_to_an_earlier_range() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (link, last, kind) = (script.link, script.link, TurnKind::Single);
+    let rows = (1..=100).map(|row| reading(&[&[row]], &[], last));
+    for (asker, turn) in [reading(&[], &[&[1]], last)].into_iter().chain(rows).zip(0..) {
+        let reads = asker.reads;
+        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 900_000 });
+    }
+    cluster.run(5);
+    assert_eq!(cluster.heard.len(), 101);
+    let write = |row, turn| Proposal { turn, ..writing(Op::Insert, &full_key(&[row]), b"", last) };
+    assert_eq!(script.propose(cluster, write(100, None)), Err(Refusal::Busy));
+    assert_eq!(script.propose(cluster, write(1, Some(1))), Err(Refusal::Busy));
+    for (row, turn) in [(1, Some(0)), (1, Some(1)), (100, Some(100)), (100, None)] {
+        assert!(script.propose(cluster, write(row, turn)).is_ok());
+    }
+}
+
+#[test]
 fn a_long_queue_for_one_row_does_not_hold_up_a_turn_for_another() {
     let (cluster, script) = &mut start(Sizes::default());
     let (link, last) = (script.link, script.link);
