@@ -15,12 +15,12 @@ use ring::hmac;
 use tokio::sync::Semaphore;
 
 use crate::caller::Callers;
+use crate::counts::Counts;
 use crate::login::Turnstiles;
 use crate::plans::Sources;
 use crate::read_log::ReadLog;
 use crate::settings::Settings;
 use crate::transaction::Budget;
-use crate::witness::Witness;
 use crate::{CancelKey, Stats};
 
 #[derive(Clone, Debug)]
@@ -82,7 +82,7 @@ pub(crate) struct Shared {
     pub turnstiles: Turnstiles,
     pub long_statements: Arc<Semaphore>,
     pub transaction_memory: Budget,
-    pub witness: Witness,
+    pub counts: Counts,
     pub read_log: ReadLog,
 }
 
@@ -103,7 +103,7 @@ impl Engine {
             turnstiles: Turnstiles::default(),
             long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
             transaction_memory: Budget::new(options.transaction_memory_bytes),
-            witness: Witness::default(),
+            counts: Counts::default(),
             read_log: ReadLog::new(&options),
             projection,
             options,
@@ -120,7 +120,7 @@ impl Engine {
     pub fn stats(&self) -> Stats {
         let long_statements =
             self.0.options.max_long_statements - self.0.long_statements.available_permits();
-        self.0.witness.stats(self.0.callers.count(), long_statements, &self.0.read_log)
+        self.0.counts.stats(self.0.callers.count(), long_statements, &self.0.read_log)
     }
 
     /// Returns once the read log has committed all that it has been given. It needs

@@ -14,6 +14,7 @@
 
 mod caller;
 mod copy;
+mod counts;
 mod engine;
 mod errors;
 mod housekeeping;
@@ -35,6 +36,7 @@ mod witness;
 
 pub use caller::{CancelKey, Interrupter};
 pub use copy::{CopyEncoder, CopyIn, CopyOut, MAX_COPY_BYTES};
+pub use counts::Stats;
 pub use daybook_catalog::Verifier;
 pub use engine::{Engine, Options};
 pub use login::Login;
@@ -43,4 +45,3 @@ pub use pass::Pass;
 pub use session::{Freshness, Moment, Session, Then, TransactionStatus};
 pub use statement::{Call, Statement};
 pub use stream::RowStream;
-pub use witness::Stats;

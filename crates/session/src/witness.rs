@@ -4,7 +4,6 @@
 //! waits there before it starts. So no answer can leave ahead of its record, by any route.
 
 use std::borrow::Cow;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -46,49 +45,6 @@ pub(crate) enum Refused {
     Call(Call),
     /// Text that never became a call.
     Text(String),
-}
-
-/// Figures for metrics. Counts run from when the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stats {
-    pub connections: u64,
-    /// Statements now running on threads of their own.
-    pub long_statements: u64,
-    pub logins: u64,
-    pub failed_logins: u64,
-    pub reads: u64,
-    pub commits: u64,
-    /// Times that a transaction's statements were run again.
-    pub reruns: u64,
-    pub errors: u64,
-    /// Records of reads that have not committed yet.
-    pub read_log_bytes: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct Witness {
-    logins: AtomicU64,
-    failed_logins: AtomicU64,
-    reads: AtomicU64,
-    commits: AtomicU64,
-    reruns: AtomicU64,
-    errors: AtomicU64,
-}
-
-impl Witness {
-    pub fn stats(&self, connections: usize, long_statements: usize, read_log: &ReadLog) -> Stats {
-        Stats {
-            connections: connections as u64,
-            long_statements: long_statements as u64,
-            logins: self.logins.load(Relaxed),
-            failed_logins: self.failed_logins.load(Relaxed),
-            reads: self.reads.load(Relaxed),
-            commits: self.commits.load(Relaxed),
-            reruns: self.reruns.load(Relaxed),
-            errors: self.errors.load(Relaxed),
-            read_log_bytes: read_log.waiting_bytes() as u64,
-        }
-    }
 }
 
 impl Asked<'_> {
@@ -134,7 +90,7 @@ fn fit_to_record(sql: &str) -> Cow<'_, str> {
 /// Statements and messages can hold a patient's data, so the process's log gets neither.
 impl Caller {
     pub fn witness(&self, event: Event) {
-        let (counts, role, peer) = (&self.engine.0.witness, self.known_name(), self.peer);
+        let (counts, role, peer) = (&self.engine.0.counts, self.known_name(), self.peer);
         let count = match event {
             Event::Login => {
                 tracing::debug!(role, ?peer, "login");
@@ -164,7 +120,7 @@ impl Caller {
         (context, wait_limit): (Context, Duration),
     ) -> SqlError {
         tracing::debug!(role = self.name, code = %error.code, "refusal");
-        self.engine.0.witness.errors.fetch_add(1, Relaxed);
+        self.engine.0.counts.errors.fetch_add(1, Relaxed);
         self.read_log().wait_for(Room::Reserve).await;
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
@@ -243,7 +199,7 @@ impl Job {
         may_block: bool,
     ) -> Result<()> {
         let (caller, read_log) = (&*self.caller, self.caller.read_log());
-        self.shared().witness.reads.fetch_add(1, Relaxed);
+        self.shared().counts.reads.fetch_add(1, Relaxed);
         let mode = caller.read_log_mode(today);
         if mode == ReadLogMode::Off {
             return Ok(());

@@ -9,8 +9,14 @@ use daybook_catalog::spaces;
 use daybook_format::codec::{Decoder, put_bytes, put_varint};
 use daybook_format::{DecodeError, KeyRange, Position, Space, Timestamp};
 use foldhash::HashMap;
+use zstd::bulk::{Compressor, Decompressor};
 
-const VERSION: u8 = 1;
+const PLAIN: u8 = 1;
+const COMPRESSED: u8 = 2;
+/// Every node hashes and stores a batch, so one of this size is worth compressing first.
+pub const COMPRESSED_FROM_BYTES: usize = 4 << 10;
+/// Above any batch's records.
+const MAX_RECORDS_BYTES: u64 = daybook_format::MAX_BODY_BYTES as u64;
 pub const KEY_BYTES: usize = Space::PREFIX_BYTES + 3 * 8;
 /// Invariant: a record's time is not before its batch's, and less than this after it.
 const SPAN_MICROS: i64 = 10_000_000;
@@ -67,6 +73,14 @@ impl<'a> Record<'a> {
     }
 }
 
+/// `process` and `sequence` together name no other batch.
+#[derive(Clone, Copy)]
+pub struct Name<'a> {
+    pub projection: &'a str,
+    pub process: u64,
+    pub sequence: u64,
+}
+
 /// A batch that is being filled.
 pub struct Packer {
     first: Timestamp,
@@ -119,26 +133,29 @@ impl Packer {
         put_bytes(&mut self.records, text.as_bytes());
     }
 
-    /// The key, of [`KEY_BYTES`], and then the value. `process` and `sequence` together name no
-    /// other batch.
-    pub fn finish(&self, projection: &str, process: u64, sequence: u64) -> Vec<u8> {
-        let mut stored = self.start(projection, [process, sequence], self.positions);
-        stored.extend_from_slice(&self.records);
+    /// The key, of [`KEY_BYTES`], and then the value.
+    pub fn finish(&self, name: Name<'_>, compressor: &mut Compressor<'_>) -> Vec<u8> {
+        let frame =
+            (self.bytes() >= COMPRESSED_FROM_BYTES).then(|| compressor.compress(&self.records));
+        let frame = frame.and_then(Result::ok);
+        let version = if frame.is_some() { COMPRESSED } else { PLAIN };
+        let mut stored = self.start(name, version, self.positions);
+        stored.extend_from_slice(frame.as_ref().unwrap_or(&self.records));
         stored
     }
 
     /// What makes the same batch of any records that follow it, claiming every position.
-    pub fn opening(&self, projection: &str, process: u64, sequence: u64) -> Vec<u8> {
-        self.start(projection, [process, sequence], (0, u64::MAX))
+    pub fn opening(&self, name: Name<'_>) -> Vec<u8> {
+        self.start(name, PLAIN, (0, u64::MAX))
     }
 
-    fn start(&self, projection: &str, name: [u64; 2], positions: (u64, u64)) -> Vec<u8> {
+    fn start(&self, name: Name<'_>, version: u8, positions: (u64, u64)) -> Vec<u8> {
         let mut out = key_at(self.first.0);
-        out.extend(name.map(u64::to_be_bytes).as_flattened());
-        out.push(VERSION);
+        out.extend([name.process, name.sequence].map(u64::to_be_bytes).as_flattened());
+        out.push(version);
         put_varint(&mut out, positions.0);
         put_varint(&mut out, positions.1);
-        put_bytes(&mut out, projection.as_bytes());
+        put_bytes(&mut out, name.projection.as_bytes());
         out
     }
 }
@@ -153,29 +170,60 @@ pub fn keys_during(micros: &RangeInclusive<i64>) -> KeyRange {
     KeyRange { start, end: key_at(micros.end().saturating_add(1)) }
 }
 
-/// A stored batch.
-pub struct Unpacker<'a> {
+/// A batch in the store.
+pub struct Stored<'a> {
     pub projection: &'a str,
     /// Covers every position that its records read. Empty if they read none.
     pub positions: RangeInclusive<u64>,
+    first: Timestamp,
+    is_compressed: bool,
+    records: &'a [u8],
+}
+
+/// What unpacking one batch after another reuses.
+#[derive(Default)]
+pub struct Scratch {
+    decompressor: Decompressor<'static>,
+    records: Vec<u8>,
+}
+
+impl<'a> Stored<'a> {
+    pub fn new(key: &[u8], value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (mut key, mut input) = (Decoder(key), Decoder(value));
+        key.take(Space::PREFIX_BYTES)?;
+        let first = Timestamp(i64::from_be_bytes(key.array()?));
+        let is_compressed = match input.byte()? {
+            PLAIN => false,
+            COMPRESSED => true,
+            version => return Err(DecodeError::UnknownVersion(version)),
+        };
+        let (positions, projection) = (input.varint()?..=input.varint()?, input.text()?);
+        Ok(Self { positions, projection, first, is_compressed, records: input.0 })
+    }
+
+    pub fn unpack(&self, scratch: &'a mut Scratch) -> Result<Unpacker<'a>, DecodeError> {
+        let mut records = self.records;
+        if self.is_compressed {
+            let invalid = || DecodeError::Invalid("compressed records");
+            let size = zstd::zstd_safe::get_frame_content_size(records).ok().flatten();
+            let size = size.filter(|&size| size <= MAX_RECORDS_BYTES).ok_or_else(invalid)?;
+            let Scratch { decompressor, records: plain } = scratch;
+            plain.clear();
+            plain.reserve(size as usize);
+            decompressor.decompress_to_buffer(records, plain).map_err(|_| invalid())?;
+            records = plain;
+        }
+        Ok(Unpacker { first: self.first, texts: Vec::new(), input: Decoder(records) })
+    }
+}
+
+pub struct Unpacker<'a> {
     first: Timestamp,
     texts: Vec<&'a str>,
     input: Decoder<'a>,
 }
 
 impl<'a> Unpacker<'a> {
-    pub fn new(key: &[u8], value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (mut key, mut input) = (Decoder(key), Decoder(value));
-        key.take(Space::PREFIX_BYTES)?;
-        let first = Timestamp(i64::from_be_bytes(key.array()?));
-        match input.byte()? {
-            VERSION => {}
-            version => return Err(DecodeError::UnknownVersion(version)),
-        }
-        let positions = input.varint()?..=input.varint()?;
-        Ok(Self { positions, projection: input.text()?, first, texts: Vec::new(), input })
-    }
-
     pub fn next(&mut self) -> Result<Option<(Timestamp, Record<'a>)>, DecodeError> {
         if self.input.is_empty() {
             return Ok(None);
@@ -208,6 +256,7 @@ impl<'a> Unpacker<'a> {
 mod tests {
     use super::*;
 
+    const NAME: Name<'_> = Name { projection: "p", process: 1, sequence: 2 };
     const LOOKUP: Record<'_> = Record {
         kind: Kind::Read,
         role: "ann",
@@ -225,7 +274,7 @@ mod tests {
         let later = Record { position: Some(Position::new(9)), ..LOOKUP };
         packer.push(Timestamp(256), &LOOKUP);
         packer.push(Timestamp(259), &later);
-        let stored = packer.finish("p", 1, 2);
+        let stored = packer.finish(NAME, &mut Compressor::default());
         let (key, value) = stored.split_at(KEY_BYTES);
         assert_eq!(key, b"\0\0\0\x04\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x02");
         let expected: [&[u8]; 3] = [
@@ -235,7 +284,8 @@ mod tests {
         ];
         assert_eq!(value, expected.concat());
 
-        let mut batch = Unpacker::new(key, value).unwrap();
+        let scratch = &mut Scratch::default();
+        let mut batch = Stored::new(key, value).unwrap().unpack(scratch).unwrap();
         assert_eq!(batch.next(), Ok(Some((Timestamp(256), LOOKUP))));
         assert_eq!(batch.next(), Ok(Some((Timestamp(259), later))));
         assert_eq!(batch.next(), Ok(None));
@@ -243,9 +293,24 @@ mod tests {
     }
 
     #[test]
+    fn a_large_batch_is_compressed_and_one_cut_short_is_refused() {
+        let (mut packer, scratch) = (Packer::new(Timestamp(0)), &mut Scratch::default());
+        (0..1000).for_each(|micros| _ = packer.push(Timestamp(micros), &LOOKUP));
+        let stored = packer.finish(NAME, &mut Compressor::default());
+        let (key, value) = stored.split_at(KEY_BYTES);
+        assert!(value[0] == COMPRESSED && value.len() < packer.bytes() / 2);
+        let mut batch = Stored::new(key, value).unwrap().unpack(scratch).unwrap();
+        (0..1000)
+            .for_each(|micros| assert_eq!(batch.next(), Ok(Some((Timestamp(micros), LOOKUP)))));
+        assert_eq!(batch.next(), Ok(None));
+        assert!(Stored::new(key, &value[..value.len() - 1]).unwrap().unpack(scratch).is_err());
+    }
+
+    #[test]
     fn a_search_by_time_finds_the_batch_of_its_first_and_last_possible_record() {
         let packer = Packer::new(Timestamp(SPAN_MICROS * 3));
-        let key = &packer.finish("", u64::MAX, u64::MAX)[..KEY_BYTES];
+        let key =
+            &packer.opening(Name { process: u64::MAX, sequence: u64::MAX, ..NAME })[..KEY_BYTES];
         let finds = |micros: i64| keys_during(&(micros..=micros)).contains(key);
         assert!(finds(SPAN_MICROS * 3) && finds(SPAN_MICROS * 4 - 1));
         assert!(!finds(SPAN_MICROS * 3 - 1) && !finds(SPAN_MICROS * 5));

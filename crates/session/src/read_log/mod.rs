@@ -8,6 +8,7 @@ mod batch;
 mod spool;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,10 +20,12 @@ use daybook_value::Result;
 use daybook_write::{commit_error, read_error, write_error};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use zstd::bulk::Compressor;
 
-use self::batch::{KEY_BYTES, Packer};
-pub use self::batch::{Kind, Record, Unpacker, keys_during, put_parameter};
+use self::batch::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer};
+pub use self::batch::{Kind, Record, Scratch, Stored, keys_during, put_parameter};
 use self::spool::{Sheet, Spool};
 use crate::engine::{Options, wall_clock};
 
@@ -121,8 +124,10 @@ impl ReadLog {
         let has_room = |last: &Batch| last.packer.covers(now) && last.packer.bytes() < BATCH_BYTES;
         if !queue.batches.back().is_some_and(has_room) {
             queue.newest.0 += 1;
+            let name =
+                Name { projection: &self.name, process: self.process, sequence: queue.newest.0 };
             let (packer, mut copy) = (Packer::new(now), queue.spool.take());
-            copy_to(&mut copy, &packer.opening(&self.name, self.process, queue.newest.0));
+            copy_to(&mut copy, &packer.opening(name));
             queue.batches.push_back(Batch { packer, copy });
             if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
         }
@@ -162,14 +167,24 @@ impl ReadLog {
             self.committed.send_modify(|_| {});
             sheet.remove();
         }
+        let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
         for sequence in 1.. {
             let Batch { packer, copy } = self.next_batch().await;
-            commit(projection, &packer.finish(&self.name, self.process, sequence)).await;
+            let (bytes, process) = (packer.bytes(), self.process);
+            let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
+            let finish = move || {
+                packer.finish(Name { projection: &name, process, sequence }, &mut compressor.lock())
+            };
+            let is_brief = bytes < COMPRESSED_FROM_BYTES;
+            let batch = if is_brief { Ok(finish()) } else { spawn_blocking(finish).await };
+            // That fails only when the process is ending, and the next one has the copy.
+            let Ok(batch) = batch else { return };
+            commit(projection, &batch).await;
             let surplus = copy.and_then(|sheet| self.queue.lock().spool.give_back(sheet));
-            self.waiting_bytes.fetch_sub(packer.bytes(), Relaxed);
+            self.waiting_bytes.fetch_sub(bytes, Relaxed);
             self.committed.send_replace(Ticket(sequence));
             if let Some(sheet) = surplus {
-                tokio::task::spawn_blocking(move || sheet.remove());
+                spawn_blocking(move || sheet.remove());
             }
         }
     }

@@ -7,7 +7,7 @@ use daybook_value::{Result, Type, Value};
 
 use super::log::{position_value, text_or_null};
 use super::{Emit, System, SystemTable};
-use crate::read_log::{Unpacker, keys_during};
+use crate::read_log::{Scratch, Stored, keys_during};
 
 const TIME: usize = 0;
 const POSITION: usize = 5;
@@ -38,14 +38,16 @@ fn reads(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>)
     let (times, wanted) = (bounds.of(TIME), bounds.of(POSITION));
     let is_any_position = wanted == Bounds::ALL;
     let (least, most) = ((*wanted.start()).max(0) as u64, (*wanted.end()).max(0) as u64);
+    let mut scratch = Scratch::default();
     let mut batches = system.snapshot.scan(&keys_during(&times))?;
     while let Some(stored) = batches.next()? {
         system.check()?;
-        let mut batch = Unpacker::new(stored.key, stored.value)?;
+        let batch = Stored::new(stored.key, stored.value)?;
         if !is_any_position && (*batch.positions.end() < least || *batch.positions.start() > most) {
             continue;
         }
-        while let Some((time, record)) = batch.next()? {
+        let mut records = batch.unpack(&mut scratch)?;
+        while let Some((time, record)) = records.next()? {
             let parameters = record.parameters()?.into_iter().map(Value::from).collect();
             let row = [
                 time.into(),

@@ -235,3 +235,17 @@ async fn an_idle_cluster_writes_nothing() {
     cluster.flush().await;
     assert_eq!(admin.locate(None).await.unwrap(), before);
 }
+
+#[tokio::test]
+async fn many_lookups_take_few_bytes_each_and_are_all_found() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    for number in 0..1000 {
+        ann.query_with(LOOKUP, &[Some(&format!("88-{number}"))]).await.unwrap();
+    }
+    let waiting = cluster.engines[1].stats().read_log_bytes;
+    cluster.deliver();
+    cluster.flush().await;
+    assert_eq!(of_ann(&mut admin, "count(DISTINCT parameters)", "kind = 'read'").await, ["| 1000"]);
+    let sql = format!("SELECT sum(length(bytes)) < {waiting} FROM daybook.log WHERE actor IS NULL");
+    assert_eq!(say(&mut admin, &sql).await, ["| t"]);
+}

@@ -1,0 +1,49 @@
+//! What a projection's sessions have done, for its metrics.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::read_log::ReadLog;
+
+/// Figures for metrics. Counts run from when the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    pub connections: u64,
+    /// Statements now running on threads of their own.
+    pub long_statements: u64,
+    pub logins: u64,
+    pub failed_logins: u64,
+    pub reads: u64,
+    pub commits: u64,
+    /// Times that a transaction's statements were run again.
+    pub reruns: u64,
+    pub errors: u64,
+    /// Records of reads that have not committed yet.
+    pub read_log_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub logins: AtomicU64,
+    pub failed_logins: AtomicU64,
+    pub reads: AtomicU64,
+    pub commits: AtomicU64,
+    pub reruns: AtomicU64,
+    pub errors: AtomicU64,
+}
+
+impl Counts {
+    pub fn stats(&self, connections: usize, long_statements: usize, read_log: &ReadLog) -> Stats {
+        Stats {
+            connections: connections as u64,
+            long_statements: long_statements as u64,
+            logins: self.logins.load(Relaxed),
+            failed_logins: self.failed_logins.load(Relaxed),
+            reads: self.reads.load(Relaxed),
+            commits: self.commits.load(Relaxed),
+            reruns: self.reruns.load(Relaxed),
+            errors: self.errors.load(Relaxed),
+            read_log_bytes: read_log.waiting_bytes() as u64,
+        }
+    }
+}
