@@ -3,9 +3,8 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use daybook_memory::Counting;
-use mimalloc::MiMalloc;
 
+mod allocator;
 mod backup;
 mod common;
 mod completions;
@@ -25,9 +24,6 @@ mod status;
 mod table;
 mod up;
 mod verify;
-
-#[global_allocator]
-static ALLOCATOR: Counting<MiMalloc> = Counting(MiMalloc);
 
 /// An auditable records database that speaks the PostgreSQL protocol.
 #[derive(Parser)]
@@ -60,6 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory();
     let outcome = match Cli::parse().command {
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
