@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle, Thread};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use daybook_disk::SimDisk;
 use daybook_format::{ClusterId, LogId, Now, ProjectionId, Time, Timestamp};
@@ -24,6 +24,12 @@ pub struct Standalone {
 impl Standalone {
     /// Starts a cluster whose first entry has this encoded body, and waits until it serves.
     pub fn start(genesis_body: &[u8], projections: u16) -> Self {
+        Self::with_delay(genesis_body, projections, Duration::ZERO)
+    }
+
+    /// The same, resting between rounds of messages as if they crossed a network. Clients'
+    /// transactions then overlap, however few cores there are.
+    pub fn with_delay(genesis_body: &[u8], projections: u16, delay: Duration) -> Self {
         let stop = Arc::new(AtomicBool::new(false));
         let (body, stopped) = (genesis_body.to_vec(), stop.clone());
         let (ready, serving) = std::sync::mpsc::channel();
@@ -35,6 +41,7 @@ impl Standalone {
             ready.send(cluster.projections.clone()).expect("the starter waits");
             while !stopped.load(Ordering::Relaxed) {
                 cluster.turn();
+                thread::sleep(delay);
             }
         });
         Self {

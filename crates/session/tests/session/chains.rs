@@ -1,8 +1,10 @@
 //! Transactions that the leader cannot rebase, racing for one row. Every session is on the test's
 //! thread, so that it can tell that they met in chains.
 
+use std::time::Duration;
+
 use daybook_format::probe::take_reached;
-use daybook_session::Session;
+use daybook_session::{Options, Session};
 use tokio::task::JoinSet;
 
 use crate::{Cluster, say};
@@ -23,7 +25,7 @@ struct Told {
 }
 
 async fn start() -> (Cluster, Session) {
-    let cluster = Cluster::start();
+    let cluster = Cluster::with_delay(Options::default(), Duration::from_millis(1));
     let mut admin = cluster.session(0, "admin").await;
     admin.query(SCHEMA).await.unwrap();
     (cluster, admin)

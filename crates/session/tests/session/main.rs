@@ -8,6 +8,8 @@ mod read_log;
 mod stories;
 mod views;
 
+use std::time::Duration;
+
 use daybook_catalog::{ClusterKey, genesis};
 use daybook_projection::standalone::Standalone;
 use daybook_session::{Engine, Options, Outcome, Session};
@@ -26,7 +28,12 @@ impl Cluster {
     }
 
     fn with(options: Options) -> Self {
-        let running = Standalone::start(&genesis("admin", "secret", &ClusterKey::new(KEY)), 2);
+        Self::with_delay(options, Duration::ZERO)
+    }
+
+    fn with_delay(options: Options, delay: Duration) -> Self {
+        let genesis = genesis("admin", "secret", &ClusterKey::new(KEY));
+        let running = Standalone::with_delay(&genesis, 2, delay);
         let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, options.clone()));
         Self { engines, _running: running }
     }
