@@ -76,3 +76,15 @@ Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wron
 |---|---|---|
 | A lone statement got `40001` under packet loss and slow disks, though its client had seen no result (142 times on separate machines) | Running out of time between conflicts was reported as a conflict | It is `YD003` |
 | A wiped projection took 4.58 s to replay what its reported rate promised in 3.46 s (1 of 2,352 catch-ups) | The rate counted only time spent applying, not waiting for a busy source | Waits count while the source has more |
+
+## Schema changes in the past
+
+Found by a random script of writes and `ALTER TABLE`s, some in one transaction, that compared `diff()` and the feed with
+the tables as they had been read at the time. `AS OF` and `history()` agreed throughout. [leaks.md](leaks.md) has what
+the same reading found about privileges.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| `diff()` gave an update for a row whose values had not changed | It compared stored bytes, and a row written after a column is added, dropped or converted has others | It compares values when the shapes differ |
+| The feed showed a deleted row's integer 300 as 3158067 | A delete carries the row in the schema that its transaction has by then, here text. The feed read it with the schema before the entry | Old rows come from the store |
+| The feed failed for good at one position, and called the store damaged | One entry converted a column, updated a row and dropped the table, so no position had a schema for that row | No position has the row either, so it is left out |

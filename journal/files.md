@@ -33,7 +33,7 @@ set are things like `n/a` in a number column, a row of totals or of units, and a
 | A file beside the input | It cannot be atomic with the commit, which is the whole problem after `40003` |
 | A ledger table | Exact and permanent, but a role with only INSERT could not import, and every user would see the table |
 | Request ids from the file's hash | Correcting line 900,000 changes the hash, and the first 899,999 would load again |
-| **Request ids from the table's id, the first row and the part's number** | Chosen. It lasts 30 days and is per role |
+| **Request ids from the table's id, the first row and the part's number** | Chosen. It is per role. The server keeps these ids for ever: with the usual 30 days, a keyless file loaded twice |
 
 Three things had to be worked out.
 
