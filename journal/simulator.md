@@ -81,6 +81,8 @@ The five marked * are the weaker rules from the design's small model.
 | `feed-before-commit` | 1 | A feed past the commit point |
 | `file-removed-under-reader` | 1 | Damage on a healthy disk |
 | `fresh-read-does-not-wait` | 1 | A stale read |
+| `guess-of-refused-write` | 36 | Wrong results |
+| `guess-unchecked` | 3 | Not serializable |
 | `horizon-checked-before-pin` | 7 | An answer below the horizon |
 | `index-keys-unchecked` | 1 | A transaction's wrong results |
 | `leader-trusts-its-clock` | 12 | An entry in the future |

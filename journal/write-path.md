@@ -13,21 +13,22 @@ separate machines without an answer for busy rows. (Arithmetic, done before any 
 
 | Option | Built? | One row, 16 clients, in-process cluster |
 |---|---|---|
-| Run again after each conflict, with turns | Yes; it is the fallback | 1,171 commits a second, 2.93 runs a commit |
+| Run again after each conflict, with turns | Yes; it is the last resort | 1,171 commits a second, 2.93 runs a commit |
 | Forward to a home projection that chains speculative runs (the starting design) | No | |
+| Chain speculative runs on each projection, in turns | Yes, for what cannot be rebased | See [busy-rows.md](busy-rows.md) |
 | Rebase at the leader | Yes | 12,533 a second, 1.00 runs a commit |
 
-Chaining handles any SQL, but it needs statements and sessions shipped between projections, a
-speculative overlay, fencing by the origin's link, and a rule for when results may leave. It adds
-two hops, and puts every hot key's SQL on one projection. I did not build it, so the comparison
-is with plain retry only.
+Chaining at a home projection needs statements and sessions shipped between projections, and fencing
+by the origin's link. It adds two hops, and puts every hot key's SQL on one projection. Chaining where
+the clients already are needs none of that. From 3,000 connections on one row, plain retry commits 610
+a second, chaining 51,000 and rebasing 340,000, so rebasing is tried first.
 
 Rebasing came from noticing that the leader already holds the newest image of any row that a
 proposal conflicts on: it is in its own log tail. If the proposal says which cells it depends on,
 sets and adds to, the leader can build the row that a re-run would have built. That is 50 lines
 with no SQL in them (`format::Rebase`), and the log still holds whole rows. The cost is that it covers
-only updates by key whose new values are constants or integer sums. `RETURNING x` of the sum, or
-`x = x * 2`, falls back to retry.
+only updates by key whose new values are constants or integer sums. `x = x * 2` goes to
+a chain.
 
 The danger is a wrong dependency list, which is a silently wrong row. Three guards: the
 transaction turns a rebase back into a plain read if anything else touches the row; the write crate
