@@ -24,7 +24,7 @@ coder in its merges. Flushes took "the newest run's dictionary", and between bur
 tiny merge had fitted to a few hundred rows. Flushes now keep their own, a small sample
 cannot displace a large dictionary, and a merge changes it only for a tenth less. That ended most of the coding.
 
-## Coding words: three rewrites for little
+## Coding words: four rewrites for little
 
 Coding was a third of a flush, about 0.2 µs an entry for 23 words.
 
@@ -32,7 +32,8 @@ Coding was a third of a flush, about 0.2 µs an entry for 23 words.
 |---|---|
 | One loop with no branch on whether a word is known | About the same, with a quarter more rows to code |
 | Sixteen rows at a time, prefetching buckets and then words for all | The same |
-| Also a bit mask of each cell's spaces, and slots aligned to cache lines | 13% less |
+| Also a bit mask of each cell's spaces, and slots aligned to cache lines | **13% less** |
+| Also cutting, hashing and checking each in a loop of its own, without spilled registers | The same again, so not kept |
 
 I blamed wrong branch guesses. Without them, 70% of the samples sat on two loads, because the rows that
 stream by push the dictionary out of the cache. With those prefetched, the time moved to the chain

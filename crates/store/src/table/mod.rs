@@ -100,6 +100,9 @@ pub struct Table {
     pub index: Option<Arc<KeptIndex>>,
 }
 
+/// An index page with more than this for each block, because of long keys, is left to the cache.
+const KEPT_BYTES_A_BLOCK: usize = 64;
+
 /// Reading these takes no lock and counts no references.
 #[derive(Default)]
 pub struct KeptIndex {
@@ -114,9 +117,9 @@ impl Table {
         Self { filter: None, index: None, ..self.clone() }
     }
 
-    /// Roughly, since the fences' keys vary.
+    /// About the most that keeping its index takes.
     pub fn index_bytes(&self) -> usize {
-        self.meta.blocks as usize * 48 + self.meta.root.len()
+        self.meta.blocks as usize * KEPT_BYTES_A_BLOCK + self.meta.root.len()
     }
 
     pub fn filter_bytes(&self) -> usize {
@@ -159,7 +162,10 @@ impl Table {
         if let Some(kept) = &self.index {
             let pages =
                 get_or_read(&kept.pages, || Ok(vec![OnceLock::new(); root.pages.len()].into()))?;
-            return get_or_read(&pages[number], read).map(Cow::Borrowed);
+            let most = self.meta.blocks_per_page as usize * KEPT_BYTES_A_BLOCK;
+            if pages[number].get().is_some() || root.pages.extent(number).len() <= most {
+                return get_or_read(&pages[number], read).map(Cow::Borrowed);
+            }
         }
         match self.page(root.pages.extent(number), || read().map(Page::Index))? {
             Page::Index(index) => Ok(Cow::Owned(index)),

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_format::{KeyRange, Op, Position, Space};
+use daybook_memory::uncharged;
 use parking_lot::Mutex;
 
 use super::Segment;
@@ -67,7 +68,7 @@ impl Order {
             let few = keys::sort_ids(&mut few, |id| segment.key(id));
             return self.pieces.iter().cloned().chain([few.into()]).collect();
         }
-        self.catch_up(segment, only_space(range));
+        uncharged(|| self.catch_up(segment, only_space(range)));
         self.pieces.clone()
     }
 
