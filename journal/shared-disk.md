@@ -35,7 +35,7 @@ a 64 MiB segment at the same instant.
 | The store shortens a file before removing it | It does nothing for the log, and would cut a hard-linked copy or a file that a reader still has open |
 | **Remove the name, and shorten the file once nobody else has it** | Chosen. It is below the `Disk` trait, so every user gets it. A write lease says whether any other handle exists |
 
-Afterwards the slowest 1% of writes with cleanup was within a tenth of that without.
+Afterwards the slowest 1% of writes during a cleanup was within 5% of that without one.
 
 Not cured: this disk takes 2 GB a second in bursts and about 660 MB a second for long, and seventeen
 nodes at 250,000 transactions a second want more. Merges are the only writers that can wait, so time that

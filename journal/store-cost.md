@@ -3,7 +3,9 @@
 At 240,000 transactions a second, the twelve stores took about 40 µs of each transaction's CPU time:
 flushes 12, merges 9, applying 8.5 and finding keys 10. The aim was to halve that. Figures here are
 from `store_fill` or from `perf` on a cluster, on a 32-core EPYC virtual machine that other work was
-loading, so variants ran side by side. The results are in `docs/performance.md`.
+loading, so variants ran side by side. Applying, flushing and merging went from 1.41 µs an entry to 0.98 (and from
+1.66 to 1.18 under more load): **30% less, not half**. Merges halved, applying fell by a quarter, and
+flushes by an eighth. The process takes about 120 MiB more.
 
 ## A merge need not read the rows
 
@@ -64,7 +66,7 @@ connections, for several milliseconds.
 Filters now also hold each key's first eight bytes. The store does not know where an index's first
 column ends, and teaching it would tie the file format to SQL's key encoding. Eight bytes cover a space
 and any integer from 65,536 or three characters of text, and cost little: sorted keys mostly share them.
-A warm scan over 17 runs takes 3 to 4 µs, where one over 11 took 9.
+Side by side, a warm scan took 2.5 µs over 15 runs, and 3.2 over four before.
 
 The tail keeps the start of each key in an array, which a flush sorts and a narrow scan just passes over.
 It is sorted for scans only after they have cost as much as sorting would.
