@@ -25,7 +25,7 @@ is sent again; the read makes the second try find the first.
 **A timer, against the usual rule.** Everything else batches whatever is waiting. Here nobody waits
 for the commit, so that rule would only turn each projection's spare time into entries: the strict
 rows below show 400 to 600 a second from one projection, against 6 with a 200 ms delay. The delay
-is also most of what a crash can lose. Nothing ticks while the queue is empty.
+is also most of what a power cut can lose. Nothing ticks while the queue is empty.
 
 **One place to wait.** Results leave a session in many ways: at once, streamed, held until a
 commit, through a cursor, inside a receipt, inside an error. I first listed those exits, meaning to
@@ -36,7 +36,8 @@ second wait, because `UPDATE ... SET drug = drug::int` quotes the row without be
 
 **Writes that read.** `BEGIN; DELETE FROM rx RETURNING *; ROLLBACK` shows a whole table and leaves
 no entry, so such writes are recorded. The main job's writes are not, so they pay nothing but a
-reference count on their arguments. A rolled-back write's row count still leaks a bit unrecorded.
+reference count on their arguments. An `UPDATE`'s count of rows is an answer too, so it is recorded when it
+leaves without versions behind it. Recording every `UPDATE` would have put a record on 80% of the main job's writes.
 
 **Refusals under pressure.** A read that finds no room becomes a refusal, which needs a record too.
 Refusals get a reserve of the same size, and past that they wait without limit. Dropping them was
@@ -64,7 +65,35 @@ build (opt-level 1), on 32 cores shared with compilers at a load of 45 to 77. Me
   the machine's load was over 100 and logging in took much of the run, so I quote no rate from it.
 - On 240,000 records, `count(*)` took 77 ms, and 4 to 6 ms with a condition on time or position that
   none met (one run each, debug build).
-- Not measured: a release build, and the main job with the read log on against off.
+
+### In a release build, on a quiet machine
+
+I set out to remove a cost of 21%, and most of it was the debug build and the noise. With 64 clients, in medians of five rounds:
+
+| Batches | Off, a second | Batched | Projection asked, µs a lookup | Other nodes, µs a lookup | Bytes a lookup |
+|---|---|---|---|---|---|
+| Plain | 163,700 | 153,700 | 11.2 to 12.1 | 2.2 to 4.4 | 24.8 |
+| Compressed at the source | 159,400 | 146,100 | 11.0 to 12.0 | 1.6 to 2.9 | 6.7 |
+
+A profile put the other nodes' part in flushes and merges, each of twelve compressing the same bytes again. Compressing once
+took about 40% off that, and the log grows a quarter as fast. It did nothing for the projection asked, where the two rows' 6% and 8%
+are within the noise of each other. There the recording functions are under 2% of the profile. My guess for the rest is two
+threads sharing one queue's cache lines, which a queue for each thread would test. I did not build it: at the main job's 10,000
+lookups a second, recording is under 0.5% of the nodes' CPU.
+
+## Outliving a killed process
+
+| Option | Verdict |
+|---|---|
+| Send sooner | Shortens the loss and never ends it, and does nothing while the log is away |
+| A `write` for each record | A system call under the queue's lock, for every lookup |
+| A mapped file in `/dev/shm` | No disk involved, but it does not outlive a container, and nothing removes it with the node |
+| **A mapped file in the data folder** | Chosen. A copy of 25 bytes and one store |
+
+The length and CRC share one aligned word, stored last, so a kill at any instruction leaves whole records. The checksum
+matters more than it seems: a damaged batch, once committed, would make `daybook.reads` fail for ever. The batch in memory stays the
+one that is sent. A recovered batch keeps its key, so the read of that key, which already settled commits in doubt, settles this too.
+Files are filled with zeros first, since a store into a hole on a full disk is `SIGBUS`. A copy-on-write file system can still do that.
 
 ## Left open
 
