@@ -21,6 +21,7 @@ class Entry:
     actor: str
     request_id: str
     reason: str
+    salt: bytes
 
 
 class _Reader:
@@ -48,7 +49,7 @@ def decode(data: bytes) -> Entry:
     version = reader.take(1)[0]
     if version not in SALT_BYTES:
         raise ValueError("the entry's version is not 1 or 2")
-    reader.take(SALT_BYTES[version])
+    salt = reader.take(SALT_BYTES[version])
     position, _term = reader.varint(), reader.varint()
     time, kind = int.from_bytes(reader.take(8), "little", signed=True), reader.take(1)[0]
     if kind == GENESIS:
@@ -63,7 +64,7 @@ def decode(data: bytes) -> Entry:
     elif kind == TRANSACTION:
         reader.varint()
         reader.varint()
-    return Entry(position, time, kind, reader.text(), reader.text(), reader.text())
+    return Entry(position, time, kind, reader.text(), reader.text(), reader.text(), salt)
 
 
 def extend(previous: bytes, data: bytes) -> bytes:
@@ -78,6 +79,7 @@ class Chain:
         self.hashes, self.times = [digest.hex()], [0]
         #: Clients' entries, by the name that the client gave its write.
         self.tagged: dict[str, list[Entry]] = defaultdict(list)
+        salts = {b""}
         for row in rows:
             data = bytes.fromhex(row.bytes)
             digest, entry = extend(digest, data), decode(data)
@@ -90,6 +92,9 @@ class Chain:
                 "an entry does not follow from the one before:",
                 entry,
             )
+            if entry.kind != GENESIS:
+                findings.expect(Rule.SALTED, entry.salt not in salts, "no salt of its own:", entry)
+                salts.add(entry.salt)
             digest = bytes.fromhex(row.hash)
             self.hashes.append(row.hash)
             self.times.append(entry.time)

@@ -7,6 +7,7 @@ from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
+import read_log
 import safety
 import timing
 from findings import Findings, Rule
@@ -31,6 +32,7 @@ def check(record: Record, slack: float) -> Findings:
         rule(history, findings)
     for timed in (timing.wait_limits, timing.stale_after, timing.catch_up, timing.available):
         timed(history, findings, slack)
+    read_log.recorded(history, findings, slack)
     findings.notes += _summary(history)
     return findings
 

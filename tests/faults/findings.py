@@ -8,6 +8,7 @@ class Rule(StrEnum):
     """docs/fault-testing.md gives the promise behind each."""
 
     CHAIN = "chain"
+    SALTED = "salted"
     ACCOUNTED = "accounted"
     SAVED = "saved"
     UNWRITTEN = "unwritten"
@@ -27,6 +28,7 @@ class Rule(StrEnum):
     WAIT_LIMIT = "wait-limit"
     CATCH_UP = "catch-up"
     AVAILABLE = "available"
+    READ_LOG = "read-log"
 
 
 class Findings:

@@ -7,7 +7,7 @@ from itertools import accumulate
 
 from chain import Chain
 from findings import Findings
-from record import DAMAGE, GAVE_UP, HEALED, LOST, OK, Operation, Record, Sample
+from record import DAMAGE, GAVE_UP, HEALED, LOST, OK, POWER_LOSS, Operation, Record, Sample
 
 #: After these a write may or may not have committed.
 UNKNOWN = {LOST, GAVE_UP, "40003", "57P01"}
@@ -32,6 +32,7 @@ class History:
         self.chain = Chain(record.log, findings)
         self.operations = sorted(record.operations, key=lambda operation: operation.began)
         self.marks = sorted(record.marks, key=lambda mark: mark.time)
+        self.reads = record.reads
         #: Each write's attempts, earliest first.
         self.attempts: dict[str, list[Operation]] = defaultdict(list)
         for operation in self.operations:
@@ -98,9 +99,13 @@ class History:
 
     def disk_was_hurt(self, name: str, start: float, end: float) -> bool:
         """Whether a fault on that node's disk was under way at some moment in between."""
+        return bool(self.faults_on(name, start, end) - {POWER_LOSS})
+
+    def faults_on(self, name: str, start: float, end: float) -> set[str]:
+        """The kinds of fault that named that node, and were under way at some moment in between."""
         ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
         since = ends[-1] if ends else 0
-        return any(name in mark.nodes and since < mark.time < end for mark in self.marks)
+        return {mark.kind for mark in self.marks if name in mark.nodes and since < mark.time < end}
 
     def may_be_damaged(self, operation: Operation) -> bool:
         """Whether its projection had a file damaged, and has not been seen to copy a peer since."""

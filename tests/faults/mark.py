@@ -10,6 +10,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path)
     parser.add_argument("kind", help=f"{HEALED}, {MAINTENANCE}, or any name for a fault")
-    parser.add_argument("nodes", nargs="*", help="nodes whose disks are lost, old or damaged")
+    parser.add_argument("nodes", nargs="*", help="nodes that lose power, or whose disks are hurt")
     options = parser.parse_args()
     add_mark(options.record, Mark(time.monotonic(), options.kind, options.nodes))

@@ -30,6 +30,7 @@ class Nemesis:
             self.kill_repeatedly,
             self.forget_behind_partition,
             self.restart_in_good_order,
+            self.kill_while_refilling,
         ]
 
     def _mark(self, kind: str, disks: list[str] | None = None) -> None:
@@ -127,6 +128,17 @@ class Nemesis:
             self.cluster.wipe(name)
             if self.random.random() < 0.5:
                 self.cluster.forget_marker(name)
+
+    def kill_while_refilling(self) -> None:
+        """An emptied log replica is killed as it refills, and so are those it may be copying."""
+        emptied, *peers = self.random.sample(self.cluster.logs, len(self.cluster.logs))
+        self._mark("kill-while-refilling", [emptied])
+        self.cluster.stop([emptied])
+        self.cluster.wipe(emptied)
+        for _ in range(4):
+            self.cluster.heal()
+            time.sleep(self.random.uniform(0.05, 0.4))
+            self.cluster.stop([self.random.choice((emptied, self.random.choice(peers)))])
 
     def _save(self, names: list[str]) -> None:
         self.cluster.stop(names)

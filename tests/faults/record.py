@@ -99,6 +99,8 @@ HEALED = "healed"
 MAINTENANCE = "maintenance"
 #: A file is damaged. The node may find that out long after the healing.
 DAMAGE = "damage"
+#: The nodes lose what they had not synced, and nothing else.
+POWER_LOSS = "power-loss"
 
 
 @dataclass(slots=True)
@@ -113,12 +115,23 @@ class LogRow:
     hash: str
 
 
+@dataclass(slots=True)
+class ReadRow:
+    """A row of daybook.reads about a traced read, read after the run."""
+
+    trace: str
+    role: str
+    projection: str
+    position: int
+
+
 @dataclass
 class Record:
     operations: list[Operation]
     samples: list[Sample]
     marks: list[Mark]
     log: Iterable[LogRow]
+    reads: list[ReadRow]
 
 
 def summarize(count: int, rows: Iterable[Iterable[str | None]]) -> str:
@@ -137,7 +150,7 @@ class Writer:
         self._file.write(json.dumps({"version": VERSION}) + "\n")
         self._lock = threading.Lock()
 
-    def write(self, item: Operation | Sample | LogRow) -> None:
+    def write(self, item: Operation | Sample | LogRow | ReadRow) -> None:
         line = json.dumps([getattr(item, name) for name in item.__dataclass_fields__]) + "\n"
         with self._lock:
             self._file.write(line)
@@ -173,4 +186,5 @@ def load(folder: Path) -> Record:
         samples=[Sample(*line) for line in _lines(folder, "samples")],
         marks=[Mark(*json.loads(line)) for line in lines],
         log=(LogRow(*line) for line in _lines(folder, "log")),
+        reads=[ReadRow(*line) for line in _lines(folder, "reads")],
     )

@@ -18,11 +18,13 @@ from typing import Any
 import workload
 from client import Connection, Failure, cells
 from psycopg.conninfo import conninfo_to_dict
-from record import OK, LogRow, Operation, Sample, Step, Writer
-from statements import AUDITOR, SCHEMA, SETUP, TABLES
+from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
+from statements import AUDITOR, SCHEMA, SETUP, TABLES, TRACE
 
 SAMPLE_SECONDS = 0.2
 LOG_PAGE = 5_000
+#: How long to wait for the read log's last batches.
+READ_LOG_SECONDS = 30
 
 
 def health(address: str) -> dict[str, Any]:
@@ -81,6 +83,30 @@ def read_every_table(connection: Connection, out: Writer) -> None:
         out.write(operation)
 
 
+def trace_last_read(connection: Connection, out: Writer) -> str:
+    trace = f"last.{connection.address}"
+    operation = Operation([Step("traced", [0, trace])])
+    connection.perform(operation)
+    out.write(operation)
+    return trace
+
+
+def copy_read_log(connection: Connection, last: set[str], out: Writer) -> None:
+    """Copies the records of traced reads, once each projection's last one has committed."""
+    sql = (
+        "SELECT parameters[2], role, projection, position FROM daybook.reads"
+        " WHERE kind = 'read' AND statement LIKE $1"
+    )
+    deadline = time.monotonic() + READ_LOG_SECONDS
+    while True:
+        time.sleep(0.5)
+        rows = [[cell or "" for cell in row] for row in cells(connection.ask(sql, f"%{TRACE}%"))]
+        if last <= {row[0] for row in rows} or time.monotonic() > deadline:
+            break
+    for trace, role, projection, position in rows:
+        out.write(ReadRow(trace, role, projection, int(position or 0)))
+
+
 def copy_log(connections: list[Connection], out: Writer) -> None:
     """Copies daybook.log, taking pages from each projection in turn."""
     sql = (
@@ -117,7 +143,10 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
     out = Writer(options.out, f"operations-{number}")
     shared = workload.Shared(url, options.projection, out, stop_on_signal(), origin, origin)
     pause = options.processes * options.clients / options.rate
-    workload.clients(shared, f"w{number}", options.clients, pause, options.seed)
+    if number < options.processes:
+        workload.clients(shared, f"w{number}", options.clients, pause, options.seed)
+    else:
+        workload.crowd(shared, f"w{number}", options.rate / 3, options.seed)
     out.close()
 
 
@@ -126,7 +155,7 @@ def load_cluster(options: argparse.Namespace, url: str, origin: int) -> None:
     context = multiprocessing.get_context("spawn")
     workers = [
         context.Process(target=work, args=(options, url, number, origin), daemon=True)
-        for number in range(options.processes)
+        for number in range(options.processes + 1)
     ]
     watchers = [
         threading.Thread(target=watch, args=(address, out, stop))
@@ -159,7 +188,7 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=16, help="in each process")
-    parser.add_argument("--rate", type=float, default=1500, help="most operations a second")
+    parser.add_argument("--rate", type=float, default=1500, help="a second; the crowd adds a third")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     url = options.url_file.read_text().strip()
@@ -171,16 +200,21 @@ def main() -> None:
     first.close()
     load_cluster(options, url, origin)
 
-    connections = []
+    connections, last = [], set()
     for address in options.projection:
         try:
             connections.append(Connection(url, address, "admin", 30))
             read_every_table(connections[-1], out)
+            last.add(trace_last_read(connections[-1], out))
         except Failure as failure:
             out.write(Operation([Step("all_accounts")], address=address, outcome=failure.outcome))
     out.close()
+    connections = [connection for connection in connections if not connection.broken]
+    reads = Writer(options.out, "reads")
+    copy_read_log(connections[0], last, reads)
+    reads.close()
     log = Writer(options.out, "log")
-    copy_log([connection for connection in connections if not connection.broken], log)
+    copy_log(connections, log)
     log.close()
 
 

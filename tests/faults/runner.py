@@ -71,7 +71,7 @@ def main() -> None:
     parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
     parser.add_argument("--slack", default="1", help="see checker.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
-    parser.add_argument("--rate", type=float, default=1500, help="most operations a second")
+    parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if not network.available():

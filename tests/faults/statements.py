@@ -3,9 +3,13 @@
 from dataclasses import dataclass
 
 ACCOUNTS, COUNTERS, STAFF, NOTES, NOTES_AT_ONCE = 300, 4, 12, 40_000, 20
+#: The busy rows of `dials` hold numbers below the modulus, and a CHECK refuses the top tenth.
+DIALS, MODULUS = 2, 1_000_003
 AUDITOR = "auditor"
 #: The reason on the entries that make the schema.
 SETUP = "setup"
+#: Is in the text of the one query that is looked for in the read log. Its `$2` is unique.
+TRACE = "traced"
 
 SCHEMA = [
     "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL CHECK (balance >= 0))",
@@ -18,6 +22,8 @@ SCHEMA = [
     "CREATE TABLE slots (id BIGINT PRIMARY KEY, shift BIGINT NOT NULL)",
     "CREATE INDEX slots_by_shift ON slots (shift)",
     "CREATE TABLE notes (id BIGINT PRIMARY KEY, body TEXT NOT NULL)",
+    "CREATE TABLE dials (id BIGINT PRIMARY KEY, x BIGINT NOT NULL CHECK (x < 900000), trail TEXT)",
+    "CREATE TABLE tickets (id BIGINT PRIMARY KEY, x BIGINT NOT NULL UNIQUE)",
 ]
 TABLES = {
     "accounts": "id, balance",
@@ -28,6 +34,8 @@ TABLES = {
     "staff": "id, team, active",
     "slots": "id, shift",
     "notes": "id, body",
+    "dials": "id, x, trail",
+    "tickets": "id, x",
 }
 
 
@@ -75,6 +83,7 @@ def _balance_at(position: str) -> str:
 
 _NOTE_ROWS = ", ".join(f"(CAST($1 AS BIGINT) + {i}, $2)" for i in range(NOTES_AT_ONCE))
 _INCREMENT = "UPDATE counters SET n = n + $2 WHERE id = $1"
+_TURN = f"UPDATE dials SET x = (x * 3 + $2) % {MODULUS} WHERE id = $1"
 
 STATEMENTS = {
     "seed_accounts": _seed("accounts", [f"{i}, 100" for i in range(ACCOUNTS)]),
@@ -113,6 +122,26 @@ STATEMENTS = {
         " ON CONFLICT (id) DO UPDATE SET body = excluded.body"
     ),
     "delete_notes": Statement("DELETE FROM notes WHERE id >= $1 AND id < $2"),
+    "turn": Statement(_TURN),
+    "turn_and_see": Statement(f"{_TURN} RETURNING x, trail"),
+    "turn_if_even": Statement(f"{_TURN} AND x % 2 = 0"),
+    "nudge": Statement("UPDATE dials SET x = x + $2 WHERE id = $1"),
+    "extend_trail": Statement(
+        "UPDATE dials SET trail = substr(trail, 3) || $2 WHERE id = $1 RETURNING trail"
+    ),
+    "drop_dial": Statement("DELETE FROM dials WHERE id = $1 AND x % 4 = 0 RETURNING x"),
+    "set_dial": Statement(
+        "INSERT INTO dials (id, x, trail) VALUES ($1, $2, '................')"
+        " ON CONFLICT (id) DO UPDATE SET x = (dials.x * 5 + excluded.x) % 900000"
+    ),
+    "take_ticket": Statement(
+        "INSERT INTO tickets (id, x) SELECT CAST($2 AS BIGINT), x % 500 FROM dials WHERE id = $1"
+        " ON CONFLICT (id) DO UPDATE SET x = excluded.x"
+    ),
+    "dial": Statement("SELECT x, trail FROM dials {at} WHERE id = $1"),
+    "dial_version": Statement("SELECT x, _position FROM dials {at} WHERE id = $1"),
+    "ticket_of": Statement("SELECT id FROM tickets {at} WHERE x = $1"),
+    "traced": Statement(f"SELECT balance FROM accounts {{at}} WHERE id = $1 AND $2 <> '{TRACE}'"),
     "balance": Statement("SELECT balance, _position FROM accounts {at} WHERE id = $1"),
     "total": Statement("SELECT sum(balance), max(_position) FROM accounts {at}"),
     "counter": Statement("SELECT n, status FROM counters {at} WHERE id = $1"),

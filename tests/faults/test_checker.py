@@ -14,7 +14,19 @@ from chain import decode, extend
 from checker import check
 from findings import Findings, Rule
 from history import History
-from record import HEALED, OK, LogRow, Mark, Operation, Record, Sample, Step, load
+from record import (
+    HEALED,
+    OK,
+    POWER_LOSS,
+    LogRow,
+    Mark,
+    Operation,
+    ReadRow,
+    Record,
+    Sample,
+    Step,
+    load,
+)
 from statements import AUDITOR
 
 SLACK = 30
@@ -96,6 +108,18 @@ def missing_entry(record: Record) -> None:
     record.log = [row for row in record.log if row.position != gone]
 
 
+@caught_by(Rule.SALTED)
+def salt_used_twice(record: Record) -> None:
+    row, other = row_at(record, transfer(record).position), row_at(record, 2)
+    row.bytes = other.bytes[:26] + row.bytes[26:]
+
+
+@caught_by(Rule.SALTED)
+def entry_without_salt(record: Record) -> None:
+    row = row_at(record, transfer(record).position)
+    row.bytes = "01" + row.bytes[26:]
+
+
 @caught_by(Rule.ACCOUNTED)
 def write_that_nobody_sent(record: Record) -> None:
     record.operations.remove(transfer(record))
@@ -160,6 +184,26 @@ def history_lacks_versions(record: Record) -> None:
 def lost_update(record: Record) -> None:
     write = find(record, "increment")
     write.steps = [Step("increment", [write.steps[0].params[0], 100_000])]
+
+
+@caught_by(Rule.ANSWER)
+def write_built_on_a_guess_that_never_committed(record: Record) -> None:
+    """Two writes to a busy row, of which the second saw a value that the first did not leave."""
+    writes = [o for o in record.operations if o.outcome == OK and o.steps[0].name == "turn_and_see"]
+    seen = [write for write in writes if write.results[0] != "0:" and not write.named]
+    first, second = sorted(seen, key=lambda write: write.position)[-2:]
+    second.results[0] = first.results[0]
+
+
+@caught_by(Rule.ANSWER)
+def no_op_decided_on_a_guess(record: Record) -> None:
+    find(record, "dial", named=False, mode="fresh").results[0] = "1:2|never"
+
+
+@caught_by(Rule.ANSWER)
+def guessed_position_shown(record: Record) -> None:
+    read = find(record, "dial_version")
+    read.results[0] = f"{read.results[0].split('|')[0]}|{2**63 - 1}"
 
 
 @caught_by(Rule.ANSWER)
@@ -268,6 +312,13 @@ def durable_position_fell(record: Record) -> None:
     sample.durable, sample.durable_hash = 1, row_at(record, 1).hash
 
 
+@caught_by(Rule.MONOTONIC)
+def durable_position_fell_with_the_power(record: Record) -> None:
+    sample = newest_sample(record)
+    record.marks.append(Mark(sample.began - 0.001, POWER_LOSS, [sample.name]))
+    sample.durable, sample.durable_hash = 1, row_at(record, 1).hash
+
+
 @caught_by(Rule.HASH)
 def applied_hash_differs(record: Record) -> None:
     newest_sample(record).hash = row_at(record, 1).hash
@@ -303,6 +354,30 @@ def timed_out_with_no_fault(record: Record) -> None:
     read = add_at_end(record, find(record, "balance"), after=SLACK + 2)
     read.wait_limit = SLACK + 1
     refuse(read, "YD003")
+
+
+def last_read(record: Record) -> ReadRow:
+    return next(row for row in record.reads if row.trace.startswith("last."))
+
+
+@caught_by(Rule.READ_LOG)
+def read_not_recorded(record: Record) -> None:
+    record.reads.remove(last_read(record))
+
+
+@caught_by(Rule.READ_LOG)
+def read_recorded_twice(record: Record) -> None:
+    record.reads.append(last_read(record))
+
+
+@caught_by(Rule.READ_LOG)
+def read_recorded_at_another_position(record: Record) -> None:
+    last_read(record).position -= 1
+
+
+@caught_by(Rule.READ_LOG)
+def read_that_nobody_sent(record: Record) -> None:
+    record.reads.append(replace(last_read(record), trace="never"))
 
 
 def test_the_real_record_passes_and_exercises_the_rules(original: bytes) -> None:

@@ -1,21 +1,24 @@
-"""What clients do: writers, readers, an auditor whose access comes and goes, and a steward."""
+"""What clients do: writers, readers, a crowd, an auditor whose access varies, and a steward."""
 
 import itertools
 import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from client import Connection, Failure
 from record import GAVE_UP, LOST, OK, Operation, Step, Writer
-from statements import ACCOUNTS, AUDITOR, COUNTERS, NOTES, STAFF
+from statements import ACCOUNTS, AUDITOR, COUNTERS, DIALS, NOTES, STAFF
 
 WAIT_LIMITS = (1.0, 1.0, 5.0)
 #: How many entries of history the steward keeps, and how far back reads reach.
 KEPT, REACH = 4_000, 5_000
 PATIENTS = 40
+#: A crowd's clients, and the writes that each sends in one burst.
+CROWD, BURST = 24, 3
 
 
 @dataclass
@@ -44,11 +47,11 @@ class Client:
         self._connections: dict[str, Connection] = {}
         self._home = self.random.choice(shared.addresses)
 
-    def run(self, action: Callable[["Client"], None], pause: float) -> None:
+    def run(self, action: Callable[[], None], pause: float) -> None:
         while not self.shared.stop.wait(self.random.uniform(0, 2 * pause)):
             if self.random.random() < 0.004:
                 self._move()
-            action(self)
+            action()
         for connection in self._connections.values():
             connection.close()
 
@@ -82,6 +85,7 @@ class Client:
             self._read: 42,
             self._read_everywhere: 1,
             self._read_chain: 3,
+            self._read_traced: 4,
         }
         self.random.choices(list(actions), list(actions.values()))[0]()
 
@@ -209,6 +213,10 @@ class Client:
         except Failure:
             self._move()
 
+    def _read_traced(self) -> None:
+        step = Step("traced", [self.random.randrange(ACCOUNTS), next(self._tags)])
+        self._perform(self._placed(step))
+
     def audit(self) -> None:
         self._perform(self._placed(Step("balance", [self.random.randrange(ACCOUNTS)])))
 
@@ -223,6 +231,65 @@ class Client:
         self._perform(Operation([Step("holds")]))
 
 
+class Rusher(Client):
+    """One of a crowd that rushes the same rows, with writes that the leader cannot rebase."""
+
+    def rush(self, period: float, group: int) -> None:
+        """Each group sends its bursts at the same moments, and through the same projection."""
+        self.shared.stop.wait(period - time.monotonic() % period)
+        spell = int(time.monotonic() / 3)
+        self._home = random.Random(f"{spell}/{group}").choice(self.shared.addresses)
+        for _ in range(BURST):
+            actions = {self._write: 80, self._write_safely: 12, self._converse: 3, self._look: 5}
+            self.random.choices(list(actions), list(actions.values()))[0]()
+
+    def _look(self) -> None:
+        self._perform(self._placed(self._query()))
+
+    def _dial(self) -> int:
+        return 0 if self.random.random() < 0.85 else self.random.randrange(DIALS)
+
+    def _query(self) -> Step:
+        reads = [Step(name, [self._dial()]) for name in ("dial", "dial_version")]
+        return self.random.choice([*reads, Step("ticket_of", [self.random.randrange(500)])])
+
+    def _transaction(self) -> list[Step]:
+        pick, dial = self.random.randrange, self._dial()
+        turn = [dial, pick(900_000)]
+        shapes = [
+            (20, [Step("turn", turn)]),
+            (20, [Step("turn_and_see", turn)]),
+            (15, [Step("extend_trail", [dial, f"{pick(256):02x}"])]),
+            (10, [Step("dial", [dial]), Step("turn_if_even", turn)]),
+            (3, [Step("dial_version", [dial]), Step("turn", turn)]),
+            (8, [Step("turn", turn), Step("take_ticket", [dial, pick(50)])]),
+            (5, [Step("turn_and_see", turn), Step("turn_and_see", [(dial + 1) % DIALS, 1])]),
+            (3, [Step("turn", turn), Step("increment", [pick(COUNTERS), 1])]),
+            (5, [Step("nudge", [dial, 1 + pick(60)])]),
+            (2, [Step("drop_dial", [dial])]),
+            (12, [Step("set_dial", turn)]),
+        ]
+        return self.random.choices([s for _, s in shapes], [w for w, _ in shapes])[0]
+
+
+def crowd(shared: Shared, name: str, rate: float, seed: int) -> None:
+    """Runs a crowd, at up to `rate` operations a second, until `shared.stop` is set."""
+    period = CROWD * BURST / rate
+    rushers = (Rusher(shared, f"{name}.{number}", seed) for number in range(CROWD))
+    _run_all(
+        partial(rusher.run, partial(rusher.rush, period, int(number % 3 == 0)), 0)
+        for number, rusher in enumerate(rushers)
+    )
+
+
+def _run_all(jobs: Iterable[Callable[[], None]]) -> None:
+    threads = [threading.Thread(target=job) for job in jobs]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
 def clients(shared: Shared, name: str, count: int, pause: float, seed: int) -> None:
     """Runs one process's clients until `shared.stop` is set."""
     jobs = [
@@ -234,8 +301,4 @@ def clients(shared: Shared, name: str, count: int, pause: float, seed: int) -> N
         for number in range(3)
     ]
     jobs.append((Client(shared, f"{name}.steward", seed), Client.steward, 0.6))
-    threads = [threading.Thread(target=client.run, args=rest) for client, *rest in jobs]
-    for thread in threads:
-        thread.start()
-    for thread in threads:
-        thread.join()
+    _run_all(partial(client.run, partial(action, client), wait) for client, action, wait in jobs)

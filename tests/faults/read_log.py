@@ -1,0 +1,32 @@
+"""The read log's promise: each answered read has one true record, unless a disk forgot it."""
+
+from collections import defaultdict
+
+from findings import Findings, Rule
+from history import History
+from record import DAMAGE, OK, ReadRow
+
+#: A record has committed this long after its read, if the log is keeping up.
+BATCH_SECONDS = 0.3
+
+
+def recorded(history: History, findings: Findings, slack: float) -> None:
+    rows: dict[str, list[ReadRow]] = defaultdict(list)
+    for row in history.reads:
+        rows[row.trace].append(row)
+    names = {s.address: s.name for samples in history.samples.values() for s in samples if s.name}
+    excused = 0
+    for read in (o for o in history.operations if o.steps[0].name == "traced"):
+        trace, name = str(read.steps[0].params[1]), names.get(read.address, "")
+        found = rows.pop(trace, [])
+        if read.outcome != OK:
+            findings.expect(Rule.READ_LOG, len(found) <= 1, "recorded twice:", read, found)
+            continue
+        until = read.ended + BATCH_SECONDS + slack
+        if not found and history.faults_on(name, read.began, until) - {DAMAGE}:
+            excused += 1
+            continue
+        true = found == [ReadRow(trace, read.role, name, read.position)]
+        findings.expect(Rule.READ_LOG, true, "the read log has", found, "for", read)
+    findings.expect(Rule.READ_LOG, not rows, "nobody sent", list(rows)[:3])
+    findings.notes.append(f"read log: {excused} traced reads went with a disk or its power")
