@@ -13,11 +13,16 @@ three times shorter, since only the healing was in question. Each near miss show
 |---|---|---|---|
 | With the five causes fixed | 0.85 s | 60,000 | 7 |
 | And the two changes below | 0.80 s | 60,000 | 0 |
+| The same, with every mixed seed given 10 ms links, slower disks and frequent faults | 0.85 s | 60,000 | 2 |
+| And the third change below | 0.80 s | 65,000 | 0 |
 
 The two that I traced were the plain worst case, with no bad luck: a leader cut off at the healing, 10 ms links,
 and a source left behind with it. The election was over at 0.62 s. The projection then took up to 100 ms to
 ask again who led, and 150 ms more to lose patience with its source. Now it asks every 30 ms while
 unanswered, and at once doubts a source that has committed nothing since the leader changed.
+
+The last two had one cause. A deposed leader is a follower, so some projections preferred it. It passed their probe,
+since no commit point of the new leader's was known yet, and it was cut off. That comparison now waits half a second.
 
 ## Back-off was the wrong tool
 

@@ -19,7 +19,7 @@ passed, because its network has no such bound.
 2. **Large work is announced.** Before a node copies or hashes 4 MiB at one go, it sends each peer a
    frame that excuses a second of silence for each 8 MiB. The excuse covers the election timer, the
    leader's quorum check, a projection's patience with its source, and the connection's own beat. It
-   ends at the node's next message, and a closed connection overrides it. So ordinary failover is as
+   ends at the node's next message (but see below), and a closed connection overrides it. So ordinary failover is as
    it was, and only a leader that freezes in the middle of such work is replaced late, by up to 10 s.
 3. **The commit's wait grows with the entry,** by a second for each 2 MiB, and a large proposal that
    is refused as busy waits in proportion before it is sent again.
@@ -48,12 +48,20 @@ On that starved cluster the last wait was at their limit of five seconds. A seco
 machine's load near 100, also had no election (4.7, 7.1 and 15.2 s), but there the small writer reached
 its limit behind the second entry, and got `YD003`.
 
-## Where it still fails
+## The excuse ended too soon
 
-The test of this, `crates/cli/tests/large.rs`, saw one election in a run of all the process tests on
-a shared machine at load 85: the leader lost its quorum before the entry committed. It then passed 24
-of 24 runs at load 40 to 60, and passed on two cores. With eight such clusters pinned to four cores,
-4 of 16 runs had an election, mostly because the leader was silent for seconds without an excuse. The
-step that stalls was not found. Copies that are too brief to matter on a healthy machine, such as a
-follower's growing buffer of pieces, are not announced, and are the first suspects. The test keeps
-its assertions, and now runs apart from the other clusters.
+`crates/cli/tests/large.rs` still saw elections on a starved machine: 4 of 16 runs with eight clusters on four cores.
+I did not look for the one step that stalls. Gathering pieces, writing the entry, feeding it and freeing it all come
+after some message has ended the excuse. So a log replica now announces work from the first piece, and repeats what is
+left of the time after every step. The price is that a leader which freezes in those seconds is replaced late.
+
+`experiments/large-entry/crowd`, release builds, every process on **one** core, one run each:
+
+| Clusters of 3 + 2 | With an election, before | After |
+|---|---|---|
+| 6 | 2 | 0 |
+| 8 | not run | 4 |
+| 10 | 10 | not run |
+
+So it is better and not cured. At eight, the run takes 60 s instead of 22, over half of it in the kernel, and the
+excuse's 8 s can run out. I did not trace those elections.

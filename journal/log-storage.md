@@ -62,13 +62,30 @@ All five replicas compress everything, and compression was already the largest i
 entry, for bodies of 237 bytes. That example's words are random letters, so real text should do better.
 Longer blocks gain by seeing more of the vocabulary, which suggests a dictionary for each segment; not tried.
 
+## Refilling
+
+By appends, the leader decompressed, and the follower hashed on its one thread, wrote, and compressed again:
+350,000 entries a second with both sides' work done in turn, or five hours for six billion. I had put off copying
+sealed data, believing that it needed a log with gaps. It does not, if it runs only while everything here is sealed.
+
+| Unit | Trouble |
+|---|---|
+| Whole files | Replicas end their segments in different places, so a change of peer would leave the rest to appends |
+| Frames, pushed by the leader | Its window counts synced entries, and a sealed segment is synced only at its end. It also loads the busiest thread. |
+| Frames, fetched from a follower | Chosen. Any peer can go on from any position, by compressing one frame again. |
+
+Only the last was built. Each frame has the tips on both sides, so frames are checked in parallel, and the rosters
+come from the entries and not from a peer's footer. One question is out at a time, which limits a link with a 20 ms
+round trip to about 150 MB/s.
+
+On real processes and loopback, 5.2 million entries (about 750 MB sealed, in the page cache) took 0.73, 0.74 and
+0.89 s from starting the process to being confirmed: 5.8 to 7.1 million a second, on 0.6 µs of CPU each. The Merkle
+tree is built afterwards, on its own thread, and is not in that time.
+
 ## What is not as good as it could be
 
 - Starting lists the folder: 23,000 names for six billion entries, by extrapolation. The rest is reading the
   open segments, 97 to 154 ms here at one and two million entries.
-- A refill goes through ordinary appends: the leader decompresses, and the follower hashes, writes and
-  compresses again. With both sides' work done in turn on one thread it ran at 350,000 entries a second
-  (about 90 MB/s uncompressed). Copying sealed files would send 1.8 times fewer bytes and skip that CPU, but
-  needs a second protocol and a log with gaps. At this rate six billion entries take about five hours.
+- A replica that is far behind, but not empty, catches up by appends. It would have to seal its open segments first.
 - The scrub reads through the page cache. Its first version chased the end of the log, and under load never
   finished a pass, so it never went back to old entries. A pass now has a fixed end.

@@ -92,6 +92,28 @@ and still wins. Leader's µs an entry, three alternating runs of `measure FOLDER
 A follower takes 0.55 to 0.70. Neither figure includes sockets, TLS or message encoding, and messages of
 one proposal gain nothing from the trick.
 
+## The leader's thread
+
+At 100,000 a second the leader's thread took 5.9 µs a transaction, which looked like a ceiling of 170,000. It is
+not one. Most of that is for each batch (twelve projections to hear and tell, four followers), and batches grow with
+the load: the thread is 55% busy at 25,000 a second, 59% at 100,000 and 66 to 69% at 250,000. At the last rate a
+profile gives 28% to the kernel, 10% to copies, 9% each to SHA-256 and the allocator's cache misses, and 5% to AES.
+
+On 5 + 12 processes and one machine, at 250,000 a second for 5 s:
+
+| | Leader's thread, µs | Other thread | Write median, ms |
+|---|---|---|---|
+| As it is, two runs | 2.7, 2.7 | | 5.2, 5.3 |
+| Batches of 256 or more certified on another thread (861e752), two runs | 2.2, 2.2 | 1.1 | 5.9, 6.0 |
+
+The second costs more in all and is slower, so it was taken out.
+
+`experiments/late-decoding` leaves held proposals undecoded until they are certified, to spare those cache misses. It
+took 2.0 µs against 2.5 in one pair of runs, and the same in another. It also puts the decoding on the commit's path,
+and every attempt to time that was spoiled by other load on the machine. So it is not in.
+
+A follower's thread takes 1.1 to 1.2 µs at that rate. Sealing takes 0.8 µs and the tree 0.5 µs on each replica, at a low priority.
+
 ## Planted bugs against this crate's own random test
 
 First seed to fail, from 0: feed-before-commit 0, skipped-read-check 0, plain-raft 0, catch-up-then-vote 0,

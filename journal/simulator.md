@@ -47,6 +47,9 @@ Each of these makes something easier for the system, so each needs a second read
    follower's disk: both copies, two of three. Item 1 missed it because the replacement had rebooted, so it had no
    named incarnation to retire. The check is unchanged, and the budget is again a minority. For operators it
    means that a replaced machine must stay off, which `member replace` enforces by revoking its key.
+5. **Five scenarios set `repair_trial=600s`**: `slow-rebuild`, `donor-dies`, `donor-cleans-up`, `third-failure` and
+   `full-disk`. Each tells of a long copy, in a log so short that a damaged projection would now replay it instead. The
+   setting keeps the copy going, and their commands, limits and output are unchanged. Random seeds use the default.
 
 ## Widening the faults
 
@@ -67,39 +70,41 @@ Two planted bugs were still missed by 1,500 seeds:
 
 ## Seeds to catch each planted bug
 
-`scripts/planted-bugs 700000`, at a942357 with one later fix. Each catching seed passes without the bug.
-The five marked * are the weaker rules from the design's small model.
+`scripts/planted-bugs 700000`, at 7f22236: 29 of 29. Each catching seed passes without the bug.
+The five marked * are the weaker rules from the design's small model. The counts move with any change of timing:
+`no-incarnation-in-votes` took 3 seeds at a942357, and `no-last-incarnation-check` 48.
 
 | Bug | Seeds | Caught by |
 |---|---|---|
-| `ack-before-sync` | 2 | Committed with too few synced |
+| `ack-before-sync` | 1 | Committed with too few synced |
 | `ack-overtaken-proposal` | 1 | Acknowledged, but not committed |
-| `catch-up-then-vote` * | 3 | A leader contradicts a committed entry |
-| `commit-old-term` | 2 | The rule itself |
-| `dropped-delete` | 7 | A transaction's wrong results |
-| `endless-freshness` | 371 | An answer below the horizon in force |
+| `catch-up-then-vote` * | 3 | Two leaders in a term |
+| `commit-old-term` | 1 | The rule itself |
+| `dropped-delete` | 8 | A wrong answer |
+| `endless-freshness` | 522 | An answer below the horizon in force |
 | `feed-before-commit` | 1 | A feed past the commit point |
 | `file-removed-under-reader` | 1 | Damage on a healthy disk |
 | `fresh-read-does-not-wait` | 1 | A stale read |
-| `guess-of-refused-write` | 36 | Wrong results |
-| `guess-unchecked` | 3 | Not serializable |
-| `horizon-checked-before-pin` | 7 | An answer below the horizon |
-| `index-keys-unchecked` | 1 | A transaction's wrong results |
-| `leader-trusts-its-clock` | 12 | An entry in the future |
-| `manifest-before-files` | 7 | A recovered store is damaged |
-| `marker-only-before-replies` * | 23 | A confirmed replica has forgotten |
-| `no-incarnation-in-votes` * | 3 | Elected without a committed entry |
-| `no-last-incarnation-check` * | 48 | Elected without a committed entry |
+| `guess-of-refused-write` | 9 | A transaction's wrong results |
+| `guess-unchecked` | 2 | Not serializable |
+| `horizon-checked-before-pin` | 8 | An answer below the horizon |
+| `index-keys-unchecked` | 1 | Not serializable |
+| `leader-trusts-its-clock` | 11 | An entry in the future |
+| `manifest-before-files` | 8 | A recovered store is damaged |
+| `marker-only-before-replies` * | 16 | A confirmed replica has forgotten |
+| `no-incarnation-in-votes` * | 201 | Elected without a committed entry |
+| `no-last-incarnation-check` * | 3 | Elected without a committed entry |
 | `plain-raft` * | 1 | A confirmed replica has forgotten |
-| `retry-after-snapshot` | 64 | Committed twice |
+| `retry-after-snapshot` | 12 | Committed twice |
 | `retry-on-timeout` | 1 | Refused, then committed |
 | `serve-before-catch-up` | 1 | The visible position fell |
 | `skipped-read-check` | 1 | Not serializable |
 | `stale-no-op` | 1 | A stale result |
-| `stale-read-index` | 184 | A committed token refused |
+| `stale-read-index` | 117 | A stale result |
 | `token-ignored` | 1 | Ran before its token |
-| `too-old-unchecked` | 2 | Not serializable |
-| `unconfirmed-vote-counted` | 3 | Two leaders in a term |
+| `too-old-unchecked` | 1 | Not serializable |
+| `unconfirmed-vote-counted` | 3 | A confirmed replica has forgotten |
+| `word-before-commit` | 1 | Acknowledged, but not committed |
 
 ## Smaller decisions
 
@@ -112,3 +117,5 @@ The five marked * are the weaker rules from the design's small model.
   and reported a miss that was the simulator's own.
 - **The third failure needed data that does not compress.** 50,000 equal rows fit in one chunk, so the "slow"
   rebuild was over before the burst began. The script now asserts how far behind the projection fell.
+- **A seventh of a seed's time went on making zstd contexts.** Each runs `cpuid`, which a virtual machine traps. The
+  log now keeps one for each thread, which also spares every read of a sealed block.

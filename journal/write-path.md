@@ -73,5 +73,17 @@ remain in the code as `Ack::OnApply` and `Ack::OnWord`. What the word gives up h
 
 Both are there (`FeedFrom`), and the simulator runs both. Followers are the default because the leader's
 one thread is already the busiest in the system, about 75% of a core at 140,000 a second with four
-copies of each entry to encrypt and send. I did not time feeding from the leader on real processes.
-Once acknowledgements stopped waiting for the feed, it could only have saved a hop for fresh reads.
+copies of each entry to encrypt and send.
+
+Timed once, on 5 + 12 processes and one machine: a million rows preloaded, runs of 5 s, times in ms.
+
+| Rate | Fed by | Write median | Write 1% | Lookup 1% |
+|---|---|---|---|---|
+| 25,000 | Followers | 1.34 | 2.19 | 0.37 |
+| 25,000 | Leader | 1.45 | 2.51 | 0.38 |
+| 100,000 | Followers | 3.86 | 5.99 | 1.72 |
+| 100,000 | Leader | 3.95 | 6.24 | 1.71 |
+| 200,000 | Leader | 6.28 | 16.5 | 3.60 |
+| 250,000 | Followers | 5.90 | 9.24 | 2.93 |
+
+The hop that the leader saves does not show, and its twelve more copies do.
