@@ -14,6 +14,10 @@ use crate::{Config, FeedFrom};
 /// move that brings nothing, because a very large entry looks like silence.
 const PATIENCE: Duration = Duration::from_millis(120);
 const MAX_PATIENCE: Duration = Duration::from_millis(480);
+/// A source that has never been this far behind in [`STEADY`] gets no patience once it is. One
+/// that often is, because it is distant or because this projection is slow, gets the usual.
+const STUMBLE: Duration = Duration::from_millis(15);
+const STEADY: Duration = Duration::from_secs(1);
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often a healthy source is compared with the preferred one. The wait grows fourfold each
 /// time that the preferred one has to be left again, since the link to it may be too slow.
@@ -37,6 +41,10 @@ pub(crate) struct Source {
     commit: Position,
     /// It has committed nothing since the leader changed. Every leader commits something.
     is_doubted: bool,
+    /// A commit point that it has not sent yet, and since when that has been known.
+    awaited: Option<(Position, Time)>,
+    /// Since when it has sent each awaited commit point within [`STUMBLE`].
+    steady_since: Option<Time>,
     patience: Duration,
     return_every: Duration,
     return_due: Time,
@@ -58,6 +66,8 @@ impl Source {
             owed: Position::ORIGIN,
             commit: Position::ORIGIN,
             is_doubted: false,
+            awaited: None,
+            steady_since: None,
             patience: PATIENCE,
             return_every: RETURN_EVERY,
             return_due: now + RETURN_EVERY,
@@ -88,6 +98,9 @@ impl Source {
         if commit > self.commit {
             (self.commit, self.is_doubted) = (commit, false);
         }
+        if self.awaited.take_if(|(awaited, _)| *awaited <= commit).is_some() {
+            self.steady_since.get_or_insert(now);
+        }
         // It speaks, so no large entry is in the way.
         self.patience = PATIENCE;
     }
@@ -96,6 +109,7 @@ impl Source {
     pub fn excuse(&mut self, log: LogId, until: Time) {
         if log == self.current {
             self.healthy_at = self.healthy_at.map(|_| until);
+            self.steady_since = None;
         }
     }
 
@@ -111,6 +125,16 @@ impl Source {
 
     fn is_troubled(&self, now: Time) -> bool {
         self.healthy_at.is_none_or(|healthy| now.since(healthy) >= self.patience)
+    }
+
+    /// Whether a steady source has just fallen behind the commit point `known`.
+    fn has_stumbled(&mut self, now: Time, known: Position) -> bool {
+        if known <= self.commit {
+            return false;
+        }
+        let (_, since) = *self.awaited.get_or_insert((known, now));
+        now.since(since) >= STUMBLE
+            && self.steady_since.take().is_some_and(|steady| now.since(steady) >= STEADY)
     }
 
     /// The replicas to probe now, under the number `ask`, for the commit point `known`.
@@ -129,6 +153,11 @@ impl Source {
         // It has probably been left behind with the old leader, so patience would be wasted.
         if self.is_doubted && known > self.commit {
             (self.healthy_at, self.owed, self.is_doubted) = (None, known, false);
+        }
+        if self.has_stumbled(now, known) {
+            reached("source-stumbled");
+            // Its link is fast enough as a rule, so there is no reason to stay away for long.
+            (self.healthy_at, self.owed, self.returned_at) = (None, known, None);
         }
         let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
         let targets: Vec<LogId> = if !self.is_troubled(now) {
@@ -176,6 +205,7 @@ impl Source {
             self.returned_at = Some(now);
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
+        (self.awaited, self.steady_since) = (None, None);
         true
     }
 }
@@ -215,5 +245,29 @@ mod tests {
             waits.push(now.since(left).as_secs());
         }
         assert_eq!(waits, [2, 8, 32, 128, 128]);
+    }
+
+    /// How long a source is waited for once it falls silent, after two seconds of `lag_ticks`.
+    fn patience_after(lag_ticks: u64) -> Duration {
+        let mut source = Source::new(&Config::new(ProjectionId(0), 5, Vec::new(), 1), Time(0));
+        let at = |tick: u64| Time(0) + crate::TICK * tick as u32;
+        let probes_all = |source: &mut Source, tick| {
+            source.probe(at(tick), None, Position::new(tick), 1).len() == 4
+        };
+        for tick in 1..200 {
+            assert!(!probes_all(&mut source, tick));
+            source.heard(
+                at(tick),
+                Position::new(tick.saturating_sub(lag_ticks)),
+                Position::new(tick),
+            );
+        }
+        at((200..).find(|&tick| probes_all(&mut source, tick)).unwrap()).since(at(200))
+    }
+
+    #[test]
+    fn only_a_source_that_has_been_prompt_is_left_at_its_first_stumble() {
+        assert!(patience_after(0) < STUMBLE + crate::TICK);
+        assert!(patience_after(4) > PATIENCE / 2);
     }
 }
