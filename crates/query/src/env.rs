@@ -95,6 +95,10 @@ impl<'a> Env<'a> {
     /// Fails if the statement was cancelled or has had its time or its memory.
     pub fn check(&self) -> Result<()> {
         daybook_memory::check()?;
+        self.check_time()
+    }
+
+    pub(crate) fn check_time(&self) -> Result<()> {
         let cancelled = |why| {
             SqlError::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {why}"))
         };

@@ -130,7 +130,8 @@ pub fn map<T: Send, U: Send>(
     }
     let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
     let done = share(items.len(), env, Vec::new, |done, job| {
-        env.check()?;
+        // Not memory: other jobs may be halfway, with both their input and their output.
+        env.check_time()?;
         let item = items[job].lock().take().expect("each job is done once");
         work(item).map(|result| done.push((job, result)))
     })?;

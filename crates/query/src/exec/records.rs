@@ -105,6 +105,10 @@ impl Records {
             ));
         }
         let at = (self.chunks.len() as u32, self.bytes.len() as u32);
+        if self.entries.len() == self.entries.capacity() {
+            // Spare room counts against the memory limit, so the list does not double.
+            self.entries.reserve_exact(self.entries.len() / 2 + 4);
+        }
         self.entries.push(Entry { head, at, part: part as u32, owner: 0 });
         self.bytes.extend_from_slice(&((key.len() as u64) << 32 | group as u64).to_le_bytes());
         self.bytes.extend_from_slice(key);

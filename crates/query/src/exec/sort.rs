@@ -54,6 +54,7 @@ impl Pile {
             for entry in entries.into_iter().map(|entry| Entry { owner, ..entry }) {
                 shares[bucket_of(self, &entry)].push(entry);
             }
+            shares.iter_mut().for_each(Vec::shrink_to_fit);
             Ok(shares)
         })?;
         let mut all = vec![Vec::new(); buckets];

@@ -109,6 +109,19 @@ fn whatever_holds_rows_counts_against_the_memory_limit() {
     }
 }
 
+/// Narrow rows have the most overhead. Each of these takes 50 bytes in the sort.
+#[test]
+fn a_sort_whose_rows_take_two_thirds_of_the_limit_fits() {
+    let database = Database::new(TABLES);
+    let arms =
+        (0..8).map(|_| "SELECT n FROM generate_series(100001, 180000) n").join(" UNION ALL ");
+    let sql = format!("SELECT n FROM ({arms}) t ORDER BY -n OFFSET 639999");
+    for cores in [1, 3, 8] {
+        let limits = Limits { memory_bytes: 48_000_000, cores, ..Limits::default() };
+        assert_eq!(database.run_within(&sql, limits).unwrap().rows, ["100001"], "{cores}");
+    }
+}
+
 const ENDLESS: &str = "SELECT a.a FROM two a, two b, two c, two d, two e, two f, two g";
 
 #[test]
