@@ -62,6 +62,8 @@ price is that a `WITH` query used twice is bound and run twice.
 Sorts and hash tables hold packed bytes, not values. Nothing spills to disk: past the memory limit a
 statement is refused. Sorting all 15 million joined rows of the benchmark is refused that way.
 
+How memory is bounded is in [statement-memory.md](statement-memory.md).
+
 ## The thirteen questions
 
 `scripts/audit-questions` loads 10 million prescriptions (26 million versions) into both databases
@@ -103,19 +105,44 @@ What I got wrong:
 - **Fetching the next row's time one row early** should have hidden question 5's cache miss. It
   measured 4,800 to 4,900 ms against 3,900 to 4,300, and was taken out.
 
-The target was a geometric mean twice as fast, and no question twice as slow. On that busy machine it
-was missed. By the clock the mean went from 1.11 to 1.37 and 1.50 in two runs. Question 5 was at 0.42
-and 0.43, and questions 6 and 2 each fell just under a half once. By CPU the mean was 2.2 and 2.4
-against PostgreSQL with 8 and 31 workers, and 1.25 against PostgreSQL on one core, where it spends
-least. A run on a quiet machine is still owed.
+## A quiet machine, and cheaper scans
 
-Questions 5 and 6 remain the weak ones. Both are one plain scan for PostgreSQL. We merge about ten
-runs and expand every row from its dictionary coding, even when one column is wanted. For question
-5 we also look up each version's time, which PostgreSQL has in the row. The benchmark flatters us
-there: its transactions have up to 100 rows, so the times of its 260,000 entries fit in 2 MB. With an
-entry for each row they would take 200 MB, and that was not measured. Next I would try decoding only
-a row's leading cells in the store, and deciding a condition on `_time` for whole spans of positions,
-since times never fall.
+The target was a geometric mean twice as fast, and no question twice as slow. On that busy machine the
+mean was 1.37 and 1.50, with questions 2, 5 and 6 near or under a half. **Most of that miss was the
+machine.** The same engine (`950fea9`), alone on 32 cores, gave 2.39 in one run. But question 2 was at 0.53,
+and questions 5 and 6 were still slower than PostgreSQL, at 0.75 and 0.90. Profiles gave four changes, all in `cfa2d48`:
 
-Questions 1 to 3 are mostly the round trip, and 1 and 3 come out about even. Question 2 is slower: it
-finds a position from a time, and then opens the index in every run.
+| Found | Change |
+|---|---|
+| `AS OF TIME` added 65 µs to a lookup. Its interpolating search decompressed a pack of stamps at each probe, and the probes moved with the tip, so no cache could have held them. | A plain binary search on multiples of powers of two, whose probes are the same for every search and are cached. Only the last pack is read. |
+| A quarter of question 5 was one instruction: the cache miss for an entry's time. | Conditions that want only `_time::date` read it from a table of four bytes for 128 entries, which stays in cache. A block that spans midnight falls back to the exact time. |
+| Thirty runs were interleaved by a binary heap, with a mispredicted branch at each level, and two `memcmp`s a row | A tournament over each key's first 28 bytes, held as numbers and compared without branches |
+| A hash join encoded every probe's key before hashing it | It hashes the values, and encodes only on a match. This gained little: the cost is the table's cache misses. |
+
+The same commit lets a condition on `_position` or `_time` skip whole runs. None of the thirteen has one, but
+"what was changed that week" does. The store's work at the same time (one dictionary for many runs, resident indexes,
+filters for index prefixes) is in these figures too, and I did not separate the two. CPU ms on a busy machine, the mean
+of two runs, which repeat only to within a third:
+
+| Query | `9f6f636` | After |
+|---|--:|--:|
+| Question 4 | 4,635 | 3,500 |
+| Question 5 | 3,790 | 2,215 |
+| Question 6 | 2,795 | 1,900 |
+| Question 9 | 6,215 | 4,895 |
+| Not tuned for: `count(*)` of `fill` | 1,965 | 1,390 |
+| Not tuned for: sums by pharmacy | 3,820 | 2,775 |
+| Not tuned for: a join grouped by text | 4,725 | 3,560 |
+| Question 2, in µs, with its round trip | 195 | 70 |
+
+The later column's projection had been rebuilt from the log, which left it fewer files (24 large ones against
+35), so it flatters a little. `docs/performance.md` has the figures from a fresh load.
+
+Tried and dropped: thirty cursors each read 32 KiB ahead, which is a whole core's cache, so I expected smaller reads to
+help the hash tables. With 8 and 4 KiB, no query moved by more than two runs of the same setting differed.
+
+What is left is flat: no function has over a tenth of a scan. Groups and joins on text wait for chains of cache misses,
+which only working on several rows at a time would overlap. Questions 1 to 3 are mostly the round trip.
+
+A parallel query's threads now run at a lower priority. With one on every core, 5,000 index lookups a second had a
+slowest 1% of 0.73 ms, against 0.47 ms without it. I did not measure that before the change.

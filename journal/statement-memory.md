@@ -4,7 +4,7 @@
 
 Sorts, groups and hash tables reserved their memory by hand, and two more counters bounded one row's
 values and one expression's operands. The manual admitted that this left gaps. To see how many, I
-wrote thirty greedy statements (`crates/session/tests/memory/greedy.sql`) and sent them, with 60 MB
+wrote some thirty greedy statements (`crates/session/tests/memory/greedy.sql`) and sent them, with 60 MB
 values, to a projection under a 6 GiB cap (`experiments/memory-cap/run`).
 
 At `950fea9`, ten of them **killed the projection**: nested `quote_literal` and `to_json`, nested
@@ -30,8 +30,8 @@ nothing stopped one that built a 60 MB string, or bound a view of a million term
 after allocating 2 MiB, and starts again on a thread of its own. Writes cannot start again, so they go by a
 list of functions that can be slow.
 
-Now every one of those statements gets `54000`, at a peak of at most 1.9 GiB, and 48 at once peak at 2.3 GiB.
-One, a sort of 130,000-digit numbers, is too slow to reach the limit and ends at its timeout.
+Now every one of those statements gets `54000`, at a peak of at most 2.4 GiB, and 48 at once peak at 2.2 GiB.
+The exception is a sort of 130,000-digit numbers, which is too slow to reach the limit and ends at its timeout.
 
 ## What went wrong
 
@@ -49,7 +49,8 @@ One, a sort of 130,000-digit numbers, is too slow to reach the limit and ends at
   A plan's measured size beyond that weight now comes out of a second, equal budget; without room it is not kept.
 
 The count includes a buffer's unused capacity, which the reservations did not. So that statements which fitted
-before still fit, one statement's share went from a half to three quarters.
+before still fit, one statement's share went from a half to three quarters, and a sort's list grows by half instead of
+doubling. A test checks that for a sort of narrow rows; a hash table or an aggregate right at the old limit may now be refused.
 
 ## Left open
 

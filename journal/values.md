@@ -34,6 +34,12 @@ neither UTF-8 nor an ordered integer starts with, so nullable index columns cost
 reach 5,874,897. The calendar is a page of arithmetic. `jiff` supplies offsets from its bundled
 database; a later instant is moved back by whole 400-year cycles before it is asked.
 
+**Outside tables are frozen.** Zone rules were already compiled in, but a `cargo update` could have changed them, and with
+them the bytes of an answer that has a receipt. So could a newer compiler, through `upper()` and Unicode. The choice was between
+naming a version of the rules in the log, so that each position is read with the rules of its day, and freezing them. The
+first is right in the end, but needs every past version in the binary, and there is only one yet. So the data is pinned, and a
+test digests every zone's transitions and every character's case and class. Adopting new rules will need that log entry.
+
 **`min` and `max` do not depend on row order.** Between `1.0` and `1.00`, PostgreSQL's choice follows
 the order of the rows, so the bytes would follow the index used. We keep the one with more places.
 Float sums cannot be fixed that way, so they are flagged as order-dependent.
