@@ -151,6 +151,17 @@ impl Home {
         Self::write(&self.admin_url_path(), format!("{url}\n").as_bytes())
     }
 
+    /// Puts what `owner` needs to start on the disk. A bundle that was just unpacked is not there
+    /// yet, and a power cut would leave its files empty. Some file systems cannot sync, and need not.
+    pub(crate) fn sync_files_of(&self, owner: Peer) {
+        let own = fs::read_dir(self.keys_folder(owner)).into_iter().flatten().flatten();
+        let files = own.map(|entry| entry.path()).chain([self.config.clone(), self.ca_path()]);
+        let folders = [self.keys_folder(owner), self.folder().join("keys"), self.folder().into()];
+        for path in files.chain(folders) {
+            _ = fs::File::open(path).and_then(|file| file.sync_all());
+        }
+    }
+
     pub(crate) fn read(path: &Path) -> Result<String, ClusterError> {
         fs::read_to_string(path).map_err(ClusterError::file("read", path))
     }

@@ -25,6 +25,7 @@ impl Membership {
         let config = home.config()?;
         if me != Peer::Operator {
             config.member(me)?;
+            home.sync_files_of(me);
         }
         let credentials = Credentials::new(home, me, home.key_text(me, KeyFile::Certificate)?)?;
         let membership = Self {
