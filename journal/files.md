@@ -83,11 +83,11 @@ by only about 15%, and was not kept.
 
 Later (`5d27662`), a profile of 300,000 rows was 58% page faults: the load touched a separate, oversized buffer for each key and row.
 Now pieces of 256 KiB, cut between rows, are parsed on several threads into shared buffers. Tables with an identity default or
-a hidden key stay on one thread, since their rows depend on order. I expected the whole to halve, and **it did not**: 1.4 to
-2.3 s against 1.4 to 3.8 s before. The statement takes about 0.4 s of that. The rest is the commit and first touches of memory.
+a hidden key stay on one thread, since their rows depend on order. I expected the whole to halve, and **it did not**: 0.9 to
+2.4 s in six runs, against 1.4 to 3.8 s in three before. The statement takes about 0.4 s of that. The rest is the commit and first touches of memory.
 
 `COPY` out passed values from the scanning threads through the query's thread to the connection's, which encoded them
-all. Now the scanning threads encode, and 300,000 rows take 109 to 152 ms against 181 to 226. Inside a transaction
+all. Now the scanning threads encode, and 300,000 rows take 77 to 152 ms against 181 to 226. Inside a transaction
 rows are still encoded one by one, because its digest of a result must not depend on how that was cut.
 
 What is left is the commit, 0.6 to 1.1 s: the entry is copied, hashed and applied whole at each hop.

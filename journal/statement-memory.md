@@ -7,10 +7,10 @@ values and one expression's operands. The manual admitted that this left gaps. T
 wrote some thirty greedy statements (`crates/session/tests/memory/greedy.sql`) and sent them, with 60 MB
 values, to a projection under a 6 GiB cap (`experiments/memory-cap/run`).
 
-At `950fea9`, ten of them **killed the projection**: nested `quote_literal` and `to_json`, nested
+At `950fea9`, ten of them **killed the projection** in both of two runs: nested `quote_literal` and `to_json`, nested
 comparisons and `GREATEST`, a value in each of a hundred joined subqueries, hundreds of `max()`, the
 `max()` of many groups, an array of `1e-16000` cast to text, an `IN` list behind a long key prefix, and
-an `INSERT` of such a query. Four more took 2.8 to 4 GiB. None of the ten needed a table with rows in it.
+an `INSERT` of such a query. Four more took 2.8 to 4 GiB, and one of those killed it once. None of the ten needed a table with rows in it.
 
 ## The options
 
