@@ -24,6 +24,9 @@ unanswered, and at once doubts a source that has committed nothing since the lea
 The last two had one cause. A deposed leader is a follower, so some projections preferred it. It passed their probe,
 since no commit point of the new leader's was known yet, and it was cut off. That comparison now waits half a second.
 
+Later code passed 55,000 more seeds of the usual mix at 0.85 s and 50,000 of the harder one, the last at
+1e77b9d. The nine misses in the table were not run on to the real bound.
+
 ## Back-off was the wrong tool
 
 The wait after a failed election doubled, up to 3.2 s, so that disks which take long over a vote could finish.
