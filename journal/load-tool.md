@@ -80,3 +80,27 @@ second, so the loop sleeps on a timer descriptor.
 On the shared machine a search against PostgreSQL passed probes at 5,812 a second, then failed eight
 confirmations as others' builds started, and reported 702. Each line was true. That is why every trial is
 printed with the limit that it missed, and why a failed probe is tried twice but a confirmation is not.
+
+## Making it cheaper
+
+On a newer machine, against a real cluster at 180,000 a second, a request cost 14.6 µs. Two thirds was the
+kernel, and half was one `writev`, which on loopback delivers the packet and wakes the server too. No function of
+the tool's own passed 3%. These are single runs of 3 s on a machine that was also compiling:
+
+| Change | User + system, µs |
+|---|---|
+| None, 10 threads | 5.0 + 10.1 |
+| `send` in place of `writev` | 5.0 + 9.8 |
+| ... on 6 threads | 4.0 + 7.9 |
+| ... on 4 threads | 3.7 + 8.0, and the lookups' median rose from 4 ms to 10 |
+
+So an open loop takes a fifth of the cores. By the profile, `io_uring` or a record layer of our own might each
+save another tenth; neither was built.
+
+A closed loop of lookups is limited by the load machines' network long before the tool: see
+[separate-machines.md](separate-machines.md).
+
+## Dispensings
+
+Only their count was checked. The model now keeps the serial of each, for 8 more bytes a version, so the read-back
+compares dispensings of every round, including those that have been through merges and cleanup.

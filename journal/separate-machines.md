@@ -1,0 +1,87 @@
+# The main job on separate machines
+
+**Problem.** On separate machines 25,000 a second had met the limits in two minutes of five, while
+`baseline` met them in four of four. One projection had stalled for 5 s. Twelve projections answered
+only 2.5 times as many lookups as one.
+
+The runs here are on 17 virtual machines of 4 cores and six load machines of 8, with 10 million
+prescriptions: **one run each**, of 15 to 45 s. Waits are in ms. Final figures are in `docs/performance.md`.
+
+## The first result was that nothing was wrong
+
+The same commit, on newer machines with a 1.1 ms round trip and no other tenants' load, did this:
+
+| Offered | Acknowledged | Write median / 1% | Lookup 1% |
+|--:|--:|--:|--:|
+| 25,000 | 25,021 | 4.3 / 7.6 | 3.7 |
+| 100,000 | 99,893 | 6.5 / 12.7 | 5.2 |
+| 150,000 | 149,908 | 7.5 / 24.6 | 6.3 |
+| 220,000 | 217,471 | 328 / 854 | 9.2 |
+
+So the earlier misses were mostly those machines, and I could not reproduce them. The read log, the
+comparison (2 to 3% of a core) and merges were never shown to matter. At 220,000 no node was more than
+about half busy. What remained was stalls of 70 to 300 ms, several a minute.
+
+Three instruments found them: each host's longest lookup in each second (now in the tool's JSON), a
+sampler of each thread's state, and kernel-to-kernel pings beside the load. *Which* hosts stall together
+says where to look. All twelve is a load machine or the leader. Every fourth is one follower's share.
+
+## Suspects
+
+| Suspect | Test | Result |
+|---|---|---|
+| Links of unequal speed | Plain TCP between 60 pairs | **Yes.** Two zones: about 330 MB a second within one, mostly 50 to 80 across. A feed was 42 at 150,000 a second |
+| A busy link stalls | Stalls against time; pings | **Yes.** One follower's projections stall together about every 10 s. No thread is blocked, and pings on that pair slow down |
+| Freed memory | Freeing 512 MB on an idle machine, beside pings | **Yes.** The machine hands it back to its host 2 s later, and its network stops for 25 to 65 ms. The tool did this to itself for 10 s after reading its model |
+| Our sockets' BBR | `cubic`, four times | No clear gain. Write 1% at 170,000: 23 against 50 and 28. At 180,000: 26 against 23 |
+| Lost packets | TCP's counters | No. Most retransmissions were needless: the packet was only late |
+| Whole machines pausing | A real-time sleeper on each core | No wake-up was 10 ms late |
+| The log's syncs | Thread states | No wait of 25 ms was seen |
+| Page faults | `perf`; never returning memory | A follower ran 223 ms without a pause, half of it clearing pages, but *after* a stall, while catching projections up. Without faults the stalls stayed |
+| Four client threads beside the tunnel | `--threads 2` | Waiting for a core fell from 28-51% of one to 12-25%. Write 1% was 34 against 26 |
+| The load machines | Their tunnel's CPU | Not for writes. For closed-loop lookups, **yes**: one tunnel thread carries about 85,000 requests a second |
+
+**Wrong guess:** a 10 s period and a 200 ms stall are BBR's probe for the least round trip, so I was sure
+that `cubic` would cure it. It did not. The tunnel's own connections may be doing the same, which I did not test.
+
+The lookups' slowest 1% is a special place. Exactly 1% of lookups are histories, which wait for a fresh
+commit point. So that figure is about the edge between the two kinds, and follows the commit's latency.
+
+## Compress once for everyone
+
+An entry was 275 bytes on the wire, and is 143 with zstd at level 1. The leader sends it four times and a
+follower three. Compressing each stream would cost the leader's one thread four times 0.8 µs, more than all
+its other work. So only a message's longest field is compressed, and the last four results are kept. A
+follower's thread went from 17% of a core to 28% at 170,000 a second, and its tunnel from 17% to 10%.
+
+Loopback, and batches under 8 KiB, are left alone. Compressing before encrypting lets an observer of the link
+who can also write rows learn a little from sizes; a batch mixes at least 30 clients' entries, with their salts.
+
+**It did not raise the ceiling** (223,240 against 217,471), which I had put down to the slow links. 3,000 clients
+with one transaction each, at 13.4 ms from one to the next, cannot do more. What it buys is room: a feed
+takes half of the slowest link and not nearly all of it, so a projection that has fallen behind can catch up.
+
+## Leave a stumbling source at once
+
+A projection waited 120 ms for its source. Meanwhile every client that wrote there was held, and the rest
+could not carry the load, so each stall left a backlog on all hosts. Less patience all round would make a
+distant or catching-up projection move for ever. So only a source that has kept up for a second loses it.
+
+| At 180,000 a second | Seconds with a lookup over 45 ms | Write 1% |
+|---|---|---|
+| Before: 35, 35, 35 and 45 s | 9, 9, 8 and 13 | 23, 26, 26 and 37 |
+| After: a minute | 3 | 19 |
+
+Other changes landed between those builds, so this is evidence and not proof.
+
+## Not fixed: bulk writes outrun a slow link
+
+The preload failed twice of two, with `40003` and `YD003`, on a healthy cluster. It ran at 90 MB a second,
+and projections across the zones received 47 to 70. Once one is a million keys behind, the leader no longer
+remembers enough to certify its proposals, and its clients time out. Nothing wrong is answered, and nothing
+makes the log wait for it. The earlier 5 s stall may have been this, or a link: one projection's network also
+stalled for a second here.
+
+Compression halves the bytes, and the preload now keeps pace with its slowest connection. But any other bulk
+load spread over unequal links can still meet it. The cure is for the leader to hold back large proposals while a
+projection that writes is far behind.
