@@ -70,9 +70,22 @@ distant or catching-up projection move for ever. So only a source that has kept 
 | At 180,000 a second | Seconds with a lookup over 45 ms | Write 1% |
 |---|---|---|
 | Before: 35, 35, 35 and 45 s | 9, 9, 8 and 13 | 23, 26, 26 and 37 |
-| After: a minute | 3 | 19 |
+| After: one minute examined, of three | 3 | 19; the others 23 and 21 |
 
 Other changes landed between those builds, so this is evidence and not proof.
+
+## Lookups on twelve projections
+
+With six load machines, twelve gave 3.2 times one, and the load machines' tunnels were at 96% of a core. With 34
+small ones they were under 50%, and twelve gave 11.1 times one. But the one was then slower, 75,000 a second against
+159,000, so the ratio is of projections that were not full: each used 2.5 cores of 4, while its client threads
+waited for a core almost as long as they ran. On the first machine again, with the same 1,200 connections, the newer build gave
+85,000 to 118,000. Other tenants had taken more of that machine, so I do not know whether the code is slower.
+
+## Not fixed: a rebuilt projection serves while behind
+
+Twice, at 145,000 a second, a projection was nearly 2 s behind in the minute of a rebuild. The likely cause is that
+the rebuilt one starts serving once it has replayed to the commit point that it was given, which by then is seconds old.
 
 ## Not fixed: bulk writes outrun a slow link
 
