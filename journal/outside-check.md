@@ -26,8 +26,33 @@ would have had to fake silence, and would have hidden TCP's retransmission backo
 | The same machines, 1 minute | The same | 93,450 | 31,289 | Full disks on all log replicas; all five paused for 12 s | Passed |
 | One shared machine, 17 processes, 31 minutes, the same seed | 49633e9, with the fixes | 2,054,910 | 846,005 | 15 kinds, 14 times each | Passed; no catch-up needed the slack |
 | 5 + 12 machines, 7 minutes | d5f1f83 | 922,186 | 355,380 | All those of the first run on separate machines, and full disks | Passed; the slowest catch-up took 0.51 s |
+| One shared machine, 17 processes, 9 minutes | 98ae5ca | 654,463 | 269,406 | 15 kinds, 4 times each | Passed |
+| The same, 5 minutes, with the crowd from here on | 98ae5ca | 495,470 | 236,403 | 16 kinds, twice each | Passed |
+| One shared machine, 5 + 4 processes, 3.5 minutes | 8674cd4 | 404,870 | 216,364 | 16 kinds, 7 times each, under a second apart | Passed |
+| 5 + 12 machines, 15 minutes | 18ad071 | 2,504,772 | 1,132,994 | 29: power loss on 1, 2, 3, 5 and all 17; pauses; partitions both ways and one way; packet loss; slow and full disks; clock jumps; old, empty and damaged disks; a destroyed leader and projection, replaced | Passed; the slowest catch-up took 1.55 s, and none needed the slack |
 
 No run lost a write or gave a wrong or stale answer.
+
+After the run of 18ad071 on separate machines, `daybook verify` passed on all 17 folders, with one tree root on
+the log replicas and one chain hash on the projections. Five projections had copied a peer while cleanup ran. There, a healing is
+marked a few tenths of a second after it happens, so catch-up times are that much too kind.
+
+## A load that chains
+
+Chained writes run on rows that have not committed, so they are the likeliest source of a wrong answer. The load
+had busy rows, but most writes to them were sums that the leader merges, and they came spread over all projections.
+A crowd now sends bursts of `x = (x * 3 + k) % p` and the like through two projections. One wrong `x` spoils all later ones.
+
+A doctored record shows that the checker can see a wrong answer, but not that the load can cause one. So the
+simulator's two planted bugs in the check of guesses were switched on in a real build:
+
+| Planted bug | Short form, without the crowd | Short form | 5 + 4 processes at the long form's rate, 153 s |
+|---|---|---|---|
+| `guess-unchecked` | Missed | 1,025 wrong answers | Not run |
+| `guess-of-refused-write` | Missed | Missed | 35,983 wrong answers, from position 13,301 |
+
+The read log is checked through one query whose argument is unique. Of about 63,000 such reads on separate machines, 12 had no
+record, each on a projection that lost its power or disk about then, as the documents allow.
 
 ## Findings
 
@@ -43,7 +68,8 @@ No run lost a write or gave a wrong or stale answer.
 ## Wrong guesses
 
 - Filling the log's disks did nothing for over a minute, since segments are allocated ahead. It only
-  stopped writes on a new cluster, whose segments are small.
+  stopped writes on a new cluster, whose segments are small. A later run waited: writes stopped after 134 s,
+  with three replicas out of room, and resumed when space was freed.
 - After a power cut on the projections, every client sat on a dead connection for 16 to 20 s, and the
   next fault ran with little load. The clients now use TCP keepalives.
 - A slip in the script that caused faults spared the projections that were to be paused or filled in the
