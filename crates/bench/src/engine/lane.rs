@@ -14,18 +14,17 @@ use mio::{Events, Poll};
 use super::alarm::{Alarm, WAKE};
 use super::exchange::{Context, Job, Progress, Request};
 use super::links::{Link, Redialler, Routes};
-use super::record::{Class, Outcome, Record, Sample};
+use super::record::{Class, DELAY_SAMPLING, Outcome, Record, Sample};
 use crate::cluster::{PATIENCE, Role};
 use crate::error::Result;
 use crate::load::sql::Statement;
-use crate::load::{Arrivals, Micros, Plan, Position, Requests, Rows, SECOND};
+use crate::load::{Arrivals, Flow, Micros, Plan, Position, Requests, Rows, SECOND};
 use crate::pg::Connection;
 
 const ROLES: [Role; 2] = [Role::Auditor, Role::Pharmacy];
 /// Few enough that handling them all does not hold up requests that have fallen due.
 const EVENTS_A_TURN: usize = 32;
 const LONGEST_SLEEP: Micros = SECOND / 20;
-const DELAY_SAMPLING: u64 = 8;
 
 /// One role's requests and free connections.
 struct Pool {
@@ -69,6 +68,7 @@ impl<'a> Lane<'a> {
             idle: VecDeque::new(),
             available_since: 0,
         };
+        let expected = |flow: &Flow| plan.share(flow.scheduled(), number);
         let dialect = routes.cluster.dialect;
         let poll = Poll::new()?;
         let mut lane = Self {
@@ -85,7 +85,10 @@ impl<'a> Lane<'a> {
                 dialect,
                 rows,
                 requests: Requests::new(plan, number),
-                record: Record::default(),
+                record: Record::expecting(
+                    expected(&plan.load.writes),
+                    expected(&plan.load.lookups),
+                ),
                 latest: plan.marks.position,
                 write_sql: Statement::WRITES.map(|statement| statement.sql(dialect)),
             },

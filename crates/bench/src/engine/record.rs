@@ -1,6 +1,7 @@
 //! The compact record of a round: fixed-size items, appended on the hot path and judged later.
 
 use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
 
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::error::ServerError;
 use crate::load::{Micros, Position, Question, Write};
 use crate::pg::{Cell, first_integer};
+
+/// One request in this many has its send delay noted.
+pub const DELAY_SAMPLING: u64 = 8;
+/// A lane's lists grow as usual beyond this many requests.
+const MOST_EXPECTED: u64 = 1 << 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
@@ -133,7 +139,29 @@ pub struct Record {
     pub next_serial: u64,
 }
 
+/// An empty list whose memory is already in place.
+fn room<T>(items: usize) -> Vec<T> {
+    let mut list = Vec::with_capacity(items);
+    list.spare_capacity_mut().fill_with(MaybeUninit::zeroed);
+    std::hint::black_box(list)
+}
+
 impl Record {
+    /// Makes room beforehand for about this many requests. Every lane's lists would otherwise
+    /// double at the same moment, and the pause would be charged to the server.
+    pub fn expecting(writes: u64, lookups: u64) -> Self {
+        let [writes, lookups] =
+            [writes, lookups].map(|count| (count + count / 16).min(MOST_EXPECTED) as usize);
+        Self {
+            samples: room(writes + lookups),
+            acks: room(writes),
+            answers: room(lookups),
+            rows: room(2 * lookups),
+            send_delays: room((writes + lookups) / DELAY_SAMPLING as usize),
+            ..Self::default()
+        }
+    }
+
     pub fn note_error(&mut self, error: ServerError) {
         self.count_errors(error.code, ErrorCount { count: 1, example: error.message });
     }

@@ -51,6 +51,12 @@ impl Flow {
         }
     }
 
+    /// How many requests will fall due, on average. A closed loop schedules none.
+    pub fn scheduled(&self) -> u64 {
+        let Self::Open(phases) = self else { return 0 };
+        phases.iter().map(|phase| phase.rate * u64::from(phase.seconds)).sum()
+    }
+
     /// Whether it may run out of requests before it runs out of time.
     pub fn is_bounded(&self) -> bool {
         matches!(self, Self::Closed { requests, .. } if *requests < u64::MAX)
