@@ -87,8 +87,7 @@ impl LogHandle {
             large_until: Instant::now(),
         };
         let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
-        let rt = if std::env::var("X_T").is_ok() { Box::leak(Box::new(tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("core").enable_all().build().unwrap())).handle().clone() } else { tokio::runtime::Handle::current() };
-        Ok((handle, rt.spawn(driver.run(events, locals))))
+        Ok((handle, tokio::spawn(driver.run(events, locals))))
     }
 
     pub fn status(&self) -> Status {

@@ -73,7 +73,6 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
 /// A log replica's sockets and core share one thread, so no message waits for another to wake.
 fn runtime(options: &Options) -> std::io::Result<Runtime> {
     match options.name.is_log() {
-        true if let Ok(n) = std::env::var("X_M") => Builder::new_multi_thread().worker_threads(n.parse().unwrap()).thread_name("links").enable_all().build(),
         true => Builder::new_current_thread().enable_all().build(),
         false => client_threads::runtime(),
     }

@@ -24,7 +24,7 @@ impl Pacer {
 
     /// For the leader's appends.
     pub fn for_appends() -> Self {
-        Self::new(Duration::from_micros(200), Duration::from_micros(std::env::var("X_P").map_or(2000, |v| v.parse().unwrap())))
+        Self::new(Duration::from_micros(200), Duration::from_millis(2))
     }
 
     fn new(step: Duration, longest: Duration) -> Self {
