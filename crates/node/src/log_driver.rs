@@ -85,13 +85,6 @@ impl LogHandle {
             queries: BTreeMap::new(),
             last_ask: 0,
             large_until: Instant::now(),
-            wrote_at: Instant::now(),
-            polls_until: None,
-            tries: (
-                std::env::var_os("TRY_INLINE").is_some(),
-                std::env::var_os("TRY_POLL").is_some(),
-            ),
-            local: local.clone(),
         };
         let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
         Ok((handle, tokio::spawn(driver.run(events, locals))))
@@ -180,10 +173,6 @@ struct LogDriver {
     last_ask: u64,
     /// Until then, a large entry may still be on its way through this replica.
     large_until: Instant,
-    wrote_at: Instant,
-    polls_until: Option<Instant>,
-    tries: (bool, bool),
-    local: mpsc::UnboundedSender<Local>,
 }
 
 impl LogDriver {
@@ -205,10 +194,6 @@ impl LogDriver {
                 Some(local) = locals.recv() => inputs.extend(self.local_input(local)),
                 _ = events.recv_many(&mut arrived, EVENTS_PER_STEP) => {}
                 () = pacer.due(), if !held.is_empty() => {}
-                () = tokio::task::yield_now(), if self.polls_until.is_some() => {
-                    self.polls_until.take_if(|until| *until <= Instant::now());
-                    continue;
-                }
             }
             arrived.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENTS_PER_STEP));
             inputs.extend(
@@ -229,11 +214,6 @@ impl LogDriver {
             }
 
             self.step(&mut inputs, &mut effects).await?;
-            if self.polls_until.is_some() {
-                let status = self.replica.lock().status();
-                let done = if status.role == Role::Leader { status.commit } else { status.durable };
-                self.polls_until.take_if(|_| done == status.last);
-            }
         }
     }
 
@@ -306,19 +286,6 @@ impl LogDriver {
                 self.network.send(Peer::Projection(to), lane, &message);
             }
             Effect::Run(job) => {
-                if job.lane() == DiskLane::Write {
-                    let now = Instant::now();
-                    let is_quiet =
-                        now - std::mem::replace(&mut self.wrote_at, now) > Duration::from_millis(3);
-                    if is_quiet && self.tries.0 && self.replica.lock().status().role != Role::Leader
-                    {
-                        _ = self.local.send(Local::Input(Input::Done(job.run())));
-                        return;
-                    }
-                    if is_quiet && self.tries.1 {
-                        self.polls_until = Some(now + Duration::from_micros(1500));
-                    }
-                }
                 let workers = match job.lane() {
                     DiskLane::Write => &self.writes,
                     DiskLane::Read => &self.reads,

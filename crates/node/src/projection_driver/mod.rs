@@ -243,14 +243,8 @@ impl ProjectionDriver {
         let mut told = State::Recovering;
         let mut pacer = Pacer::for_proposals();
         let (mut woken, mut proposed) = (false, 0);
-        let tries = std::env::var_os("TRY_POLL").is_some();
-        let (mut sent_at, mut polls_until) = (std::time::Instant::now(), None);
         loop {
             tokio::select! {
-                () = tokio::task::yield_now(), if polls_until.is_some() && !woken => {
-                    polls_until.take_if(|until| *until <= std::time::Instant::now());
-                    continue;
-                }
                 Some(event) = events.recv() => {
                     self.network.announce_work(event.bytes()).await;
                     if let Some(input) = self.hear(event) {
@@ -275,14 +269,6 @@ impl ProjectionDriver {
             let batch = effects.iter().map(proposals).sum();
             pacer.sent(batch);
             proposed += batch;
-            if tries && batch > 0 {
-                let now = std::time::Instant::now();
-                if now - std::mem::replace(&mut sent_at, now) > Duration::from_millis(20) {
-                    polls_until = Some(now + Duration::from_micros(2000));
-                }
-            } else if polls_until.is_some() && self.projection.status().pending_writes == 0 {
-                polls_until = None;
-            }
             send(&self.network, &mut effects);
         }
     }
