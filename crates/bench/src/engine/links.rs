@@ -2,7 +2,7 @@
 
 use std::os::fd::AsRawFd;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -15,6 +15,8 @@ use crate::cluster::{Cluster, Role};
 use crate::pg::Connection;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// Between starting two threads. Clearing a new thread's memory costs about half a login.
+const THREAD_GAP: Duration = Duration::from_millis(5);
 
 /// One pharmacy or auditor.
 pub struct Link {
@@ -57,19 +59,30 @@ impl Routes {
     }
 }
 
-/// Reconnects each lost link on a thread of its own, as separate clients would.
+/// Reconnects lost links side by side, as separate clients would.
+///
+/// Starting hundreds of threads can take a second, in which the lane would send nothing. So another
+/// thread starts them, for as long as any link is waiting for one.
 pub struct Redialler {
     routes: Arc<Routes>,
     /// Threads hold this weakly, and give up once the lane has ended.
     waker: Arc<Waker>,
+    dials: Sender<Dial>,
+    /// Rung once for each dial.
+    bell: Sender<()>,
     sender: Sender<(usize, Connection)>,
     receiver: Receiver<(usize, Connection)>,
 }
 
+type Dial = Box<dyn FnOnce() + Send>;
+
 impl Redialler {
     pub fn new(routes: Arc<Routes>, poll: &Poll) -> io::Result<Self> {
-        let (sender, receiver) = channel();
-        Ok(Self { routes, waker: Arc::new(Waker::new(poll.registry(), WAKE)?), sender, receiver })
+        let ((sender, receiver), (dials, queue), (bell, bells)) = (channel(), channel(), channel());
+        // If it fails, the next `redial` does.
+        spawn(move || drop(start_threads(bells, queue)))?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
+        Ok(Self { routes, waker, dials, bell, sender, receiver })
     }
 
     pub fn redial(&self, index: usize, role: Role, turn: usize) -> io::Result<()> {
@@ -87,10 +100,29 @@ impl Redialler {
                 return;
             }
         };
-        thread::Builder::new().name("redial".into()).stack_size(512 << 10).spawn(dial).map(drop)
+        let queued = self.dials.send(Box::new(dial)).ok().and_then(|()| self.bell.send(()).ok());
+        queued.ok_or_else(|| io::Error::other("cannot start a thread to reconnect"))
     }
 
     pub fn take_connected(&self) -> Option<(usize, Connection)> {
         self.receiver.try_recv().ok()
     }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name("redial".into()).stack_size(512 << 10).spawn(work).map(drop)
+}
+
+/// Starts a thread for the oldest dial, for each bell that finds one still waiting.
+fn start_threads(bells: Receiver<()>, dials: Receiver<Dial>) -> io::Result<()> {
+    let dials = Arc::new(Mutex::new(dials));
+    for () in bells {
+        let dials = dials.clone();
+        let mut waiting = std::iter::from_fn(move || dials.lock().ok()?.try_recv().ok());
+        if let Some(first) = waiting.next() {
+            spawn(move || [first].into_iter().chain(waiting).for_each(|dial| dial()))?;
+            thread::sleep(THREAD_GAP);
+        }
+    }
+    Ok(())
 }
