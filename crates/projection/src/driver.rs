@@ -163,7 +163,7 @@ impl Projection {
             FromLog::Commit { ask, commit, clock, leader } => {
                 let mut desk = shared.desk.lock();
                 desk.heard_of(leader);
-                desk.commit_point(ask, commit, clock);
+                desk.commit_point(now, ask, commit, clock);
             }
             FromLog::Answer { ask, answer } => {
                 let mut feed = shared.feed.lock();

@@ -44,7 +44,7 @@ impl Feed {
         let (commit, leader, ask) = {
             let mut desk = shared.desk.lock();
             // An idle desk's view would otherwise hold merged-away files for ever.
-            desk.applied(shared.store.view(), &[]);
+            desk.applied(now, shared.store.view(), &[]);
             (desk.commit(), desk.leader(), desk.number())
         };
         if self.suspended || shared.store.is_full() {
@@ -143,7 +143,7 @@ impl Feed {
         let applied = shared.store.apply(&news.entries, after);
         applied.map_err(|error| Failure::Store(error.to_string()))?;
         let view = shared.store.view();
-        let settled = shared.desk.lock().applied(view, &news.headers);
+        let settled = shared.desk.lock().applied(shared.host.now(), view, &news.headers);
         settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
         self.source.made_progress();
         self.unreported_bytes += news.entries.0.len();

@@ -8,7 +8,7 @@ use crate::Failure;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum State {
-    /// Not yet at a commit point obtained since it started, or since it found damage.
+    /// Not yet caught up with commit points obtained since it started, or since it found damage.
     /// It answers nothing, so the position that anyone sees never moves backward.
     Recovering,
     Serving,

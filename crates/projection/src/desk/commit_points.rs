@@ -14,6 +14,12 @@ const SEARCH_EVERY: Duration = Duration::from_millis(30);
 /// Further clients share the next ask, instead of each sending one.
 const MAX_IN_FLIGHT: usize = 4;
 const MAX_REMEMBERED: usize = 256;
+/// A projection is current if it has applied every commit point that it heard this long ago.
+pub(super) const CURRENT_WITHIN: Duration = Duration::from_millis(100);
+/// It is as current as it will get once it has applied this many commit points, and none of them
+/// sooner after hearing it, by [`LEAST_GAIN`], than an earlier one.
+const POINTS_WITHOUT_GAIN: u32 = 20;
+const LEAST_GAIN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CommitPoint {
@@ -29,6 +35,12 @@ pub(super) struct Ask {
     pub applied: Position,
 }
 
+struct Unapplied {
+    position: Position,
+    asked: Time,
+    heard: Time,
+}
+
 pub(super) struct CommitPoints {
     /// Starts at a random number, so that an answer to an earlier process matches no ask.
     next: u64,
@@ -36,8 +48,10 @@ pub(super) struct CommitPoints {
     unanswered: VecDeque<Ask>,
     /// Each with the first ask that was sent after it arrived. Rising.
     waiters: VecDeque<(u64, Waiter<CommitPoint>)>,
-    /// Answers that are not applied yet, with when each was asked for. Rising.
-    unapplied: VecDeque<(Position, Time)>,
+    /// Rising.
+    unapplied: VecDeque<Unapplied>,
+    /// The least time from hearing a commit point to applying it, and how many were applied since.
+    least_lag: Option<(Duration, u32)>,
     /// Invariant: every entry that had committed at this time has been applied.
     complete_at: Option<Time>,
 }
@@ -50,12 +64,24 @@ impl CommitPoints {
             unanswered: VecDeque::new(),
             waiters: VecDeque::new(),
             unapplied: VecDeque::new(),
+            least_lag: None,
             complete_at: None,
         }
     }
 
     pub fn complete_at(&self) -> Option<Time> {
         self.complete_at
+    }
+
+    /// How long ago it heard the oldest commit point that it has not applied.
+    pub fn lag(&self, now: Time) -> Duration {
+        self.unapplied.front().map_or(Duration::ZERO, |point| now.since(point.heard))
+    }
+
+    /// Whether it has applied a commit point, and is current or has stopped gaining on the log.
+    pub fn has_caught_up(&self, now: Time) -> bool {
+        let is_level = self.least_lag.is_some_and(|(_, since)| since >= POINTS_WITHOUT_GAIN);
+        self.complete_at.is_some() && (self.lag(now) <= CURRENT_WITHIN || is_level)
     }
 
     pub fn wait(&mut self, deadline: Time) -> Reply<CommitPoint> {
@@ -98,28 +124,35 @@ impl CommitPoints {
         self.unanswered.drain(..=index).next_back()
     }
 
-    pub fn answered(&mut self, ask: Ask, point: CommitPoint) {
+    pub fn answered(&mut self, now: Time, ask: Ask, point: CommitPoint) {
         while let Some((_, waiter)) = self.waiters.pop_front_if(|(first, _)| *first <= ask.number) {
             waiter.answer(point);
         }
-        if self.unapplied.len() == MAX_REMEMBERED {
-            // Keep the oldest, which a lagging projection reaches first, and the newest.
-            self.unapplied.pop_back();
-        }
-        self.unapplied.push_back((point.position, ask.sent));
+        // Keep the oldest, which a lagging projection reaches first, and the newest.
+        let is_full = self.unapplied.len() == MAX_REMEMBERED;
+        let heard = self.unapplied.pop_back_if(|_| is_full).map_or(now, |dropped| dropped.heard);
+        self.unapplied.push_back(Unapplied { position: point.position, asked: ask.sent, heard });
     }
 
-    pub fn applied(&mut self, applied: Position) {
-        while let Some((_, asked)) = self.unapplied.pop_front_if(|(point, _)| *point <= applied) {
-            self.complete_at = Some(asked);
+    pub fn applied(&mut self, now: Time, applied: Position) {
+        let mut newest = None;
+        while let Some(point) = self.unapplied.pop_front_if(|point| point.position <= applied) {
+            newest = Some(point);
         }
+        let Some(Unapplied { asked, heard, .. }) = newest else { return };
+        self.complete_at = Some(asked);
+        let lag = now.since(heard);
+        self.least_lag = Some(match self.least_lag {
+            Some((least, since)) if lag + LEAST_GAIN > least => (least, since.saturating_add(1)),
+            _ => (lag, 0),
+        });
     }
 
     /// Forgets every commit point asked for so far, as a restart would.
     pub fn start_over(&mut self) {
         self.unanswered.clear();
         self.unapplied.clear();
-        (self.complete_at, self.last_sent) = (None, None);
+        (self.complete_at, self.last_sent, self.least_lag) = (None, None, None);
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -136,7 +169,7 @@ mod tests {
     fn answer(points: &mut CommitPoints, number: u64, position: u64) {
         let ask = points.take(number).expect("it was asked");
         points
-            .answered(ask, CommitPoint { position: Position::new(position), clock: Timestamp(0) });
+            .answered(ask.sent, ask, CommitPoint { position: Position::new(position), clock: Timestamp(0) });
     }
 
     #[test]
@@ -156,10 +189,38 @@ mod tests {
         let mut points = CommitPoints::new(7);
         let ask = points.ask(Time(30), Position::ORIGIN).unwrap();
         answer(&mut points, ask, 5);
-        points.applied(Position::new(4));
+        points.applied(Time(30), Position::new(4));
         assert_eq!(points.complete_at(), None);
-        points.applied(Position::new(5));
+        points.applied(Time(30), Position::new(5));
         assert_eq!(points.complete_at(), Some(Time(30)));
+    }
+
+    /// The log grows by one each millisecond. Returns when a projection that has applied
+    /// `applied(millisecond)` has caught up, and how far behind it is then.
+    fn catch_up(applied: impl Fn(u64) -> u64) -> (u64, u64) {
+        let mut points = CommitPoints::new(7);
+        let caught_up = (0..1_000_000).find(|&millis| {
+            let now = Time(millis * 1000);
+            if let Some(ask) = points.ask(now, Position::ORIGIN) {
+                answer(&mut points, ask, 1 + millis);
+            }
+            points.applied(now, Position::new(applied(millis)));
+            points.has_caught_up(now)
+        });
+        caught_up.map(|millis| (millis, millis - applied(millis))).expect("it catches up")
+    }
+
+    #[test]
+    fn it_has_not_caught_up_while_it_is_behind_and_gaining() {
+        for copying in [2000, 60_000] {
+            let (millis, behind) = catch_up(|millis| millis.saturating_sub(copying) * 2);
+            assert!(millis <= copying * 2 && behind <= 200, "{behind} behind at {millis}");
+        }
+    }
+
+    #[test]
+    fn one_that_stays_a_fixed_time_behind_catches_up_all_the_same() {
+        assert_eq!(catch_up(|millis| millis.saturating_sub(400)), (2401, 400));
     }
 
     #[test]

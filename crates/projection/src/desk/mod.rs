@@ -267,7 +267,7 @@ impl Desk {
         }
     }
 
-    pub fn commit_point(&mut self, ask: u64, commit: Tip, clock: Timestamp) {
+    pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Timestamp) {
         let Some(ask) = self.commit_points.take(ask) else { return };
         let (applied, position) = (self.view.tip(), commit.position);
         if position < ask.applied {
@@ -281,13 +281,13 @@ impl Desk {
             });
         }
         self.heard_commit(position);
-        self.commit_points.answered(ask, CommitPoint { position, clock });
-        self.release_readers();
+        self.commit_points.answered(now, ask, CommitPoint { position, clock });
+        self.take_stock(now);
     }
 
     /// Publishes a view, with the headers of the entries that it adds. Returns the verdicts
     /// that follow, for the caller to give once it has let go of the lock.
-    pub fn applied(&mut self, view: View, headers: &[Header]) -> Vec<(Waiter<Verdict>, Verdict)> {
+    pub fn applied(&mut self, now: Time, view: View, headers: &[Header]) -> Vec<(Waiter<Verdict>, Verdict)> {
         let (old, new) = (self.view.tip().position, view.tip().position);
         assert!(old <= new, "applied moved backward: {old} to {new}");
         self.view = view;
@@ -299,18 +299,18 @@ impl Desk {
                 _ => self.link.applied(header, &mut settled),
             }
         }
-        self.release_readers();
+        self.take_stock(now);
         settled
     }
 
     /// Publishes a view that came from a peer, or an emptied one.
-    pub fn replaced(&mut self, view: View) {
+    pub fn replaced(&mut self, now: Time, view: View) {
         if view.tip().position < self.view.tip().position {
             self.stop_serving();
         }
         (self.view, self.repairing) = (view, false);
         self.link.skipped_entries();
-        self.release_readers();
+        self.take_stock(now);
     }
 
     /// Answers nothing until the store has been replaced.
@@ -341,11 +341,11 @@ impl Desk {
         self.queries.clear();
     }
 
-    fn release_readers(&mut self) {
+    /// Notes the commit points that have been applied, and starts serving once it has caught up.
+    fn take_stock(&mut self, now: Time) {
         let applied = self.view.tip().position;
-        self.commit_points.applied(applied);
-        let caught_up =
-            self.commit_points.complete_at().is_some() || planted("serve-before-catch-up");
+        self.commit_points.applied(now, applied);
+        let caught_up = self.commit_points.has_caught_up(now) || planted("serve-before-catch-up");
         if self.state == State::Recovering && caught_up && !self.repairing {
             self.state = State::Serving;
         }

@@ -233,7 +233,7 @@ impl Rebuild {
     ) -> Result<(), StoreError> {
         let mut feed = shared.feed.lock();
         replace()?;
-        shared.desk.lock().replaced(shared.store.view());
+        shared.desk.lock().replaced(shared.host.now(), shared.store.view());
         feed.suspended = false;
         self.damaged = None;
         Ok(())
