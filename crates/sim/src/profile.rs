@@ -25,7 +25,8 @@ pub struct Profile {
     pub freshness: Duration,
     pub rebuild_backlog: u64,
     pub donor_bytes_per_second: u64,
-    /// In place of the default, for a story about a copy that is slower than replaying.
+    /// In place of the default, with which a short log is replayed before a slow copy can end or
+    /// a silent donor is given up.
     pub repair_trial: Option<Duration>,
     pub wait_limit: Duration,
     pub weather: Weather,
@@ -111,6 +112,7 @@ impl Profile {
             freshness: millis(rng, &[1000, 2000, 10_000]),
             rebuild_backlog: pick(rng, &[20, 100, 1_000_000]),
             donor_bytes_per_second: pick(rng, &[100_000, 1 << 30, 1 << 30]),
+            repair_trial: pick(rng, &[None, Some(Duration::from_secs(4))]),
             wait_limit: millis(rng, &[200, 1000, 5000]),
             weather: Weather {
                 latency: micros(rng, &[50, 500, 2000, 10_000]),

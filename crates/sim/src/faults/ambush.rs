@@ -8,9 +8,12 @@ use daybook_format::Position;
 use daybook_log::{Role, Status};
 use rand::Rng;
 
-use super::FaultKind;
+use super::{FaultKind, Undo};
 use crate::profile::{pick, up_to};
 use crate::world::{Event, Node, World};
+
+/// Longer than a projection waits for its donor.
+const DONOR_SILENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug)]
 enum Cue {
@@ -55,6 +58,24 @@ impl World {
         let cue = pick(&mut self.rng, &cues);
         let faults = (0..self.rng.random_range(1..=3)).filter_map(|_| self.draw_fault()).collect();
         self.ambushes.push(Ambush { cue, faults });
+    }
+
+    /// Damages a projection, so that it copies a peer, which it will then stop hearing.
+    pub(super) fn doom_next_copy(&mut self, node: Node) -> bool {
+        let Node::Projection(index) = node else { return false };
+        self.projections[index].loses_donor = true;
+        self.flip_a_bit(node)
+    }
+
+    /// Call when a projection asks `donor` for chunks.
+    pub(crate) fn spring_on_copy(&mut self, index: usize, donor: Node) {
+        let is_doomed = std::mem::take(&mut self.projections[index].loses_donor);
+        if is_doomed && !self.profile.faults.is_empty() {
+            let route = (donor, Node::Projection(index));
+            self.note(|| format!("FAULT {route:?} is cut in mid-copy"));
+            self.network.cut.insert(route);
+            self.schedule(DONOR_SILENCE, Event::Undo(Undo::Mend(vec![route])));
+        }
     }
 
     /// Call after each step of a replica, and before its messages leave.

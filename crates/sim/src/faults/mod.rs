@@ -60,6 +60,7 @@ fault_kinds! {
     ReplaceReplica "replace-replica",
     AddProjection "add-projection",
     RemoveProjection "remove-projection",
+    LoseDonor "lose-donor",
     Ambush "ambush",
 }
 
@@ -173,6 +174,7 @@ impl World {
             }
             FaultKind::AddProjection => return self.add_random_projection(),
             FaultKind::RemoveProjection => return self.remove_random_projection(),
+            FaultKind::LoseDonor => return self.doom_next_copy(node),
             FaultKind::Ambush => self.lay_ambush(),
             _ if !self.may_forget(node) => return false,
             FaultKind::FlippedBit => return self.flip_a_bit(node),

@@ -9,7 +9,7 @@ use daybook_format::protocol::FromLog;
 use daybook_format::{ProjectionId, Time};
 use daybook_log::ClientId;
 use daybook_projection::{
-    Config, Effect, Failure, FeedFrom, Host, Input, PeerInput, Projection, State, TICK,
+    Config, Effect, Failure, FeedFrom, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
 };
 use daybook_store::{Progress, Store, StoreError};
 use rand::Rng;
@@ -26,6 +26,8 @@ pub struct ProjectionNode {
     pub removed: bool,
     /// It may still have damage to find and mend.
     pub needs_repair: bool,
+    /// Its next copy's donor is to fall silent.
+    pub loses_donor: bool,
     /// The most entries that it has applied in one step.
     pub largest_batch: u64,
     process: Option<Process>,
@@ -54,7 +56,15 @@ impl Host for Clock {
 impl ProjectionNode {
     pub fn new(rng: &mut impl Rng, profile: &Profile, id: ProjectionId) -> Self {
         let machine = Machine::new(rng, profile.disk_time);
-        Self { id, machine, removed: false, needs_repair: false, largest_batch: 0, process: None }
+        Self {
+            id,
+            machine,
+            removed: false,
+            needs_repair: false,
+            loses_donor: false,
+            largest_batch: 0,
+            process: None,
+        }
     }
 
     pub fn projection(&self) -> Option<&Projection> {
@@ -258,6 +268,9 @@ impl World {
                 })
             }
             Effect::ToPeer(to, message) => {
+                if matches!(message, PeerMessage::AskChunks { .. }) {
+                    self.spring_on_copy(index, Node::Projection(to.index()));
+                }
                 let work = || Work::Peer(PeerInput::FromPeer(id, message.clone()));
                 self.send(node, Node::Projection(to.index()), work);
             }
