@@ -36,7 +36,13 @@ pub enum ToLog {
     AskMark { after: Timestamp },
     /// To any replica, about committed entries. Backups and offline tools ask too.
     Query { ask: u64, query: Query },
+    /// To the leader: this link's projection has writers, and is falling behind. For a moment,
+    /// refuse as busy the bulk proposals of other links. It affects progress only.
+    Behind { link: Position },
 }
+
+/// A proposal is bulk if its body has this many bytes.
+pub const BULK_BYTES: usize = 16 << 10;
 
 impl ToLog {
     /// About the size of its bodies and reads.

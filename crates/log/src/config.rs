@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_format::protocol::BULK_BYTES;
 use daybook_format::{ClusterId, LogId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,6 +101,8 @@ pub struct Sizes {
     pub unwritten_bytes: usize,
     /// Written keys that the leader remembers, to certify proposals.
     pub certifier_keys: usize,
+    /// A proposal with a body this large waits for projections that have fallen behind.
+    pub bulk_bytes: usize,
 }
 
 impl Default for Sizes {
@@ -115,6 +118,7 @@ impl Default for Sizes {
             uncommitted_bytes: 32 << 20,
             unwritten_bytes: 256 << 20,
             certifier_keys: 1 << 20,
+            bulk_bytes: BULK_BYTES,
         }
     }
 }
@@ -133,6 +137,7 @@ impl Sizes {
             uncommitted_bytes: 16 << 10,
             unwritten_bytes: 64 << 10,
             certifier_keys: 256,
+            bulk_bytes: 512,
         }
     }
 }

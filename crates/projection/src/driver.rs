@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::protocol::{Answer, FromLog, ToLog};
-use daybook_format::{LogId, Position, ProjectionId, Refusal, Time};
+use daybook_format::{LogId, Position, ProjectionId, Time};
 use daybook_store::{Store, View};
 use parking_lot::Mutex;
 
@@ -148,13 +148,7 @@ impl Projection {
             }
             FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
             FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
-            FromLog::Refused { link, refusals } => {
-                let mut desk = shared.desk.lock();
-                for (sequence, refusal) in refusals {
-                    desk.conflicts += u64::from(matches!(refusal, Refusal::Conflict { .. }));
-                    desk.link().refused(link, sequence, refusal);
-                }
-            }
+            FromLog::Refused { link, refusals } => shared.desk.lock().refused(now, link, refusals),
             FromLog::Committed { link, commits } => {
                 let settled = shared.desk.lock().committed(link, &commits);
                 settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));

@@ -10,6 +10,7 @@ use daybook_format::{
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::brake::Brake;
 use super::certifier::Certifier;
 use super::ranges::RangeSet;
 use super::turns::Turns;
@@ -52,6 +53,7 @@ struct Link {
     judged: Option<u64>,
     /// Accepted proposals that have not committed: each one's sequence and position, rising.
     accepted: VecDeque<(u64, Position)>,
+    brake: Brake,
 }
 
 /// Made anew for each term.
@@ -124,6 +126,9 @@ impl Desk {
                 self.turns.ask(core, client, (link, turn), kind, reads, micros)
             }
             ToLog::EndTurn { link, turn } => self.turns.end((link, turn)),
+            ToLog::Behind { link } if is_ours(link) => {
+                self.links.entry(link).and_modify(|link| link.brake.plead(core.now.time));
+            }
             ToLog::OpenLink(name) if is_open => self.open_link(core, pen, client, name),
             ToLog::AskMark { after }
                 if is_open && core.storage.last_time <= after && after < pen.time =>
@@ -143,7 +148,8 @@ impl Desk {
             self.links.remove(&earlier);
             self.turns.end_link(earlier);
         }
-        self.links.insert(link, Link { client, judged: None, accepted: VecDeque::new() });
+        let (accepted, brake) = Default::default();
+        self.links.insert(link, Link { client, judged: None, accepted, brake });
     }
 
     fn propose(
@@ -155,7 +161,8 @@ impl Desk {
         proposals: Vec<Proposal>,
         is_open: bool,
     ) {
-        let Link { mut judged, mut accepted, .. } = self.links.remove(&link).expect("it is open");
+        let Link { mut judged, mut accepted, mut brake, .. } =
+            self.links.remove(&link).expect("it is open");
         let mut refusals = Vec::new();
         self.certifier.warm(&proposals);
         for proposal in proposals {
@@ -165,7 +172,14 @@ impl Desk {
                 continue;
             }
             judged = Some(sequence);
-            let verdict = if is_open && has_room(core) {
+            // Holding back a turn's proposal would hold back the small ones that wait for the turn.
+            let is_held = proposal.body.len() >= core.config.sizes.bulk_bytes
+                && proposal.turn.is_none()
+                && brake.holds(core.now.time, self.links.values().map(|other| &other.brake));
+            if is_held {
+                reached("log-bulk-held");
+            }
+            let verdict = if is_open && !is_held && has_room(core) {
                 self.judge(core, pen, link, proposal)
             } else {
                 Err(Refusal::Busy)
@@ -174,7 +188,7 @@ impl Desk {
             accepted.extend(verdict.is_ok().then(|| (sequence, core.storage.last().position)));
             refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
         }
-        self.links.insert(link, Link { client, judged, accepted });
+        self.links.insert(link, Link { client, judged, accepted, brake });
         if !refusals.is_empty() {
             core.out.client(client, FromLog::Refused { link, refusals });
         }

@@ -1,5 +1,6 @@
 //! What a replica does for projections: feeds on any replica, and the leader's desk.
 
+mod brake;
 mod certifier;
 mod desk;
 mod feeds;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::BULK_BYTES;
 use daybook_format::{Label, Position, Refusal, Space, Time, TurnKind};
 use daybook_store::{Reader, View};
 
@@ -19,6 +20,8 @@ const LEAST_RUNS: u32 = 4;
 const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
 /// A rebasable transaction that has been held back this long asks for a gap between turns.
 const GAP_AFTER: Duration = Duration::from_millis(30);
+/// The least pause before a bulk proposal that was refused as busy is sent again.
+const BULK_PAUSE: Duration = Duration::from_millis(20);
 /// A commit may wait a second beyond its limit for each this many bytes of its entry.
 const BYTES_PER_EXTRA_SECOND: usize = 2 << 20;
 
@@ -160,6 +163,7 @@ impl Attempts {
         let mut proposal = run.proposal(label)?;
         let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
         self.waits.left = self.waits.left.saturating_add(extra);
+        let is_bulk = proposal.body.len() >= BULK_BYTES;
         // Whoever changes the schema or the horizon expects to find it changed here. And the wait
         // for a large entry to be applied must not be left to the next statement's limit.
         let is_awaited = run.writes_cluster_keys() || !extra.is_zero();
@@ -186,7 +190,7 @@ impl Attempts {
                     self.waits.try_applied(oldest, UNCOMMITTED_WAIT).await
                 }
                 Verdict::Refused(Refusal::Busy) => {
-                    self.wait_out_busy(run, &mut held_back, extra).await;
+                    self.wait_out_busy(run, &mut held_back, extra, is_bulk).await;
                     None
                 }
                 Verdict::Lost => None,
@@ -208,6 +212,7 @@ impl Attempts {
         run: &Transaction,
         since: &mut Option<Time>,
         extra: Duration,
+        is_bulk: bool,
     ) {
         let (now, view) = (self.waits.now(), self.waits.projection.view());
         // Turns for a row can follow each other without a break.
@@ -226,9 +231,9 @@ impl Attempts {
         let next = view.tip().position.next();
         drop(view);
         self.waits.try_applied(next, TICK).await;
-        if !extra.is_zero() {
+        if is_bulk {
             // Each try costs the leader a copy of the entry.
-            self.waits.try_applied(Position::UNCOMMITTED, extra / 32).await;
+            self.waits.try_applied(Position::UNCOMMITTED, BULK_PAUSE.max(extra / 32)).await;
         }
     }
 

@@ -168,8 +168,11 @@ mod tests {
 
     fn answer(points: &mut CommitPoints, number: u64, position: u64) {
         let ask = points.take(number).expect("it was asked");
-        points
-            .answered(ask.sent, ask, CommitPoint { position: Position::new(position), clock: Timestamp(0) });
+        points.answered(
+            ask.sent,
+            ask,
+            CommitPoint { position: Position::new(position), clock: Timestamp(0) },
+        );
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod chains;
 mod commit_points;
 mod link;
+mod plea;
 mod roll_call;
 mod waiter;
 
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
-use daybook_format::{Header, Kind, LogId, Position, Proposal, Time, Timestamp, Tip};
+use daybook_format::{Header, Kind, LogId, Position, Proposal, Refusal, Time, Timestamp, Tip};
 use daybook_store::View;
 
 use crate::{Ack, Config, Effect, Failure, State};
@@ -21,6 +22,7 @@ pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
 use link::Link;
 pub(crate) use link::{TurnAsk, Verdict};
+use plea::Plea;
 use roll_call::RollCall;
 pub(crate) use waiter::{Reply, Waiter};
 
@@ -44,6 +46,7 @@ pub(crate) struct Desk {
     leadership: Leadership,
     commit_points: CommitPoints,
     link: Link,
+    plea: Plea,
     chains: Chains,
     roll_call: RollCall,
     /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
@@ -73,6 +76,7 @@ impl Desk {
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
             link: Link::new(config.process),
+            plea: Plea::default(),
             chains: Chains::default(),
             positions: BTreeMap::new(),
             queries: BTreeMap::new(),
@@ -206,6 +210,14 @@ impl Desk {
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
             self.chains.advance(now, &mut self.link, &self.view);
             self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
+            if self.link.pending() > 0 {
+                self.plea.proposed = Some(now);
+            }
+            if let Some(link) = self.link.position()
+                && self.plea.is_due(now, self.commit_points.lag(now))
+            {
+                effects.push(Effect::ToLog(leader, ToLog::Behind { link }));
+            }
         }
         if let Some(ask) = self.commit_points.ask(now, self.view.tip().position) {
             let leader = self.leader().filter(|_| self.commit_points.silence(now) < SEARCH_AFTER);
@@ -244,6 +256,17 @@ impl Desk {
 
     pub fn link(&mut self) -> &mut Link {
         &mut self.link
+    }
+
+    pub fn refused(&mut self, now: Time, link: Position, refusals: Vec<(u64, Refusal)>) {
+        for (sequence, refusal) in refusals {
+            match refusal {
+                Refusal::Conflict { .. } => self.conflicts += 1,
+                Refusal::TooOld { .. } => self.plea.too_old = Some(now),
+                Refusal::Busy | Refusal::Malformed => {}
+            }
+            self.link.refused(link, sequence, refusal);
+        }
     }
 
     /// Takes the leader's word that proposals have committed. Returns verdicts, as `applied` does.
@@ -287,10 +310,18 @@ impl Desk {
 
     /// Publishes a view, with the headers of the entries that it adds. Returns the verdicts
     /// that follow, for the caller to give once it has let go of the lock.
-    pub fn applied(&mut self, now: Time, view: View, headers: &[Header]) -> Vec<(Waiter<Verdict>, Verdict)> {
+    pub fn applied(
+        &mut self,
+        now: Time,
+        view: View,
+        headers: &[Header],
+    ) -> Vec<(Waiter<Verdict>, Verdict)> {
         let (old, new) = (self.view.tip().position, view.tip().position);
         assert!(old <= new, "applied moved backward: {old} to {new}");
         self.view = view;
+        if old < new {
+            self.plea.applied = Some(now);
+        }
         self.heard_commit(new);
         let mut settled = Vec::new();
         for header in headers {

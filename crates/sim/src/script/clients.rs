@@ -1,6 +1,6 @@
 //! Commands for what clients do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::KeyRange;
@@ -31,6 +31,7 @@ impl Story<'_> {
                 let via = self.projection(command.target());
                 self.world.start_stream(via, command.required_number("rate"));
             }
+            "bulk" => self.bulk(command),
             "stop-load" => (self.world.loaded, self.world.stream) = (false, None),
             "mark" => {
                 self.positions.insert(command.target().to_owned(), self.position("commit"));
@@ -63,6 +64,32 @@ impl Story<'_> {
             let Some(Outcome::Acknowledged(position)) = last else { panic!("{name} was {last:?}") };
             self.positions.insert(name.to_owned(), position);
         }
+    }
+
+    /// Keeps one writer on each projection named busy with new rows, and prints how any ended.
+    fn bulk(&mut self, command: &Command<'_>) {
+        let rows: u32 = command.required_number("rows");
+        let end = self.world.now + command.duration("for").expect("bulk takes a time");
+        let mut writers: Vec<(&str, Option<Receipt>)> =
+            command.target().split(',').map(|name| (name, None)).collect();
+        let mut endings = BTreeSet::new();
+        while self.world.now < end || writers.iter().any(|(_, receipt)| receipt.is_some()) {
+            for (name, receipt) in &mut writers {
+                if let Some(outcome) = receipt.as_ref().and_then(Receipt::outcome) {
+                    endings.insert(format!("{name}: {}", outcome.name()));
+                    *receipt = None;
+                }
+                if receipt.is_none() && self.world.now < end {
+                    let first = self.world.profile.keys + self.bulk_rows;
+                    let puts = (first..first + rows).flat_map(|row| Program::put(row, 0).0);
+                    self.bulk_rows += rows;
+                    let index = self.projection(name);
+                    *receipt = Some(self.world.transact(index, Program(puts.collect())));
+                }
+            }
+            self.world.run_for(Duration::from_millis(10));
+        }
+        self.printed.extend(endings);
     }
 
     fn start(&mut self, command: &Command<'_>, index: usize, row: u32) -> Receipt {

@@ -30,6 +30,10 @@ impl Story<'_> {
                 weather.duplication = command.number("duplicate").unwrap_or(0.0);
                 weather.straggling = command.number("delay").unwrap_or(0.0);
             }
+            "slow-link" => {
+                let node = self.node(command.target());
+                self.world.network.feed_rates.insert(node, command.required_number("rate"));
+            }
             "heal" => self.world.mend_network(),
             "add-projection" => {
                 let index = self.world.add_projection();

@@ -68,13 +68,15 @@ struct Story<'w> {
     disks: BTreeMap<String, SimDisk>,
     /// Requests whose outcomes have not been printed yet.
     pending: Vec<Receipt>,
+    /// How many rows `bulk` has used.
+    bulk_rows: u32,
     printed: Vec<String>,
 }
 
 impl<'w> Story<'w> {
     fn new(world: &'w mut World) -> Self {
         let (positions, disks) = (BTreeMap::new(), BTreeMap::new());
-        Self { world, positions, disks, pending: Vec::new(), printed: Vec::new() }
+        Self { world, positions, disks, pending: Vec::new(), bulk_rows: 0, printed: Vec::new() }
     }
 
     fn run(&mut self, command: &Command<'_>) -> Vec<String> {

@@ -171,6 +171,10 @@ impl World {
     }
 
     fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
+        self.network.occupy(self.now, (from, to), || match work() {
+            Work::Projection(input) => input.feed_bytes().unwrap_or_default(),
+            _ => 0,
+        });
         for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to)) {
             if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
                 kept.push(work());

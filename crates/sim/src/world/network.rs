@@ -42,6 +42,8 @@ pub struct Network {
     pub cut: BTreeSet<Route>,
     /// Routes that keep their messages until they are mended.
     pub clogged: BTreeMap<Route, Vec<Work>>,
+    /// The bytes of entries that reach each of these projections in a second, from one replica.
+    pub feed_rates: BTreeMap<Node, u32>,
     last_arrival: BTreeMap<Route, Time>,
 }
 
@@ -51,7 +53,16 @@ impl Network {
             weather,
             cut: BTreeSet::new(),
             clogged: BTreeMap::new(),
+            feed_rates: BTreeMap::new(),
             last_arrival: BTreeMap::new(),
+        }
+    }
+
+    /// Makes a feed's entries, and whatever follows them, wait for a slow link.
+    pub fn occupy(&mut self, now: Time, route: Route, feed_bytes: impl FnOnce() -> usize) {
+        if let Some(&rate) = self.feed_rates.get(&route.1) {
+            let last = self.last_arrival.entry(route).or_default();
+            *last = now.max(*last) + Duration::from_secs(feed_bytes() as u64) / rate;
         }
     }
 
