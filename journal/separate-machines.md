@@ -82,19 +82,39 @@ small ones they were under 50%, and twelve gave 11.1 times one. But the one was 
 waited for a core almost as long as they ran. On the first machine again, with the same 1,200 connections, the newer build gave
 85,000 to 118,000. Other tenants had taken more of that machine, so I do not know whether the code is slower.
 
-## Not fixed: a rebuilt projection serves while behind
+## A rebuilt projection served while behind
 
-Twice, at 145,000 a second, a projection was nearly 2 s behind in the minute of a rebuild. The likely cause is that
-the rebuilt one starts serving once it has replayed to the commit point that it was given, which by then is seconds old.
+Twice, at 145,000 a second, a projection was nearly 2 s behind in the minute of a rebuild. It started serving once
+it had applied the first commit point that it was given, which by then was as old as the copy.
 
-## Not fixed: bulk writes outrun a slow link
+| Rule for starting to serve | Why or why not |
+|---|---|
+| Within some number of entries | Entries differ in size a thousandfold, and the rate does too |
+| The last commit point applied was asked for lately | A projection with a long round trip would never serve |
+| **Every commit point heard 100 ms ago is applied** | Chosen. The catch-up bound's own meaning of *current* implies it, so the bound is unchanged |
+
+A projection that keeps up at a fixed distance would starve under that rule alone. So it also serves once 20 commit
+points in a row were applied no sooner than its best. Counting points and not seconds keeps a stall from ending the wait.
+
+**Wrong guess:** that the copy spoils `degraded` on one machine. At 160,000 a second I put three seconds between
+the kill, the removal of the files and the restart. The slowest 1% of writes in those three seconds was 103, 10 and 30 ms,
+and 9 to 19 in the others after the warm-up. So the kill costs most. Lookups on every host stalled for 100 ms then, while no
+projection lagged by 10 ms, which points at the load tool as it redials.
+
+## Bulk writes outran a slow link
 
 The preload failed twice of two, with `40003` and `YD003`, on a healthy cluster. It ran at 90 MB a second,
-and projections across the zones received 47 to 70. Once one is a million keys behind, the leader no longer
-remembers enough to certify its proposals, and its clients time out. Nothing wrong is answered, and nothing
-makes the log wait for it. The earlier 5 s stall may have been this, or a link: one projection's network also
-stalled for a second here.
+and projections across the zones received 47 to 70. The leader remembers a million keys, but in buckets of four, and one
+full bucket makes a proposal too old. By that arithmetic, one that reads 3,000 keys usually fails when 100,000 keys behind.
+The scenario `bulk-outruns-link` tells this story with small sizes.
 
-Compression halves the bytes, and the preload now keeps pace with its slowest connection. But any other bulk
-load spread over unequal links can still meet it. The cure is for the leader to hold back large proposals while a
-projection that writes is far behind.
+| Option | Why or why not |
+|---|---|
+| Remember more | It only puts the failure off, since the backlog grows without limit |
+| Wait for every feed | The leader does not see followers' feeds, and a paused projection would stop the cluster |
+| The leader judges lag from snapshots | A long transaction looks the same as a slow projection, and so does one whose disk is full |
+| **The projection asks, again and again** | Chosen. It alone knows that it has writers, is behind and is gaining from the pause. A dead one stops asking |
+
+Only proposals of 16 KiB or more are held, and never a projection's own for its own sake. One that never catches up would
+shut the others out, so each link gets 200 ms after a second of waiting. A link under about a sixth of the load's speed can
+therefore still fall behind. The cure is tested in the simulator, and has not been measured on unequal links.
