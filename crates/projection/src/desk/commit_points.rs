@@ -15,7 +15,7 @@ const SEARCH_EVERY: Duration = Duration::from_millis(30);
 const MAX_IN_FLIGHT: usize = 4;
 const MAX_REMEMBERED: usize = 256;
 /// A projection is current if it has applied every commit point that it heard this long ago.
-pub(super) const CURRENT_WITHIN: Duration = Duration::from_millis(100);
+const CURRENT_WITHIN: Duration = Duration::from_millis(100);
 /// It is as current as it will get once it has applied this many commit points, and none of them
 /// sooner after hearing it, by [`LEAST_GAIN`], than an earlier one.
 const POINTS_WITHOUT_GAIN: u32 = 20;
@@ -73,15 +73,18 @@ impl CommitPoints {
         self.complete_at
     }
 
-    /// How long ago it heard the oldest commit point that it has not applied.
+    /// How long ago it asked for the oldest commit point that it has not applied. On a full link
+    /// the answer waits behind the feed, so an unanswered ask counts too.
     pub fn lag(&self, now: Time) -> Duration {
-        self.unapplied.front().map_or(Duration::ZERO, |point| now.since(point.heard))
+        self.unapplied.front().map_or(self.silence(now), |point| now.since(point.asked))
     }
 
     /// Whether it has applied a commit point, and is current or has stopped gaining on the log.
     pub fn has_caught_up(&self, now: Time) -> bool {
         let is_level = self.least_lag.is_some_and(|(_, since)| since >= POINTS_WITHOUT_GAIN);
-        self.complete_at.is_some() && (self.lag(now) <= CURRENT_WITHIN || is_level)
+        let is_current =
+            self.unapplied.front().is_none_or(|it| now.since(it.heard) <= CURRENT_WITHIN);
+        self.complete_at.is_some() && (is_current || is_level)
     }
 
     pub fn wait(&mut self, deadline: Time) -> Reply<CommitPoint> {

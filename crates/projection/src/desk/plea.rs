@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use daybook_format::Time;
 
-use super::commit_points::CURRENT_WITHIN;
-
 /// Well within the time for which the leader heeds one.
 const PLEAD_EVERY: Duration = Duration::from_millis(40);
 /// The lag that is borne for as long as the leader can still certify this projection's proposals.
 const BEARABLE_LAG: Duration = Duration::from_millis(500);
+/// The same once it has refused one as too old.
+const HARMFUL_LAG: Duration = Duration::from_millis(100);
 /// How long a proposal, or a refusal of one as too old, is taken as a sign of more to come.
 const WRITERS_STAY: Duration = Duration::from_secs(5);
 /// A projection that has applied nothing for this long would gain nothing from a pause.
@@ -28,8 +28,7 @@ impl Plea {
     /// Whether to send one now.
     pub fn is_due(&mut self, now: Time, lag: Duration) -> bool {
         let within = |time: Option<Time>, limit| time.is_some_and(|time| now.since(time) < limit);
-        let bearable =
-            if within(self.too_old, WRITERS_STAY) { CURRENT_WITHIN } else { BEARABLE_LAG };
+        let bearable = if within(self.too_old, WRITERS_STAY) { HARMFUL_LAG } else { BEARABLE_LAG };
         let is_due = lag > bearable
             && within(self.proposed, WRITERS_STAY)
             && within(self.applied, STUCK_AFTER)
