@@ -117,4 +117,8 @@ The scenario `bulk-outruns-link` tells this story with small sizes.
 
 Only proposals of 16 KiB or more are held, and never a projection's own for its own sake. One that never catches up would
 shut the others out, so each link gets 200 ms after a second of waiting. A link under about a sixth of the load's speed can
-therefore still fall behind. The cure is tested in the simulator, and has not been measured on unequal links.
+therefore still fall behind. Two slow projections also hold each other: with links at about a quarter of the load's speed,
+one had writes time out in one simulated run of four. The cure has not been measured on real links of unequal speed.
+
+My first version counted lag from *hearing* a commit point. It passed with small sizes and failed with the real ones:
+a slow projection soon takes its feed from the leader, and the answers then wait behind 8 MiB of entries. It now counts from asking.
