@@ -35,6 +35,8 @@ pub struct Merger {
     resume_at: Time,
     /// Since when the horizon has been waiting for a cleanup to start.
     dirty_since: Option<Time>,
+    /// [`policy::end_of_burst`], and since when it has been there.
+    burst: Option<(Position, Time)>,
 }
 
 impl Merger {
@@ -76,7 +78,10 @@ impl Merger {
             probe::reached("store-cleanup-started");
             self.dirty_since = None;
         }
-        let inputs = cleanup.or_else(|| policy::tiers(&layout, busy, &store.options))?;
+        self.burst = policy::end_of_burst(&layout, &store.options)
+            .map(|end| self.burst.filter(|(known, _)| *known == end).unwrap_or((end, now)));
+        let in_lull = self.burst.is_some_and(|(_, since)| now.since(since) >= store.options.lull);
+        let inputs = cleanup.or_else(|| policy::tiers(&layout, busy, in_lull, &store.options))?;
         Some(Plan::new(&layout, inputs))
     }
 }
@@ -195,16 +200,20 @@ impl Sampler {
     fn step(&mut self, tables: &[&Table], budget: usize) -> Result<bool> {
         let versions: u64 = tables.iter().map(|table| table.meta.tally.versions).sum();
         let stride = (versions / (2 * FULL_SAMPLE_ROWS)).max(4);
-        let stop = self.trainer.rows + budget as u64;
-        let mut reader = BlockReader::default();
-        while let Some(table) = tables.get(self.table).filter(|_| self.trainer.rows < stop) {
+        let (mut reader, mut seen) = (BlockReader::default(), 0);
+        while let Some(table) = tables.get(self.table).filter(|_| seen < budget) {
             if let Some(later) = self.block.checked_sub(table.meta.blocks.into()) {
                 (self.table, self.block) = (self.table + 1, later);
                 continue;
             }
             table.read_block(table.block(self.block as u32)?.extent(), &mut reader)?;
             while reader.step().map_err(|cause| table.undecodable(cause))? {
-                self.trainer.add(table.version(&mut reader)?.value);
+                let version = table.version(&mut reader)?;
+                seen += 1;
+                // One pack of stamps among the test rows would outweigh hundreds of others.
+                if Space::of(version.key) != Some(stamps::SPACE) {
+                    self.trainer.add(version.value);
+                }
                 // Later versions are stored as changes.
                 reader.settle(Position::UNCOMMITTED).map_err(|cause| table.undecodable(cause))?;
             }

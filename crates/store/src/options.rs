@@ -38,6 +38,8 @@ pub struct Options {
     pub chunk_bytes: usize,
     /// The least time between the horizon moving and the cleanup that follows.
     pub cleanup_delay: Duration,
+    /// After this long with only small runs arriving, merges stop waiting for a full tier.
+    pub lull: Duration,
 }
 
 impl Default for Options {
@@ -58,6 +60,7 @@ impl Default for Options {
             step_versions: 4096,
             chunk_bytes: MIB,
             cleanup_delay: Duration::from_secs(5),
+            lull: Duration::from_secs(10),
         }
     }
 }
@@ -81,6 +84,7 @@ impl Options {
             step_versions: 32,
             chunk_bytes: 400,
             cleanup_delay: Duration::from_millis(300),
+            lull: Duration::from_secs(1),
         }
     }
 

@@ -13,6 +13,10 @@ use crate::run::Run;
 /// memory, so that each can cost a lookup a read from the disk.
 const NARROW_FAN_IN: usize = 4;
 
+/// In a lull, a middle tier merges when it is this many times short of full. What a burst has left
+/// is then not merged in the middle of the next, and reads have fewer runs to ask.
+const LULL_DISCOUNT: usize = 4;
+
 /// A cleanup that would free nothing waits this long for each version that it rewrites: about
 /// fifty times what the rewriting costs.
 const CLEANUP_WAIT_MICROS_PER_VERSION: f64 = 20.0;
@@ -40,17 +44,27 @@ fn tier(versions: u64, options: &Options) -> (Tier, usize) {
     }
 }
 
+/// Where the newest run that is not small ends. It stands still during a lull.
+pub fn end_of_burst(layout: &Layout, options: &Options) -> Option<Position> {
+    let newest = layout.runs.iter().rfind(|run| run.tally.versions >= options.small_run_versions);
+    newest.map(|run| run.meta.span.last)
+}
+
 /// The youngest full tier among adjacent runs.
 ///
 /// A run counts as being in the highest tier of any run after it. So small runs that a burst has
 /// left between large ones go with the next merge of those, and cannot pile up.
-fn full_tier<'r>(runs: &'r [Arc<Run>], options: &Options) -> Option<&'r [Arc<Run>]> {
+fn full_tier<'r>(runs: &'r [Arc<Run>], in_lull: bool, options: &Options) -> Option<&'r [Arc<Run>]> {
     let mut rest = runs;
     while let Some(newest) = rest.last() {
         let (level, fan_in) = tier(newest.tally.versions, options);
         let higher = rest.iter().rposition(|run| tier(run.tally.versions, options).0 > level);
         let (older, group) = rest.split_at(higher.map_or(0, |index| index + 1));
-        if group.len() >= fan_in {
+        let enough = match level {
+            Tier::Middle(_) if in_lull => (fan_in / LULL_DISCOUNT).max(2),
+            _ => fan_in,
+        };
+        if group.len() >= enough {
             return Some(&group[..group.len().min(2 * fan_in)]);
         }
         rest = older;
@@ -88,10 +102,11 @@ pub fn cleanup<'l>(
 pub fn tiers<'l>(
     layout: &'l Layout,
     busy: impl Fn(&Run) -> bool,
+    in_lull: bool,
     options: &Options,
 ) -> Option<&'l [Arc<Run>]> {
     let runs = &layout.runs;
-    runs.rsplit(|run| busy(run)).find_map(|free| full_tier(free, options)).or_else(|| {
+    runs.rsplit(|run| busy(run)).find_map(|free| full_tier(free, in_lull, options)).or_else(|| {
         // Applying has paused, so no tier will fill by itself.
         let stuck = runs.len() >= options.max_runs && !runs.iter().any(|run| busy(run));
         stuck.then(|| {

@@ -7,5 +7,6 @@ mod faults;
 mod format_1;
 mod fuzz;
 mod harness;
+mod lull;
 mod model;
 mod transfer;
