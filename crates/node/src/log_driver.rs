@@ -85,6 +85,7 @@ impl LogHandle {
             queries: BTreeMap::new(),
             last_ask: 0,
             large_until: Instant::now(),
+            owes_excuse: false,
         };
         let handle = Self { replica, local, keeps_marker: marker.lasting, tree };
         Ok((handle, tokio::spawn(driver.run(events, locals))))
@@ -173,6 +174,9 @@ struct LogDriver {
     last_ask: u64,
     /// Until then, a large entry may still be on its way through this replica.
     large_until: Instant,
+    /// Whether a message has gone, or a tick has passed, since the last excuse. Hearing a peer's
+    /// excuse is no reason to send one: the replicas would echo each other without a pause.
+    owes_excuse: bool,
 }
 
 impl LogDriver {
@@ -190,7 +194,10 @@ impl LogDriver {
         loop {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => self.tell_changes(&mut told),
+                _ = ticks.tick() => {
+                    self.owes_excuse = true;
+                    self.tell_changes(&mut told);
+                }
                 Some(local) = locals.recv() => inputs.extend(self.local_input(local)),
                 _ = events.recv_many(&mut arrived, EVENTS_PER_STEP) => {}
                 () = pacer.due(), if !held.is_empty() => {}
@@ -236,7 +243,9 @@ impl LogDriver {
         inputs.extend(was_busy.then_some(Input::WasBusy));
         // Each message ends the last excuse, and writing, freeing and feeding the entry all take
         // time that nothing here announces.
-        if let Some(left) = self.large_until.checked_duration_since(Instant::now()) {
+        if std::mem::take(&mut self.owes_excuse)
+            && let Some(left) = self.large_until.checked_duration_since(Instant::now())
+        {
             self.network.announce_silence(left);
         }
         Ok(())
@@ -245,6 +254,7 @@ impl LogDriver {
     async fn announce_work(&mut self, bytes: usize) -> bool {
         if let Some(limit) = Network::time_for_work(bytes) {
             self.large_until = self.large_until.max(Instant::now() + limit);
+            self.owes_excuse = true;
         }
         self.network.announce_work(bytes).await
     }
@@ -267,6 +277,7 @@ impl LogDriver {
     }
 
     fn perform(&mut self, effect: Effect) {
+        self.owes_excuse |= !matches!(effect, Effect::Run(_));
         match effect {
             Effect::SendPeer { to, message } => {
                 let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Main };

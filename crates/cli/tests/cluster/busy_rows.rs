@@ -11,14 +11,7 @@ async fn value(cluster: &Cluster, projection: &str, sql: &str) -> String {
 }
 
 async fn conflicts(cluster: &Cluster) -> u64 {
-    let address = cluster.config().member("log1".parse().unwrap()).unwrap().address.clone();
-    let page = daybook_node::survey::get(&address, "/metrics").await.unwrap();
-    let mut lines = str::from_utf8(&page).unwrap().lines();
-    lines
-        .find_map(|line| line.strip_prefix("daybook_log_conflicts_total "))
-        .unwrap()
-        .parse()
-        .unwrap()
+    cluster.counter("log1", "daybook_log_conflicts_total").await
 }
 
 #[tokio::test]

@@ -163,6 +163,13 @@ impl Cluster {
         until("every node to serve", async || self.survey().await.is_whole().then_some(())).await;
     }
 
+    pub async fn counter(&self, node: &str, metric: &str) -> u64 {
+        let address = self.config().member(node.parse().unwrap()).unwrap().address.clone();
+        let page = daybook_node::survey::get(&address, "/metrics").await.unwrap();
+        let mut lines = str::from_utf8(&page).unwrap().lines();
+        lines.find_map(|line| line.strip_prefix(metric)?.trim().parse().ok()).unwrap()
+    }
+
     pub async fn leader(&self) -> String {
         until("a leader", async || self.survey().await.leader()).await.to_string()
     }
