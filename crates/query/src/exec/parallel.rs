@@ -54,6 +54,10 @@ struct Permits(usize);
 
 impl Permits {
     fn take(wanted: usize) -> Self {
+        // Starting the pool takes far longer than a small query.
+        if wanted == 0 {
+            return Self(0);
+        }
         // A thread of the pool that waited for others would pick up unrelated work meanwhile.
         let pool = POOL.as_ref().filter(|pool| pool.current_thread_index().is_none());
         let most = pool.map_or(0, ThreadPool::current_num_threads);
@@ -65,7 +69,7 @@ impl Permits {
 
     /// Runs `theirs` on each permitted thread and `ours` on this one, and waits for them all.
     fn run<T>(self, theirs: impl Fn() + Sync, ours: impl FnOnce() -> T) -> T {
-        let Some(pool) = POOL.as_ref().filter(|_| self.0 > 0) else { return ours() };
+        let Some(pool) = (self.0 > 0).then(|| POOL.as_ref()).flatten() else { return ours() };
         daybook_memory::with_account(|account| {
             let theirs = || account.map_or_else(&theirs, |account| account.charge(&theirs));
             pool.in_place_scope(|scope| {
