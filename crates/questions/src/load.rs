@@ -46,6 +46,9 @@ pub type Rounds = Vec<[[Round; Op::ALL.len()]; Table::ALL.len()]>;
 pub async fn load(daybook: &Target, postgres: &Target, prescriptions: u64) -> Result<Loaded> {
     let year = Year { prescriptions };
     let clients = try_join_all((0..CONNECTIONS).map(|_| daybook.connect())).await?;
+    // The load is not timed, and a stall on a busy machine would mean starting it again.
+    try_join_all(clients.iter().map(|client| run(client, "SET daybook.wait_limit = '10min'")))
+        .await?;
     for table in Table::ALL {
         run(
             &clients[0],
