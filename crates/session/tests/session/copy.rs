@@ -99,3 +99,21 @@ async fn a_fault_in_any_piece_loads_nothing_and_names_its_line() {
         assert_eq!(say(session, &in_place).await, [format!("| {ROWS}")], "{table}");
     }
 }
+
+#[tokio::test]
+async fn a_key_that_is_taken_is_found_in_any_part_of_a_load() {
+    let cluster = Cluster::start();
+    let session = &mut cluster.session(0, "admin").await;
+    say(session, "CREATE TABLE t (k INT PRIMARY KEY, u INT UNIQUE)").await;
+    let data: String = (1..=50_000).map(|n| format!("{n}\t{n}\n")).collect();
+    for (row, line) in [("1, 0", 1), ("50000, 0", 50_000), ("0, 2", 2), ("0, 49999", 49_999)] {
+        say(session, &format!("DELETE FROM t; INSERT INTO t VALUES ({row})")).await;
+        let error = copy_in(session, "COPY t FROM STDIN", data.as_bytes()).await;
+        assert_eq!(error, Some(format!("23505 COPY t, line {line}")));
+    }
+    // The transaction's own delete frees a key that is still stored.
+    say(session, "BEGIN; DELETE FROM t").await;
+    assert_eq!(copy_in(session, "COPY t FROM STDIN", data.as_bytes()).await, None);
+    say(session, "COMMIT").await;
+    assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = u").await, ["| 50000"]);
+}
