@@ -65,3 +65,8 @@ left of the time after every step. The price is that a leader which freezes in t
 
 So it is better and not cured. At eight, the run takes 60 s instead of 22, over half of it in the kernel, and the
 excuse's 8 s can run out. I did not trace those elections.
+
+Repeating it after *every* step was a bug: hearing an excuse is itself a step, so the replicas echoed each other until
+the time ran out. A profile of `COPY` showed a whole core on each replica, and half of one on each projection, for
+seconds after an entry of 4 MiB or more. After one of 40 MB, a replica made 35,298 writes a second. It now repeats the
+excuse only after a message of its own or a tick, and makes 762. The figures above predate this.
