@@ -100,6 +100,8 @@ points in a row were applied no sooner than its best. Counting points and not se
 the kill, the removal of the files and the restart. The slowest 1% of writes in those three seconds was 103, 10 and 30 ms,
 and 9 to 19 in the others after the warm-up. So the kill costs most. Lookups on every host stalled for 100 ms then, while no
 projection lagged by 10 ms, which points at the load tool as it redials.
+With the tool's redial mended, the usual experiment at that rate met the limits: the slowest 1% was 14.9 for writes and 4.0 for
+lookups, and the longest lag 23. Its worst second, 59 for writes, was still that of the kill. These are single runs of 20 s.
 
 ## Bulk writes outran a slow link
 
