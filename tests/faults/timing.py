@@ -7,8 +7,11 @@ from collections.abc import Iterator
 from findings import Findings, Rule
 from history import History
 from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation, Sample
+from statements import NOTES_AT_ONCE
 
 STALE_AFTER_SECONDS = 10
+#: A commit may wait a second longer for each this many bytes of its entry.
+BYTES_A_SECOND = 2 << 20
 #: A sample that took this long shows a node that was paused or out of the client's reach.
 STALLED_SECONDS = 0.5
 #: A projection is current if it has all that was shown anywhere this long before.
@@ -20,6 +23,9 @@ def wait_limits(history: History, findings: Findings, slack: float) -> None:
         limit = operation.wait_limit + slack
         if operation.steps[0].name in ("advance_horizon", "revoke"):
             limit += STALE_AFTER_SECONDS
+        for name, params in operation.steps:
+            if name == "write_notes":
+                limit += NOTES_AT_ONCE * len(str(params[1])) / BYTES_A_SECOND
         late = operation.waited > limit or operation.outcome == GAVE_UP
         excused = late and any(
             sample.state == "down" or sample.ended - sample.began > STALLED_SECONDS

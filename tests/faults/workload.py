@@ -135,6 +135,8 @@ class Client:
             (5, [Step("book", [pick(1 << 40), pick(3)])]),
             (2, [Step("clear", [pick(3)])]),
             (3, [Step("write_notes", [note, item * 8])]),
+            (1, [Step("write_notes", [note, item * 110])]),  # Over 16 KiB, so a bulk write.
+            (0.005, [Step("write_notes", [note, item * 28_000])]),  # Over 4 MiB.
             (1, [Step("delete_notes", [note, note + 40])]),
         ]
         return self.random.choices([s for _, s in shapes], [w for w, _ in shapes])[0]
