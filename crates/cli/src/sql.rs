@@ -3,7 +3,9 @@
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, ensure};
+use csv::{QuoteStyle, WriterBuilder};
 use daybook_client::Rows;
+use daybook_files::formula;
 
 use crate::common::{UrlArg, block_on};
 
@@ -19,6 +21,9 @@ pub struct Args {
     /// Print CSV with a heading, in place of columns
     #[arg(long)]
     csv: bool,
+    /// In CSV, put no apostrophe before text that a spreadsheet would run as a formula
+    #[arg(long, requires = "csv")]
+    raw_text: bool,
     /// The statements [default: standard input]
     sql: Option<String>,
 }
@@ -33,7 +38,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Ok((results, daybook_client::position(&client).await.ok().flatten()))
     })?;
     for result in results.iter().filter(|result| !result.columns.is_empty()) {
-        let text = if args.csv { to_csv(result)? } else { to_columns(result).into() };
+        let text =
+            if args.csv { to_csv(result, !args.raw_text)? } else { to_columns(result).into() };
         match io::stdout().write_all(&text) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
             written => written?,
@@ -63,11 +69,17 @@ pub fn to_columns(result: &Rows) -> String {
     crate::table::render(&[heading].into_iter().chain(rows).collect::<Vec<_>>())
 }
 
-fn to_csv(result: &Rows) -> anyhow::Result<Vec<u8>> {
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    csv.write_record(&result.columns)?;
+fn to_csv(result: &Rows, guards_formulas: bool) -> anyhow::Result<Vec<u8>> {
+    let cells = result.rows.iter().flatten().flatten();
+    let quotes_all =
+        guards_formulas && result.columns.iter().chain(cells).any(|text| formula::hides_one(text));
+    let quoting = if quotes_all { QuoteStyle::Always } else { QuoteStyle::Necessary };
+    let mut csv = WriterBuilder::new().quote_style(quoting).from_writer(Vec::new());
+    let field =
+        |text: &str| if guards_formulas { formula::guard(text) } else { text.into() }.into_owned();
+    csv.write_record(result.columns.iter().map(|name| field(name)))?;
     for row in &result.rows {
-        csv.write_record(row.iter().map(|cell| cell.as_deref().unwrap_or_default()))?;
+        csv.write_record(row.iter().map(|cell| field(cell.as_deref().unwrap_or_default())))?;
     }
     Ok(csv.into_inner()?)
 }

@@ -4,7 +4,7 @@
 //! PostgreSQL's binary format. So no value from a file is ever part of a statement's text.
 
 pub mod export;
-mod formula;
+pub mod formula;
 pub mod import;
 
 use daybook_client::postgres::Statement;
