@@ -94,9 +94,29 @@ What is left is the commit, 0.6 to 1.1 s: the entry is copied, hashed and applie
 `import` waits for each part's commit before it sends the next. Overlapping them could nearly halve
 its load stage, but a part could then break a foreign key that the one before it would have met.
 
-| `import` and `export` | Wall | The command's user CPU |
-|---|---|---|
-| Import 663 rows, with `--create` | 0.04 s | 0.01 s |
-| Import 1,000,000 rows, 166 MB | 14 s (17 s before the sort) | 4.5 s |
-| Export 663 rows | 0.04 s | 0.01 s |
-| Export 1,000,000 rows as CSV, JSON Lines, Parquet | 1.5 to 2.8 s, 1.7 to 3.0 s, 2.3 to 2.9 s | 1.2 to 1.8 s |
+### Why some runs were slow
+
+[The figures](../docs/performance/auditing.md#copy) from a quiet machine were twice PostgreSQL in the median, with
+outliers. I expected a timer or Nagle's algorithm. It was neither:
+
+| Found | Done |
+|---|---|
+| After a large entry, the log replicas [echoed each other's excuses](large-entries.md#the-excuse-ended-too-soon), on a core each | Fixed. It saved CPU, but on 32 cores no time that I could tell from the noise |
+| A process's first `COPY` out started the query pool's 64 threads in order to ask for none | Fixed: 600 rows took 7.5 to 10.8 ms, and now 1.8 to 2.2, in three runs each |
+| Small loads and dumps were late by multiples of about 5.5 ms | Not fixed. See below |
+
+A loop that touches 1,500 fresh huge pages takes 4.9 to 5.8 ms for each (5th to 95th percentile). For 100 pages right
+after other work it took 0.07 ms. Presumably the virtual machine's host must supply the page. With
+`MIMALLOC_ALLOW_THP=0` the steps go: in ten runs on a new cluster, 600 rows went out in 1.4 to 2.1 ms against 1.5 to
+13.5. But they went in no faster, at 4.8 to 10.3 ms against 4.1 to 6.4, and the main job
+[pays 4% more CPU](client-threads.md#small-things-side-by-side). So huge pages stay.
+
+Two changes were built and dropped. These are the first of four loads of 300,000 rows on each of two new clusters:
+
+| | Without | With | Why |
+|---|---|---|---|
+| Proving the sorted keys absent on several threads | Statement: 325 and 336 ms | 495 and 511 | Probably the one lock on the transaction's reads |
+| Loading the certifier's buckets 64 writes ahead | Commit: 553 and 546 ms | 532 and 493 | Later commits varied by ten times that gain |
+
+Rows of long text load only 1.4 to 1.8 times as fast as into PostgreSQL. Their profile is hashing and copying, hop after
+hop. Passing an entry on while it is still arriving would overlap the hops; that was not built.
