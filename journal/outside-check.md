@@ -30,12 +30,18 @@ would have had to fake silence, and would have hidden TCP's retransmission backo
 | The same, 5 minutes, with the crowd from here on | 98ae5ca | 495,470 | 236,403 | 16 kinds, twice each | Passed |
 | One shared machine, 5 + 4 processes, 3.5 minutes | 8674cd4 | 404,870 | 216,364 | 16 kinds, 7 times each, under a second apart | Passed |
 | 5 + 12 machines, 15 minutes | 18ad071 | 2,504,772 | 1,132,994 | 29: power loss on 1, 2, 3, 5 and all 17; pauses; partitions both ways and one way; packet loss; slow and full disks; clock jumps; old, empty and damaged disks; a destroyed leader and projection, replaced | Passed; the slowest catch-up took 1.55 s, and none needed the slack |
+| 5 + 12 machines of 2 cores, 16 minutes, with large writes from here on | abe95f0 | 1,556,131 | 742,871 | 26, of the same kinds; one power loss was behind a partition, and one on all five came while two were damaged | Passed; the slowest catch-up took 1.97 s, and none needed the slack |
 
 No run lost a write or gave a wrong or stale answer.
 
 After the run of 18ad071 on separate machines, `daybook verify` passed on all 17 folders, with one tree root on
 the log replicas and one chain hash on the projections. Five projections had copied a peer while cleanup ran. There, a healing is
 marked a few tenths of a second after it happens, so catch-up times are that much too kind.
+
+After the run of abe95f0, `daybook verify` passed on all 17 folders too, and each projection's versions matched a replay
+of the log. A backup that was added to 42 times during the faults matched the 420 checkpoints that were kept meanwhile.
+Ten copies from a peer were seen. The replacement of the destroyed machines was marked 8 s late for the log replica
+and 15 s for the projection, so that catch-up was not timed.
 
 ## A load that chains
 
@@ -54,6 +60,12 @@ simulator's two planted bugs in the check of guesses were switched on in a real 
 The read log is checked through one query whose argument is unique. Of about 63,000 such reads on separate machines, 12 had no
 record, each on a projection that lost its power or disk about then, as the documents allow.
 
+## Large writes
+
+No write of the load passed 2 KiB. The leader holds back writes of 16 KiB for a projection that is behind, and a replica
+excuses its silence after one of 4 MiB, so neither path ran. About one write in 100 is now 20 KB, and one in 20,000 is 5 MB.
+The run of abe95f0 on separate machines committed about 5,900 and 24 of them. The rule on wait limits gained the documented second for each 2 MiB.
+
 ## Findings
 
 1. A write still losing conflicts at its wait limit got `40001`, although its client had seen no result.
@@ -64,6 +76,9 @@ record, each on a projection that lost its power or disk about then, as the docu
    Eight more needed the slack. The reported rate now counts waits for the source (303c015).
 3. A projection that meets a damaged file answers `XX001`, which no page listed. The checker was wrong to
    forbid it. It now allows it only where a file was damaged.
+4. With three log disks lost, `backup` can save the survivors' entries only until their machines reboot. After that
+   `verify` reads their folders, but `restore` does not take one. No promise covers the case. The manual now says to
+   back up at once; a restore from a replica's folder would close the gap.
 
 ## Wrong guesses
 
@@ -78,3 +93,6 @@ record, each on a projection that lost its power or disk about then, as the docu
   A blank projection refilled from the old log, met the new one, and stopped with "it had applied
   position 43501, but the log's commit point is 13". The checker flagged it, and it was the set-up's
   fault. That run also showed finding 1 once.
+- In the run of abe95f0, two log replicas reported damage after a power cut, where none had been caused. Both ran on old
+  copies of their folders, which the script had made 80 s before and never synced. The replica that had no such copy
+  reported none. Both repaired themselves.
