@@ -62,7 +62,7 @@ record, each on a projection that lost its power or disk about then, as the docu
 
 ## Large writes
 
-No write of the load passed 2 KiB. The leader holds back writes of 16 KiB for a projection that is behind, and a replica
+The load had only small writes. The leader holds back writes of 16 KiB for a projection that is behind, and a replica
 excuses its silence after one of 4 MiB, so neither path ran. About one write in 100 is now 20 KB, and one in 20,000 is 5 MB.
 The run of abe95f0 on separate machines committed about 5,900 and 24 of them. The rule on wait limits gained the documented second for each 2 MiB.
 

@@ -97,6 +97,10 @@ class History:
         last = bisect_right(samples, operation.ended, key=lambda sample: sample.began)
         return samples[max(0, first - 1) : last + 1]
 
+    def saw_recovery(self, operation: Operation) -> bool:
+        """Whether its projection reported `recovering` while it was under way."""
+        return any(sample.state == "recovering" for sample in self.samples_around(operation))
+
     def disk_was_hurt(self, name: str, start: float, end: float) -> bool:
         """Whether a fault on that node's disk was under way at some moment in between."""
         return bool(self.faults_on(name, start, end) - {POWER_LOSS})

@@ -95,7 +95,12 @@ def _refusal_is_justified(history: History, operation: Operation) -> bool:
     if outcome == "22023":
         return operation.named and operation.steps != history.attempts[operation.tag][0].steps
     if outcome == "40003":
-        return bool(operation.tag) and (operation.committing or operation.named)
+        sent = bool(operation.tag) and (operation.committing or operation.named)
+        # Clocks may run 2% apart.
+        timed_out = operation.ended - operation.began >= 0.98 * operation.wait_limit
+        return sent and (
+            timed_out or history.saw_recovery(operation) or history.may_be_damaged(operation)
+        )
     if outcome == "40001":
         return bool(operation.tag) and bool(operation.results)
     if outcome == "XX001":

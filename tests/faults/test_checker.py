@@ -15,6 +15,7 @@ from checker import check
 from findings import Findings, Rule
 from history import History
 from record import (
+    DAMAGE,
     HEALED,
     OK,
     POWER_LOSS,
@@ -356,6 +357,47 @@ def timed_out_with_no_fault(record: Record) -> None:
     refuse(read, "YD003")
 
 
+def unknown_outcome_at_end(record: Record, damaged: bool, state: str) -> Operation:
+    """A write that gets 40003 at once, long after the last healing."""
+    sample = newest_sample(record)
+    write = add_at_end(record, transfer(record), after=SLACK + 4)
+    write.tag, write.address, write.wait_limit = "last", sample.address, SLACK + 1
+    refuse(write, "40003")
+    record.marks = [replace(m, kind="wipe") if m.kind == DAMAGE else m for m in record.marks]
+    if damaged:
+        moment = write.began - SLACK - 3
+        record.marks += [Mark(moment, DAMAGE, [sample.name]), Mark(moment + 1, HEALED, [])]
+    seen = Sample(sample.address, write.began, write.ended, state, sample.name)
+    record.samples.append(replace(seen, copying=state == "recovering"))
+    return write
+
+
+@caught_by(Rule.REFUSAL)
+def outcome_unknown_before_the_wait_limit(record: Record) -> None:
+    unknown_outcome_at_end(record, damaged=False, state="serving")
+
+
+@caught_by(Rule.AVAILABLE)
+def rebuilt_with_no_damage(record: Record) -> None:
+    unknown_outcome_at_end(record, damaged=False, state="recovering")
+
+
+@caught_by(Rule.AVAILABLE)
+def outcome_unknown_with_damage_but_no_rebuild(record: Record) -> None:
+    unknown_outcome_at_end(record, damaged=True, state="serving")
+
+
+@caught_by(Rule.AVAILABLE)
+def outcome_unknown_in_a_recovery_that_mends_nothing(record: Record) -> None:
+    unknown_outcome_at_end(record, damaged=True, state="recovering")
+    record.samples[-1].copying = False
+
+
+@caught_by(Rule.AVAILABLE)
+def timed_out_in_a_late_repair(record: Record) -> None:
+    refuse(unknown_outcome_at_end(record, damaged=True, state="recovering"), "YD003")
+
+
 def last_read(record: Record) -> ReadRow:
     return next(row for row in record.reads if row.trace.startswith("last."))
 
@@ -390,6 +432,12 @@ def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:
     history = History(pickle.loads(original), Findings())
     shown = {history.known.before(mark.time) for mark in history.marks if mark.kind == HEALED}
     assert len(shown) > 10
+
+
+def test_a_late_repair_may_cut_off_a_write(original: bytes) -> None:
+    record = pickle.loads(original)
+    unknown_outcome_at_end(record, damaged=True, state="recovering")
+    assert not {Rule.AVAILABLE, Rule.REFUSAL} & set(check(record, SLACK).violations)
 
 
 def test_every_rule_has_a_doctored_record() -> None:

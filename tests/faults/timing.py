@@ -113,9 +113,19 @@ def available(history: History, findings: Findings, slack: float) -> None:
         for operation in operations[first : bisect_left(operations, until, key=lambda o: o.began)]:
             if operation.ended < until and operation.wait_limit > slack:
                 answered = operation.outcome not in ("YD003", "40003")
-                findings.expect(Rule.AVAILABLE, answered, "with no fault:", operation)
+                excused = not answered and _met_a_late_repair(history, operation)
+                findings.expect(Rule.AVAILABLE, answered or excused, "with no fault:", operation)
     for operation in filter(_is_final_read, operations):
         findings.expect(Rule.AVAILABLE, operation.outcome == OK, "at the end:", operation)
+
+
+def _met_a_late_repair(history: History, operation: Operation) -> bool:
+    """Damage outlasts the healing, and the rebuild that mends it cuts off writes in flight."""
+    repairing = any(
+        sample.state == "recovering" and (sample.copying or "damaged" in (sample.problem or ""))
+        for sample in history.samples_around(operation)
+    )
+    return operation.outcome == "40003" and repairing and history.may_be_damaged(operation)
 
 
 def _is_final_read(operation: Operation) -> bool:
