@@ -31,6 +31,7 @@ would have had to fake silence, and would have hidden TCP's retransmission backo
 | One shared machine, 5 + 4 processes, 3.5 minutes | 8674cd4 | 404,870 | 216,364 | 16 kinds, 7 times each, under a second apart | Passed |
 | 5 + 12 machines, 15 minutes | 18ad071 | 2,504,772 | 1,132,994 | 29: power loss on 1, 2, 3, 5 and all 17; pauses; partitions both ways and one way; packet loss; slow and full disks; clock jumps; old, empty and damaged disks; a destroyed leader and projection, replaced | Passed; the slowest catch-up took 1.55 s, and none needed the slack |
 | 5 + 12 machines of 2 cores, 16 minutes, with large writes from here on | abe95f0 | 1,556,131 | 742,871 | 26, of the same kinds; one power loss was behind a partition, and one on all five came while two were damaged | Passed; the slowest catch-up took 1.97 s, and none needed the slack |
+| One machine of 8 cores, 17 processes, 32 minutes | abe95f0 | 3,367,580 | 1,610,404 | 16 kinds, 14 times each | **Failed** one rule once: finding 5. The same record passes the corrected rule. Finding 6. |
 
 No run lost a write or gave a wrong or stale answer.
 
@@ -79,6 +80,16 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
 4. With three log disks lost, `backup` can save the survivors' entries only until their machines reboot. After that
    `verify` reads their folders, but `restore` does not take one. No promise covers the case. The manual now says to
    back up at once; a restore from a replica's folder would close the gap.
+5. One write got `40003` with no fault under way. A file of its projection had been damaged, the healing was marked
+   23 ms later, and a merge met the damage 2.2 s after that. The rebuild took 0.53 s and cut off the write, which is in
+   the log once. The guarantees allow that, so the rule `available` was wrong. It now excuses a `40003` only if that
+   projection had been damaged and was seen mending it during the write. A first version took any `recovering` sample,
+   and a review refused it as too wide. In return, a `40003` before the wait limit now needs a damaged or recovering
+   projection at any time, which nothing had checked during faults: 2 of 1,484 came early, both in that rebuild. The run was
+   not repeated. The records from separate machines were not kept, so they have not met this new check.
+6. Five catch-ups of 2,520 passed their bound, by 0.06 to 0.54 s, and so needed the second of slack. The longest took 4.56 s
+   against 4.13 s. All followed two faults that emptied four projections and two log replicas at once, on 8 cores.
+   Samples are 0.2 s apart, which can explain only two of them.
 
 ## Wrong guesses
 
