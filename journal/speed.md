@@ -98,7 +98,7 @@ So there is an allowance of recently written blocks, probably the host's cache.
 | Attempt | Result |
 |---|---|
 | Rest for 70 s after the preload, which alone writes most of the allowance | At 190,000 a second, the slow spell began at second 43 and not 20 |
-| Merge in a lull. The preload left about 20 runs, short of a tier, so 12 GB was merged during the minute | Kept. See below. |
+| Merge in a lull. The preload left about 20 runs, short of a tier, so 12 GB was merged during the minute | Kept (`7554abc`). With the rest, the disk stayed quick for a whole minute at 190,000 a second. |
 | Let runs pile up further before merges speed up | Not built. It would move work just past the measured minute, and real peaks last hours. |
 
 ## Where the time goes
