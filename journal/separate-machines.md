@@ -5,7 +5,8 @@
 only 2.5 times as many lookups as one.
 
 The runs here are on 17 virtual machines of 4 cores and six load machines of 8, with 10 million
-prescriptions: **one run each**, of 15 to 45 s. Waits are in ms. Final figures are in `docs/performance.md`.
+prescriptions: **one run each**, of 15 to 45 s. Waits are in ms. Final figures are in
+`docs/performance/separate-machines.md`.
 
 ## The first result was that nothing was wrong
 
@@ -124,3 +125,24 @@ one had writes time out in one simulated run of four. The cure has not been meas
 
 My first version counted lag from *hearing* a commit point. It passed with small sizes and failed with the real ones:
 a slow projection soon takes its feed from the leader, and the answers then wait behind 8 MiB of entries. It now counts from asking.
+
+## The final figures were lower than the probes
+
+Probes of 12 s met the limits up to 200,000 a second, on commit `18ad071` with the fastest machine leading. Full minutes of
+`abe95f0` held only 140,000. The two commits were not compared with the same leader, so a slower build is not ruled out.
+
+| Suspect | Evidence |
+|---|---|
+| The load tool's freed memory | **Yes, in part.** The allocator keeps freed memory for 30 s, which moved the tool's stalls out of the warm-up and into the minute: ten of 90 ms, 2 s apart. With `MIMALLOC_PURGE_DELAY=-1` they went, but 160,000 still missed |
+| Which machine leads | Likely. A transaction cost the leader 4.2 µs on the fastest machine in the probes, and 5.1 to 6.8 on the others in the minutes. In the misses the median rises for seconds while lookups hardly slow, which is a queue at the leader |
+| A fault test on neighbouring machines | Perhaps. The same leader at 140,000 cost 6.7 µs during it, and 5.1 to 5.4 afterwards |
+
+## Not fixed: a node that catches up stalls everyone's writes
+
+With one log replica down, copying a peer's files does no harm: the slowest 1% of most seconds is 7 to 12 ms at 25,000 a second. The bad seconds
+are mostly the last one or two before the rebuilt projection serves, when it fetches the entries that it missed. Writes on *every* host then wait
+50 to 200 ms, and two such seconds spoil a minute. Likewise, in the two runs examined, killing the leader cost under 0.1 s, and the longest wait came 6 s later, when
+it returned and caught up.
+
+The likely cause is that a log replica sends a backlog as fast as it can, on the thread and the link that also carry new entries, and with one replica down there is
+less slack in the majority. I did not profile it. Pacing a catch-up feed is the first thing to try.
