@@ -141,7 +141,7 @@ Probes of 12 s met the limits up to 200,000 a second, on commit `18ad071` with t
 
 With one log replica down, copying a peer's files does no harm: the slowest 1% of most seconds is 7 to 12 ms at 25,000 a second. The bad seconds
 are mostly the last one or two before the rebuilt projection serves, when it fetches the entries that it missed. Writes on *every* host then wait
-50 to 200 ms, and two such seconds spoil a minute. Likewise, in the two runs examined, killing the leader cost under 0.1 s, and the longest wait came 6 s later, when
+50 to 400 ms, and two such seconds spoil a minute. Likewise, in the two runs examined, killing the leader cost under 0.1 s, and the longest wait came 6 s later, when
 it returned and caught up.
 
 The likely cause is that a log replica sends a backlog as fast as it can, on the thread and the link that also carry new entries, and with one replica down there is
