@@ -146,3 +146,9 @@ it returned and caught up.
 
 The likely cause is that a log replica sends a backlog as fast as it can, on the thread and the link that also carry new entries, and with one replica down there is
 less slack in the majority. I did not profile it. Pacing a catch-up feed is the first thing to try.
+
+## Lookups did not scale eight times with 2,448 connections
+
+Twelve projections gave 5.7 to 7.2 times one. Each used one core of four, and its tunnel 0.6, while a lookup took 3.7 ms: the closed loop
+had too few connections for that round trip. One run with 7,344 raised twelve from about 610,000 to 855,000 a second, but lowered one from
+about 100,000 to 64,000. So the ratio depends on the connections chosen. A fair test gives each projection the same number, which the tool does not do by itself.
