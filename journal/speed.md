@@ -101,6 +101,11 @@ So there is an allowance of recently written blocks, probably the host's cache.
 | Merge in a lull. The preload left about 20 runs, short of a tier, so 12 GB was merged during the minute | Kept (`7554abc`). With the rest, the disk stayed quick for a whole minute at 190,000 a second. |
 | Let runs pile up further before merges speed up | Not built. It would move work just past the measured minute, and real peaks last hours. |
 
+What was left was the start and the tool again. A cluster that has been idle takes up to 5 s to work off its first moments at
+190,000 a second, so the warm-up is 10 s. Then the slowest 1% of writes stayed between 27 and 31 ms in four of five minutes from 160,000 to 190,000, hardly following the rate.
+The tool keeps freed memory for 30 s, as the nodes do, and hands it back in mid-run. With that switched off, 140,000 gave 13 to 17 ms and 175,000 still
+gave 32, so I do not know how much it mattered. The worst seconds come mostly after second 30, when merges have begun.
+
 ## Where the time goes
 
 Cores in use at 200,000 a second, with 3 million prescriptions and no merge running:
