@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_format::{Position, key};
+use daybook_lock::RwLock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::SqlError;
-use parking_lot::RwLock;
 
 use crate::Catalog;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_format::ClusterId;
-use parking_lot::Mutex;
+use daybook_lock::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 

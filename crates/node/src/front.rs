@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use daybook_cluster::handshake::{self, HandshakeError};
 use daybook_cluster::{Address, Peer};
-use parking_lot::Mutex;
+use daybook_lock::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 

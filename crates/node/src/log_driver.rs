@@ -12,11 +12,11 @@ use daybook_cluster::{Event, KeyFile, Lane, Membership, Network, Peer, frame};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{LogId, ProjectionId};
+use daybook_lock::Mutex;
 use daybook_log::{
     ClientId, Config, Effect, Input, Job, Lane as DiskLane, Replica, Role, Status, TICK, Trouble,
 };
 use daybook_proof::{Name, NoteKey};
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 

@@ -20,16 +20,19 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// A panic in a core or a worker stops the process. One in SQL ends only that client's
-/// connection, and its message stays out of the log, since it could quote a record.
+/// A panic in a core, in a worker or under a shared lock stops the process. Any other ends only
+/// that client's connection. A message from SQL stays out of the log, since it could quote a record.
 pub(crate) fn stop_on_panic() {
     let default = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
         tracing::error!(place, "Daybook has met a bug of its own");
         let in_worker = thread::current().name().is_some_and(|n| n.starts_with(WORKER_PREFIX));
-        if in_worker || CORES.iter().any(|core| place.contains(core)) {
+        let in_core = in_worker || CORES.iter().any(|core| place.contains(core));
+        if in_core {
             default(panic);
+        }
+        if in_core || daybook_lock::is_held() {
             std::process::abort();
         }
     }));
@@ -65,4 +68,65 @@ pub fn stop_signal(supervised: bool) -> std::io::Result<impl Future<Output = ()>
             _ = interrupt.recv(), if !supervised => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Command, ExitStatus};
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use daybook_disk::SimDisk;
+    use daybook_format::{Position, ProjectionId, Time};
+    use daybook_projection::{Config, Host, Projection};
+    use daybook_store::{Options, Store};
+    use rustix::process::Signal;
+
+    use super::*;
+
+    const PLACE: &str = "DAYBOOK_TEST_PANIC";
+
+    /// Once it is set to the last number, reading it panics in `format`.
+    #[derive(Default)]
+    struct Clock(AtomicU64);
+
+    impl Host for Clock {
+        fn now(&self) -> Time {
+            Time(Position::new(self.0.load(Relaxed)).next().get())
+        }
+
+        fn wake(&self) {}
+    }
+
+    /// The child of [`end_after_panic`].
+    #[test]
+    #[ignore = "it may stop its process"]
+    fn panics_in_format() {
+        let Ok(place) = std::env::var(PLACE) else { return };
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+        let store = Store::open(Arc::new(SimDisk::new(1)), Options::tiny()).unwrap();
+        let (config, clock) =
+            (Config::new(ProjectionId(0), 1, Vec::new(), 1), Arc::<Clock>::default());
+        let projection = Projection::new(config, store, clock.clone());
+        stop_on_panic();
+        clock.0.store(u64::MAX, Relaxed);
+        let client = thread::spawn(move || match place.as_str() {
+            // It reads the clock under the desk's lock.
+            "locked" => drop(projection.status()),
+            _ => _ = clock.now(),
+        });
+        assert!(client.join().is_err());
+    }
+
+    fn end_after_panic(place: &str) -> ExitStatus {
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.args(["--ignored", "panics_in_format"]).env(PLACE, place).output().unwrap().status
+    }
+
+    #[test]
+    fn a_panic_under_a_shared_lock_stops_the_process_wherever_it_is_located() {
+        assert_eq!(end_after_panic("locked").signal(), Some(Signal::ABORT.as_raw()));
+        assert!(end_after_panic("free").success());
+    }
 }

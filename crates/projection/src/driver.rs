@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use daybook_format::protocol::{Answer, FromLog, ToLog};
 use daybook_format::{LogId, Position, ProjectionId, Time};
+use daybook_lock::Mutex;
 use daybook_store::{Store, View};
-use parking_lot::Mutex;
 
 use crate::desk::Desk;
 use crate::feed::Feed;

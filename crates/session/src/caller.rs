@@ -8,8 +8,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use daybook_catalog::RoleId;
+use daybook_lock::Mutex;
 use daybook_value::{Result, SqlError};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{Engine, errors};

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
+use daybook_lock::RwLock;
 use daybook_memory::Account;
 use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ast};
 use daybook_value::{Result, SqlError, Type};
-use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 

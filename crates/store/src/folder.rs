@@ -11,8 +11,8 @@ use std::{fmt, io};
 
 use daybook_disk::{Disk, File};
 use daybook_format::{Position, Timestamp, probe};
+use daybook_lock::Mutex;
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use daybook_disk::Disk;
 use daybook_format::{Batch, Position, Time, Tip, probe};
-use parking_lot::Mutex;
+use daybook_lock::Mutex;
 
 use crate::flush::Flusher;
 use crate::folder::{self, Folder};

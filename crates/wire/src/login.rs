@@ -29,7 +29,7 @@ const TLS_HANDSHAKE: u8 = 0x16;
 pub type Stream = TlsStream<Socket>;
 
 pub struct Door {
-    tls: parking_lot::RwLock<Tls>,
+    tls: daybook_lock::RwLock<Tls>,
     engine: Engine,
     waiting: Semaphore,
 }

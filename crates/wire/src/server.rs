@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use daybook_lock::Mutex;
 use daybook_session::Engine;
-use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::Tls;

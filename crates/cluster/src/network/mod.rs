@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 

@@ -8,8 +8,8 @@ use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_evidence::compare::{Comparer, Message, Standing, Surroundings};
 use daybook_format::{Position, ProjectionId};
+use daybook_lock::Mutex;
 use daybook_projection::{Failure, PeerMessage, Projection, State};
-use parking_lot::Mutex;
 
 use crate::clock;
 use crate::process::{Priority, spawn_worker};

@@ -8,9 +8,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use daybook_cluster::{Membership, Network, Roster};
+use daybook_lock::Mutex;
 use daybook_projection::{PeerInput, Projection, TICK};
 use daybook_store::{Progress, Store, StoreError};
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 

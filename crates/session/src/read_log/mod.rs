@@ -14,11 +14,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_format::{Label, Position, Timestamp};
+use daybook_lock::Mutex;
 use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
 use daybook_value::Result;
 use daybook_write::{commit_error, read_error, write_error};
-use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};

@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_format::{KeyRange, Op, Position, Space};
+use daybook_lock::Mutex;
 use daybook_memory::uncharged;
-use parking_lot::Mutex;
 
 use super::Segment;
 use crate::keys::SortItem;
