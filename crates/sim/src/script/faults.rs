@@ -34,6 +34,11 @@ impl Story<'_> {
                 let node = self.node(command.target());
                 self.world.network.feed_rates.insert(node, command.required_number("rate"));
             }
+            "bandwidth" => {
+                for node in self.nodes(command.target()) {
+                    self.world.network.set_bandwidth(node, command.number("rate"));
+                }
+            }
             "heal" => self.world.mend_network(),
             "add-projection" => {
                 let index = self.world.add_projection();

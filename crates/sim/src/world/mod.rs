@@ -3,6 +3,7 @@
 mod logs;
 mod machine;
 mod network;
+mod port;
 mod projections;
 mod tasks;
 
@@ -175,7 +176,7 @@ impl World {
             Work::Projection(input) => input.feed_bytes().unwrap_or_default(),
             _ => 0,
         });
-        for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to)) {
+        for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to), &work()) {
             if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
                 kept.push(work());
             } else {

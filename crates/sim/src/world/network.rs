@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::Time;
+use daybook_format::protocol::FromLog;
+use daybook_log::Input;
+use daybook_projection::{Input::FromLog as ToProjection, PeerInput};
 use rand::Rng;
 
+use super::port::{Lane, Port};
 use super::{Node, Work};
 use crate::profile::up_to;
 
@@ -44,7 +48,10 @@ pub struct Network {
     pub clogged: BTreeMap<Route, Vec<Work>>,
     /// The bytes of entries that reach each of these projections in a second, from one replica.
     pub feed_rates: BTreeMap<Node, u32>,
-    last_arrival: BTreeMap<Route, Time>,
+    /// Each machine's link: what it sends, and what it receives.
+    pub uplinks: BTreeMap<Node, Port>,
+    pub downlinks: BTreeMap<Node, Port>,
+    last_arrival: BTreeMap<(Route, Lane), Time>,
 }
 
 impl Network {
@@ -54,34 +61,67 @@ impl Network {
             cut: BTreeSet::new(),
             clogged: BTreeMap::new(),
             feed_rates: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
+            downlinks: BTreeMap::new(),
             last_arrival: BTreeMap::new(),
+        }
+    }
+
+    /// Caps a machine's link each way, or with `None` lifts the cap.
+    pub fn set_bandwidth(&mut self, node: Node, bytes_per_second: Option<u64>) {
+        for ports in [&mut self.uplinks, &mut self.downlinks] {
+            ports.entry(node).or_default().bytes_per_second = bytes_per_second;
         }
     }
 
     /// Makes a feed's entries, and whatever follows them, wait for a slow link.
     pub fn occupy(&mut self, now: Time, route: Route, feed_bytes: impl FnOnce() -> usize) {
         if let Some(&rate) = self.feed_rates.get(&route.1) {
-            let last = self.last_arrival.entry(route).or_default();
+            let last = self.last_arrival.entry((route, Lane::Live)).or_default();
             *last = now.max(*last) + Duration::from_secs(feed_bytes() as u64) / rate;
         }
     }
 
     /// The times at which a message sent now arrives: usually one.
-    pub fn arrivals(&mut self, rng: &mut impl Rng, now: Time, route: Route) -> Vec<Time> {
+    pub fn arrivals(
+        &mut self,
+        rng: &mut impl Rng,
+        now: Time,
+        route: Route,
+        work: &Work,
+    ) -> Vec<Time> {
         let weather = self.weather;
         if self.cut.contains(&route) || rng.random_bool(weather.loss) {
             return Vec::new();
         }
+        let (lane, bytes) = on_the_wire(work);
+        let sent = self.uplinks.entry(route.0).or_default().pass(now, lane, bytes);
+        let now = sent.max(self.downlinks.entry(route.1).or_default().pass(now, lane, bytes));
         let copies = 1 + usize::from(rng.random_bool(weather.duplication));
         let arrival = |_| {
             if rng.random_bool(weather.straggling) {
                 return now + up_to(rng, Duration::from_secs(2));
             }
             let arrival = now + weather.latency / 2 + up_to(rng, weather.latency);
-            let last = self.last_arrival.entry(route).or_default();
+            let last = self.last_arrival.entry((route, lane)).or_default();
             *last = arrival.max(*last);
             if weather.in_order { *last } else { arrival }
         };
         (0..copies).map(arrival).collect()
     }
+}
+
+/// The lane that a node would send a message on, and its size.
+fn on_the_wire(work: &Work) -> (Lane, usize) {
+    use postcard::experimental::serialized_size as size;
+    let (is_bulk, bytes) = match work {
+        Work::Log(Input::Peer { message, .. }) => (message.is_bulk(), size(message)),
+        Work::Log(Input::Client { message, .. }) => (false, size(message)),
+        Work::Projection(ToProjection(_, message)) => {
+            (matches!(message, FromLog::Answer { .. }), size(message))
+        }
+        Work::Peer(PeerInput::FromPeer(_, message)) => (message.is_bulk(), size(message)),
+        _ => (false, Ok(0)),
+    };
+    (if is_bulk { Lane::Bulk } else { Lane::Live }, bytes.expect("a message encodes"))
 }
