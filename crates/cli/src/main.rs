@@ -12,6 +12,7 @@ mod demo;
 mod export;
 mod import;
 mod init;
+mod lead;
 mod local;
 mod member;
 mod node;
@@ -50,6 +51,7 @@ enum Command {
     Backup(backup::Args),
     Restore(restore::Args),
     Member(member::Args),
+    Lead(lead::Args),
     Sim(sim::Args),
     Renew(renew::Args),
     Completions(completions::Args),
@@ -72,6 +74,7 @@ fn main() -> ExitCode {
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Member(args) => member::run(args),
+        Command::Lead(args) => lead::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),

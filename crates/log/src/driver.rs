@@ -40,6 +40,8 @@ pub enum Input {
     /// Prepares for a clean stop: pass on the leadership, and never seek it again.
     /// Keep stepping until [`crate::Replica::can_stop`], or for a second.
     HandOver,
+    /// If this replica leads: pass the leadership to that one, should it be fit and up to date.
+    HandOverTo(LogId),
 }
 
 impl Input {

@@ -64,8 +64,10 @@ pub(crate) enum Says {
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
-    /// From the leader: stand for election now.
-    TakeOver,
+    /// From the leader: stand for election now, if your log ends at `last` as mine does.
+    TakeOver {
+        last: Position,
+    },
     /// From the leader: I have stopped leading.
     Resigned,
 }

@@ -66,6 +66,9 @@ impl Running {
                 self.feeds.excuse(core.now.time);
             }
             Input::HandOver => self.raft.is_retiring = true,
+            Input::HandOverTo(heir) => {
+                self.raft.leader.iter_mut().for_each(|it| it.handover.request(core, heir))
+            }
             Input::Done(done) => match *done.0 {
                 Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,
                 Outcome::Chore(done) => core.storage.finish_chore(core.now.time, done)?,

@@ -7,11 +7,13 @@ use std::time::Duration;
 use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
 use daybook_cluster::{ClusterError, Lane, Membership, Peer, Roster};
+use daybook_format::LogId;
 use daybook_format::protocol::{Answer, Query};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Node;
+use crate::node::Role;
 
 const REPLY_LIMIT: Duration = Duration::from_secs(10);
 
@@ -20,6 +22,7 @@ enum Request {
     Adopt(Roster),
     InstallCertificate(String),
     Query(Query),
+    HandOver(LogId),
 }
 
 /// Only a query has an answer. An error is the node's reason, in words.
@@ -58,6 +61,11 @@ impl Control {
         Ok(self.ask(Request::Query(query)).await?.unwrap_or(Answer::Unavailable))
     }
 
+    /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
+    pub async fn hand_over(&mut self, heir: LogId) -> Result<(), ControlError> {
+        self.ask(Request::HandOver(heir)).await.map(drop)
+    }
+
     async fn ask(&mut self, request: Request) -> Result<Option<Answer>, ControlError> {
         let exchange = async {
             frame::send(&mut self.0, &request).await?;
@@ -82,6 +90,13 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 change(node, |me| me.install_certificate(pem)).await
             }
             Request::Query(query) => Ok(node.role.query(query).await),
+            Request::HandOver(heir) => match &node.role {
+                Role::Log(log) => {
+                    log.hand_over_to(heir);
+                    Ok(None)
+                }
+                Role::Projection(_) => Err("it is not a log replica".into()),
+            },
         };
         if frame::send(&mut stream, &reply).await.is_err() {
             return;

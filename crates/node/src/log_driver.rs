@@ -119,6 +119,10 @@ impl LogHandle {
         ask(self.local.clone(), query).await
     }
 
+    pub fn hand_over_to(&self, heir: LogId) {
+        _ = self.local.send(Local::Input(Input::HandOverTo(heir)));
+    }
+
     /// Passes the leadership on, if this replica has it and another can take it.
     pub async fn hand_over(&self) {
         _ = self.local.send(Local::Input(Input::HandOver));

@@ -140,7 +140,7 @@ impl Profile {
     /// Many elections, among replicas that keep forgetting.
     fn into_storm(self, rng: &mut impl Rng) -> Self {
         use FaultKind::*;
-        let mut faults = some_of(rng, &[Kill, PowerLoss, Pause, HandOver, SlowDisk], 0.4);
+        let mut faults = some_of(rng, &[Kill, PowerLoss, Pause, HandOver, MoveLead, SlowDisk], 0.4);
         faults.extend(some_of(rng, &[Isolate, Split, CutAtRandom, Clog, ClogAtRandom], 0.6));
         faults.extend(some_of(rng, &[EmptyDisk, OldDisk, OlderDisk, Doubled], 0.6));
         faults.push((Ambush, 10));

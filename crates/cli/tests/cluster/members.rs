@@ -130,3 +130,20 @@ async fn unsafe_changes_are_refused_and_change_nothing() {
     assert_eq!(cluster.config(), before);
     assert!(key() == key_before);
 }
+
+#[tokio::test]
+async fn the_lead_goes_to_each_chosen_replica_and_no_write_fails() {
+    let cluster = Cluster::up(3, 2).await;
+    let ledger = Ledger::start(&cluster, &["proj1", "proj2"]).await;
+    for heir in ["log2", "log3", "log1"] {
+        assert_eq!(cluster.run(&format!("lead {heir}")).await.trim(), format!("{heir} leads."));
+        ledger.await_progress().await;
+    }
+    let record = ledger.stop().await;
+    record.assert_no_errors();
+    record.check(&cluster).await;
+
+    cluster.expect_refusal("lead proj1", "only a log replica can lead").await;
+    cluster.signal("log3", Signal::KILL).await;
+    cluster.expect_refusal("lead log3", "log3 is down").await;
+}

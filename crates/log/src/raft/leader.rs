@@ -10,10 +10,11 @@ use rand::Rng;
 
 use super::clock::{Clock, Reading};
 use super::election::Voter;
+use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
 use crate::core::{Core, Member};
-use crate::message::{Ack, Fetch, Message, Says};
+use crate::message::{Ack, Fetch, Message};
 use crate::serve::{Desk, Pen};
 
 /// Asks beyond this many are dropped, as if lost.
@@ -39,9 +40,7 @@ pub struct Leader {
     clock: Clock,
     pen: Pen,
     desk: Desk,
-    /// While handing over, when to give up.
-    handover_ends: Option<Time>,
-    next_handover: Time,
+    pub handover: Handover,
     pub excused_until: Time,
 }
 
@@ -79,8 +78,7 @@ impl Leader {
             clock,
             pen: Pen::new(core),
             desk: Desk::new(last, &core.config.sizes),
-            handover_ends: None,
-            next_handover: now + core.config.timing.election,
+            handover: Handover::new(core),
             excused_until: now,
         };
         leader.append_roster(core);
@@ -191,7 +189,7 @@ impl Leader {
             return;
         }
         let with_room = self.reports(core).filter(|report| !report.stalled).count();
-        let is_open = self.handover_ends.is_none() && with_room >= core.config.majority();
+        let is_open = !self.handover.is_under_way() && with_room >= core.config.majority();
         self.pen.time = self.time(core);
         self.desk.serve(core, &mut self.pen, client, message, is_open);
     }
@@ -214,7 +212,10 @@ impl Leader {
         let notice =
             Notice { round: self.round, commit: core.storage.commit(), roster_at: self.roster_at };
         self.followers.iter_mut().for_each(|follower| follower.send(core, notice));
-        self.hand_over_if_due(core, is_retiring) && self.is_in_touch(core)
+        let (now, patience) = (core.now.time, Self::patience(core));
+        let reports = self.followers.iter().filter_map(|follower| follower.report);
+        let live = reports.filter(|report| now.since(report.heard_at) < patience);
+        self.handover.advance(core, live, is_retiring) && self.is_in_touch(core)
     }
 
     fn advance_commit(&mut self, core: &mut Core) {
@@ -280,41 +281,5 @@ impl Leader {
             reached("log-leader-lost-quorum");
         }
         is_in_touch
-    }
-
-    /// Passes on the leadership when stopping, or when this disk cannot keep up and another can.
-    /// Returns false once a stopping leader has waited long enough.
-    fn hand_over_if_due(&mut self, core: &mut Core, is_retiring: bool) -> bool {
-        let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
-        let is_struggling =
-            storage.is_full() || storage.unwritten_bytes() >= core.config.sizes.unwritten_bytes / 2;
-        if !is_retiring && !is_struggling {
-            self.handover_ends = None;
-            return true;
-        }
-        let is_live = |it: &Report| now.since(it.heard_at) < Self::patience(core);
-        let is_fit = |it: &Report| !it.stalled && core.counts(it.member) && is_live(it);
-        let reports = self.followers.iter().filter_map(|follower| follower.report);
-        let heir = reports.filter(is_fit).max_by_key(|report| (report.durable, report.round));
-        let is_better = heir.is_some_and(|heir| heir.durable > storage.durable().position);
-        if self.handover_ends.is_none() && (is_retiring || (is_better && now >= self.next_handover))
-        {
-            reached("log-handover");
-            self.handover_ends = Some(now + timing.heartbeat * 4);
-            self.next_handover = now;
-        }
-        let Some(ends) = self.handover_ends else { return true };
-        let last = storage.last().position;
-        if now >= ends || (heir.is_none() && storage.commit() == last) {
-            (self.handover_ends, self.next_handover) = (None, now + timing.election * 2);
-            return !is_retiring;
-        }
-        if let Some(heir) = heir.filter(|it| {
-            it.durable == last && storage.commit() == last && now >= self.next_handover
-        }) {
-            self.next_handover = now + timing.heartbeat;
-            core.say(heir.member.id, Says::TakeOver);
-        }
-        true
     }
 }

@@ -6,6 +6,7 @@ mod clock;
 mod election;
 mod follower;
 mod ghosts;
+mod handover;
 mod leader;
 mod progress;
 mod pulse;
@@ -115,8 +116,9 @@ impl Raft {
                     leader.take_ack(core, from, incarnation, ack);
                 }
             }
-            Says::TakeOver
+            Says::TakeOver { last }
                 if self.leader.is_none()
+                    && (core.storage.last_term, core.storage.last().position) == (term, last)
                     && !self.is_retiring
                     && !core.storage.is_refilling()
                     && core.counts(core.member()) =>
@@ -125,7 +127,7 @@ impl Raft {
                 self.stand(core);
             }
             Says::Resigned => self.suspect(core, from),
-            Says::TakeOver | Says::Retired(_) | Says::Outdated => {}
+            Says::TakeOver { .. } | Says::Retired(_) | Says::Outdated => {}
         }
         Ok(())
     }

@@ -85,6 +85,31 @@ fn a_stopping_leader_hands_over_at_once() {
 }
 
 #[test]
+fn the_lead_goes_to_a_chosen_replica_before_what_is_in_flight_has_committed() {
+    let mut cluster = Cluster::running(5, 1);
+    let [old, _, _, heir, _] = cluster.cast();
+    cluster.machines.iter_mut().for_each(|machine| machine.write_ms = 100);
+    cluster.until("an entry is in flight", 500, |it| it.status(old).last > it.status(old).commit);
+    cluster.give(old, Input::HandOverTo(cluster.machines[heir].id));
+    cluster.until("the heir stands", 500, |it| it.status(heir).role == Role::Candidate);
+    assert!(cluster.status(heir).last > cluster.history.tip().position);
+    cluster.until("the heir leads", 500, |it| it.leader() == Some(heir));
+    cluster.heal_and_check();
+}
+
+#[test]
+fn a_handover_to_a_dead_replica_changes_nothing() {
+    let mut cluster = Cluster::running(5, 1);
+    let [old, heir, ..] = cluster.cast();
+    let term = cluster.status(old).term;
+    cluster.kill(heir);
+    cluster.give(old, Input::HandOverTo(cluster.machines[heir].id));
+    cluster.run(1000);
+    cluster.write(20);
+    assert_eq!((cluster.leader(), cluster.status(old).term), (Some(old), term));
+}
+
+#[test]
 fn a_leader_with_a_slow_disk_does_not_slow_commits() {
     let mut cluster = Cluster::quiet(5, 2, Sizes::default());
     let mut script = Script::new(&mut cluster);

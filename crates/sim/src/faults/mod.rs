@@ -39,6 +39,7 @@ fault_kinds! {
     PowerLoss "power-loss",
     PowerLossEverywhere "power-loss-everywhere",
     HandOver "hand-over",
+    MoveLead "move-lead",
     Pause "pause",
     Isolate "isolate",
     Split "split",
@@ -130,6 +131,7 @@ impl World {
                 self.machine(node).crash_cuts_power = self.rng.random();
             }
             FaultKind::HandOver => return self.hand_over(node),
+            FaultKind::MoveLead => return self.move_lead(node),
             FaultKind::Pause => {
                 self.pause(node);
                 self.later(Undo::Resume(node));
@@ -196,6 +198,13 @@ impl World {
         self.logs[index].handing_over = true;
         self.work(node, Work::Log(daybook_log::Input::HandOver));
         self.later(Undo::Retire(node));
+        true
+    }
+
+    pub fn move_lead(&mut self, heir: Node) -> bool {
+        let (Node::Log(heir), Some(leader)) = (heir, self.leader()) else { return false };
+        let ask = daybook_log::Input::HandOverTo(self.logs[heir].id);
+        self.work(Node::Log(leader), Work::Log(ask));
         true
     }
 

@@ -1,0 +1,103 @@
+//! Leadership transfer: the leader stops taking proposals, and tells an heir to stand.
+//!
+//! It waits for nothing to commit. The order to stand names the leader's last entry and travels
+//! behind it, so an heir that obeys has the whole log, and commits the rest in its own term. The
+//! heir is elected by an ordinary vote, so a late or mistaken order costs time and nothing else.
+
+use daybook_format::probe::reached;
+use daybook_format::{LogId, Position, Time};
+
+use super::progress::Report;
+use crate::core::Core;
+use crate::message::Says;
+
+#[derive(Debug)]
+pub struct Handover {
+    request: Option<Request>,
+    attempt: Option<Attempt>,
+    /// Until then, a leader with a failing disk does not try again.
+    resting_until: Time,
+}
+
+/// An operator's choice of heir.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    heir: LogId,
+    /// Writes go on until the heir holds this, so one that is far behind costs them nothing.
+    needs: Position,
+    expires: Time,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    ends: Time,
+    /// Whom the last order went to, what that replica held, and when to repeat it anyway.
+    ordered: Option<(LogId, Position, Time)>,
+}
+
+impl Handover {
+    pub fn new(core: &Core) -> Self {
+        let resting_until = core.now.time + core.config.timing.election;
+        Self { request: None, attempt: None, resting_until }
+    }
+
+    pub fn request(&mut self, core: &Core, heir: LogId) {
+        let (needs, expires) = (core.storage.commit(), core.now.time + core.config.timing.election);
+        self.request = Some(Request { heir, needs, expires });
+    }
+
+    /// While it is, the log must not grow, or the heir would never have all of it.
+    pub fn is_under_way(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    /// Hands over when asked, when stopping, or when this disk cannot keep up and another can.
+    /// `live` are the followers that have answered lately. Returns false once a stopping leader
+    /// has waited long enough.
+    pub fn advance(
+        &mut self,
+        core: &mut Core,
+        live: impl Iterator<Item = Report>,
+        is_retiring: bool,
+    ) -> bool {
+        let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
+        let is_struggling =
+            storage.is_full() || storage.unwritten_bytes() >= core.config.sizes.unwritten_bytes / 2;
+        self.request.take_if(|request| self.attempt.is_none() && now >= request.expires);
+        if !is_retiring && !is_struggling && self.request.is_none() {
+            self.attempt = None;
+            return true;
+        }
+        let fit = live.filter(|it| !it.stalled && core.counts(it.member));
+        let is_chosen = |it: &Report| {
+            self.request.is_some_and(|r| r.heir == it.member.id && it.durable >= r.needs)
+        };
+        let heir = fit
+            .filter(|it| is_retiring || is_struggling || is_chosen(it))
+            .max_by_key(|it| (is_chosen(it), it.durable, it.round));
+        let is_better = |heir: &Report| {
+            is_chosen(heir)
+                || (heir.durable > storage.durable().position && now >= self.resting_until)
+        };
+        if self.attempt.is_none() && (is_retiring || heir.as_ref().is_some_and(is_better)) {
+            reached("log-handover");
+            self.attempt = Some(Attempt { ends: now + timing.heartbeat * 4, ordered: None });
+        }
+        let Some(attempt) = &mut self.attempt else { return true };
+        let last = storage.last().position;
+        if now >= attempt.ends || (heir.is_none() && storage.commit() == last) {
+            *self = Self { request: None, attempt: None, resting_until: now + timing.election * 2 };
+            return !is_retiring;
+        }
+        // An heir that lacked entries ignored the last order, so each gain earns it another.
+        if let Some(Report { member, durable, .. }) = heir
+            && attempt
+                .ordered
+                .is_none_or(|(to, held, due)| (to == member.id && held < durable) || now >= due)
+        {
+            attempt.ordered = Some((member.id, durable, now + timing.heartbeat));
+            core.say(member.id, Says::TakeOver { last });
+        }
+        true
+    }
+}
