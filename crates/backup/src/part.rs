@@ -94,7 +94,7 @@ impl Part {
     }
 
     fn take_stretch(&mut self, entries: &mut Batch, before: Tip) -> Option<Tip> {
-        let (mut input, mut after, all) = (Decoder(&entries.0), before, entries.0.len());
+        let (mut input, mut after, all) = (Decoder(entries.bytes()), before, entries.len_bytes());
         while !input.is_empty() && all - input.0.len() < STRETCH_BYTES {
             let entry = input.bytes().ok()?;
             let position = Entry::decode(entry).ok()?.header.position;
@@ -105,7 +105,9 @@ impl Part {
             after = after.extend_leaf(leaf);
             self.leaves.push(leaf);
         }
-        let entries = Batch(entries.0.split_to(all - input.0.len()));
+        let length = all - input.0.len();
+        let rest = entries.slice(length..all);
+        let entries = std::mem::replace(entries, rest).slice(0..length);
         self.stretches.push(Stretch { before, entries, after });
         Some(after)
     }
@@ -117,20 +119,20 @@ impl Part {
         if whole.before.position == after && whole.after.position <= last {
             return whole.clone();
         }
-        let (mut input, mut tip) = (Decoder(&whole.entries.0), whole.before);
+        let (mut input, mut tip) = (Decoder(whole.entries.bytes()), whole.before);
         let mut skip_to = |position: Position| {
             while tip.position < position.min(whole.after.position) {
                 tip = tip.extend(input.bytes().expect("it was decoded before"));
             }
-            (tip, whole.entries.0.len() - input.0.len())
+            (tip, whole.entries.len_bytes() - input.0.len())
         };
         let ((before, start), (after, end)) = (skip_to(after), skip_to(last));
-        Stretch { before, entries: Batch(whole.entries.0.slice(start..end)), after }
+        Stretch { before, entries: whole.entries.slice(start..end), after }
     }
 }
 
 fn unpack(packed: &[u8]) -> Option<Batch> {
     let size = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
     let size = usize::try_from(size).ok().filter(|&size| size <= MAX_ENTRIES_BYTES)?;
-    zstd::bulk::decompress(packed, size).ok().map(|entries| Batch(entries.into()))
+    zstd::bulk::decompress(packed, size).ok().map(|entries| Batch::new(entries.into()))
 }

@@ -142,7 +142,7 @@ fn gather(
     while entries.len() < part_bytes
         && let Some(stretch) = walk.next(goal)?
     {
-        entries.extend_from_slice(&stretch.entries.0);
+        entries.extend_from_slice(stretch.entries.bytes());
         walk.leaves().iter().for_each(|&leaf| edge.push(leaf, |_, _| {}));
     }
     let header = Header {

@@ -2,7 +2,6 @@
 //! An empty frame only shows that the sender is alive.
 
 use std::io;
-use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
@@ -17,41 +16,13 @@ const READ_BYTES: usize = 64 << 10;
 
 pub(crate) const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
-/// Appends one frame to `out`. Returns where in `out` the message's longest field lies.
-pub fn put(out: &mut Vec<u8>, message: &impl Serialize) -> Range<usize> {
+/// Appends one frame to `out`.
+pub fn put(out: &mut Vec<u8>, message: &impl Serialize) {
     let start = out.len();
     out.extend_from_slice(&EMPTY);
-    let fields = Fields { out, longest: start..start };
-    let longest = postcard::serialize_with_flavor(message, fields).expect("a message encodes");
+    postcard::to_io(message, &mut *out).expect("a message encodes");
     let length = u32::try_from(out.len() - start - HEADER_BYTES).expect("a frame is under 4 GiB");
     out[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
-    longest
-}
-
-struct Fields<'a> {
-    out: &'a mut Vec<u8>,
-    longest: Range<usize>,
-}
-
-impl postcard::ser_flavors::Flavor for Fields<'_> {
-    type Output = Range<usize>;
-
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.out.push(byte);
-        Ok(())
-    }
-
-    fn try_extend(&mut self, field: &[u8]) -> postcard::Result<()> {
-        if field.len() > self.longest.len() {
-            self.longest = self.out.len()..self.out.len() + field.len();
-        }
-        self.out.extend_from_slice(field);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<Range<usize>> {
-        Ok(self.longest)
-    }
 }
 
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {

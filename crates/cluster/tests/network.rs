@@ -27,11 +27,7 @@ struct Pair {
 
 impl Pair {
     async fn new() -> Self {
-        Self::at("127.0.0.1:0").await
-    }
-
-    async fn at(address: &str) -> Self {
-        let listener = TcpListener::bind(address).await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let logs: Vec<Address> = vec![listener.local_addr().unwrap().to_string().parse().unwrap()];
         let layout = Layout { logs, projections: vec!["never-dialled.invalid:1".parse().unwrap()] };
         let _folder = tempfile::tempdir().unwrap();
@@ -73,18 +69,7 @@ async fn next(events: &mut Receiver<Event>) -> Event {
 
 #[tokio::test]
 async fn messages_of_any_size_arrive_in_order_under_the_senders_name() {
-    assert!(bytes_for_assorted_messages(Pair::new().await).await > (6 << 20) + 140_000);
-}
-
-/// Linux dials this address from 127.0.0.1, so the two ends seem to be on different machines.
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn between_machines_all_but_the_smallest_and_largest_are_compressed() {
-    let bytes = bytes_for_assorted_messages(Pair::at("127.0.0.2:0").await).await;
-    assert!((5 << 20..(5 << 20) + 10_000).contains(&bytes), "{bytes}");
-}
-
-async fn bytes_for_assorted_messages(pair: Pair) -> u64 {
+    let pair = Pair::new().await;
     let (projection, mut replies) = Network::start(pair.load(PROJECTION));
     let (log, mut events) = pair.serve(&pair.load(LOG)).await;
     assert_eq!(next(&mut replies).await, Event::Connected(LOG));
@@ -96,7 +81,8 @@ async fn bytes_for_assorted_messages(pair: Pair) -> u64 {
         let Event::Message { from, message } = next(&mut events).await else { panic!() };
         assert!(from == PROJECTION && frame::decode::<String>(&message).unwrap() == sent);
     }
-    log.traffic().received_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    let bytes = log.traffic().received_bytes.load(std::sync::atomic::Ordering::Relaxed);
+    assert!(bytes > (6 << 20) + 140_000);
 }
 
 #[tokio::test]

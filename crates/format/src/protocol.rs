@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Hash, LinkName, LogId, Position, Proposal, Reads, Refusal, Term, Timestamp, Tip,
+    Batch, Hash, LinkName, LogId, Position, Proposals, Reads, Refusal, Term, Timestamp, Tip,
     TurnKind,
 };
 
@@ -23,7 +23,7 @@ pub enum ToLog {
     /// same process and this count or a higher one. The projection learns of it by applying it.
     OpenLink(LinkName),
     /// To the leader. `link` is the position of a link entry of the current term.
-    Propose { link: Position, proposals: Vec<Proposal> },
+    Propose { link: Position, proposals: Proposals },
     /// To the leader, for a transaction that keeps losing: until `EndTurn`, and for at most
     /// `micros`, refuse as busy any other proposal that writes into `reads`. Turns are granted
     /// in order of asking, by [`FromLog::Turn`]. They affect progress only, never safety.
@@ -48,7 +48,7 @@ impl ToLog {
     /// About the size of its bodies and reads.
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Self::Propose { proposals, .. } => proposals.iter().map(Proposal::payload_bytes).sum(),
+            Self::Propose { proposals, .. } => proposals.len_bytes(),
             Self::AskTurn { reads, .. } => reads.payload_bytes(),
             _ => 0,
         }

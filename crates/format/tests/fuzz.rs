@@ -1,8 +1,9 @@
 //! Mangled entries, batches and rows.
 
 use daybook_format::{
-    Batch, BatchBuilder, Body, ClusterId, Entry, Header, Incarnation, Kind, Label, LinkName, Op,
-    Position, Rebase, Step, Term, Timestamp, Tip, Write, key, row,
+    Batch, BatchBuilder, Body, ClusterId, Entry, Header, Incarnation, KeyHash, Kind, Label,
+    LinkName, Op, Position, Proposal, Proposals, Reads, Rebase, Step, Term, Timestamp, Tip, Write,
+    key, row,
 };
 use daybook_fuzz::{mangle, mangle_message, with_seeds};
 use rand::seq::IndexedRandom;
@@ -60,7 +61,7 @@ fn a_mangled_batch_has_another_chain_or_the_same_entries() {
     let sound = builder.finish();
     let tip = sound.chain(Tip::ORIGIN).unwrap();
     with_seeds(20_000, |random| {
-        let batch = Batch(mangle(random, &sound.0).into());
+        let batch = Batch::new(mangle(random, sound.bytes()).into());
         assert!(batch.chain(Tip::ORIGIN) != Ok(tip) || batch.entries().eq(sound.entries()));
     });
 }
@@ -82,6 +83,30 @@ fn a_mangled_rebase_or_row_gives_a_conflict_or_a_sound_row() {
         ];
         for image in images.into_iter().flatten() {
             assert_eq!(row::cells(&image).collect::<Result<Vec<_>, _>>().unwrap().len(), 3);
+        }
+    });
+}
+
+#[test]
+fn mangled_proposals_are_lost_or_malformed_or_sound() {
+    let (key, value, mut body) = (&b"\0\0\0\x09a"[..], &image(), Vec::new());
+    Body::encode(Label::default(), [Write { op: Op::Update, key, value }], &mut body);
+    let reads = Reads { keys: vec![KeyHash::of(b"b")], live: vec![key.into()], ..Reads::default() };
+    let rebases = vec![Rebase { write: 0, steps: vec![Step::Set { column: 2 }] }];
+    let (snapshot, turn, body) = (Position::new(7), Some(u64::MAX), body.into());
+    let proposal = Proposal { sequence: 300, snapshot, turn, reads, rebases, body };
+    let sound = Proposals::of([&proposal; 2]);
+    let second = sound.iter().nth(1).unwrap();
+    assert_eq!((second.sequence, second.snapshot, second.turn), (300, snapshot, turn));
+    assert_eq!((second.keys, second.body), (&proposal.reads.keys[..], &proposal.body[..]));
+    assert_eq!(second.other_reads.unwrap().live, [key]);
+    assert_eq!(second.rebase(&second.rebases[0]).as_ref(), proposal.rebases.first());
+    with_seeds(50_000, |random| {
+        let Some(mangled) = mangle_message(random, &sound) else { return };
+        for it in mangled.iter().filter(|it| !it.is_malformed) {
+            let writes: Vec<_> = Body::decode(it.body).unwrap().writes().collect();
+            assert!(it.writes.iter().map(|at| at.key(it.body)).eq(writes.iter().map(|it| it.key)));
+            assert!(it.rebases.iter().all(|at| writes[at.write as usize].op == Op::Update));
         }
     });
 }

@@ -166,8 +166,12 @@ fn load(bench: &mut Bench, entries: u64, batch: u64) -> Result<usize> {
         // Projections run about a thousand entries behind at full speed.
         let commit = bench.nodes[leader].replica.commit().position;
         let snapshot = Position::new(commit.get().saturating_sub(1000)).max(link);
-        let proposals = (first..first + batch).map(|it| workload.proposal(it, snapshot)).collect();
-        bench.send(leader, ToLog::Propose { link, proposals });
+        let proposals: Vec<_> =
+            (first..first + batch).map(|it| workload.proposal(it, snapshot)).collect();
+        bench.send(
+            leader,
+            ToLog::Propose { link, proposals: daybook_format::Proposals::of(&proposals) },
+        );
         bench.turn(4 * batch)?;
     }
     bench.settle()?;

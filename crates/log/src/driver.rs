@@ -82,7 +82,7 @@ impl Effect {
                     FromLog::Feed { stretch, .. }
                     | FromLog::Answer { answer: Answer::Entries(stretch), .. },
                 ..
-            } => stretch.entries.0.len(),
+            } => stretch.entries.len_bytes(),
             _ => 0,
         }
     }

@@ -1,8 +1,7 @@
 //! Messages between log replicas.
 
-use bytes::Bytes;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{Batch, Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::sealed::Packed;
@@ -23,7 +22,7 @@ impl PeerMessage {
             Message::Raft { says: Says::Append(append), .. } if !append.piece.is_empty() => {
                 append.batch_bytes
             }
-            Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.0.len(),
+            Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.len_bytes(),
             Message::Blocks { blocks, .. } => blocks.iter().map(|block| block.bytes.len()).sum(),
             _ => 0,
         }
@@ -111,7 +110,7 @@ pub(crate) struct Append {
     pub after: Tip,
     /// The batch from `before` to `after`, or one piece of it. A very large entry goes in
     /// pieces, so that the follower keeps hearing from its leader.
-    pub piece: Bytes,
+    pub piece: Batch,
     pub piece_offset: usize,
     pub batch_bytes: usize,
 }

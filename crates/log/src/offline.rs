@@ -99,7 +99,7 @@ impl LogBuilder {
                 Some(draft) => draft,
                 none => none.insert((Draft::new(self.disk.clone(), block.before.position)?, 0)),
             };
-            *bytes += block.entries.0.len();
+            *bytes += block.entries.len_bytes();
             draft.add(block)?;
         }
         match self.draft.take_if(|(_, bytes)| *bytes >= seal_bytes) {

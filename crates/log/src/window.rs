@@ -59,8 +59,8 @@ impl Window {
         }
         let stretch = self.loaded.take().or_else(|| self.read(core, reader, last))?;
         (self.sent, self.sent_tip) = (stretch.after.position, Some(stretch.after));
-        self.flights.push_back((self.sent, stretch.entries.0.len()));
-        self.flight_bytes += stretch.entries.0.len();
+        self.flights.push_back((self.sent, stretch.entries.len_bytes()));
+        self.flight_bytes += stretch.entries.len_bytes();
         Some(stretch)
     }
 

@@ -332,7 +332,7 @@ impl LogDriver {
 fn proposals(input: &Input) -> Option<usize> {
     let Input::Client { message, .. } = input else { return None };
     match message {
-        ToLog::Propose { proposals, .. } => Some(proposals.len()),
+        ToLog::Propose { proposals, .. } => Some(proposals.count()),
         ToLog::OpenLink(_) | ToLog::AskTurn { .. } | ToLog::EndTurn { .. } => Some(0),
         _ => None,
     }

@@ -29,7 +29,7 @@ impl Input {
     /// thread is applying.
     pub fn feed_bytes(&self) -> Option<usize> {
         match self {
-            Self::FromLog(_, FromLog::Feed { stretch, .. }) => Some(stretch.entries.0.len()),
+            Self::FromLog(_, FromLog::Feed { stretch, .. }) => Some(stretch.entries.len_bytes()),
             Self::FromLog(_, FromLog::Answer { .. }) => Some(0),
             Self::FromLog(..) => None,
             Self::Tick | Self::LogDisconnected(_) | Self::LogBusy(..) => Some(0),

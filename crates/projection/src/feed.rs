@@ -146,7 +146,7 @@ impl Feed {
         let settled = shared.desk.lock().applied(shared.host.now(), view, &news.headers);
         settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
         self.source.made_progress();
-        self.unreported_bytes += news.entries.0.len();
+        self.unreported_bytes += news.entries.len_bytes();
         Ok(())
     }
 }
@@ -162,14 +162,14 @@ struct News {
 impl News {
     /// Recomputes the chain. Returns `None` if the entries do not give the hash that they claim.
     fn beyond(applied: Tip, stretch: &Stretch) -> Option<Self> {
-        let all = &stretch.entries.0;
+        let all = stretch.entries.bytes();
         let (mut tip, mut rest) = (stretch.before, Decoder(all));
         let mut news =
             Self { log_hash_at_applied: None, entries: Batch::default(), headers: Vec::new() };
         loop {
             if tip.position == applied.position {
                 news.log_hash_at_applied = Some(tip);
-                news.entries = Batch(all.slice_ref(rest.0));
+                news.entries = Batch::new(all.slice_ref(rest.0));
                 news.headers.reserve(rest.0.len() / 128);
             }
             if rest.is_empty() {

@@ -168,9 +168,9 @@ async fn a_projection_with_a_forged_row_stops_and_stays_stopped_until_it_is_empt
     let log = LogFolder::open(log).unwrap().unwrap();
     let mut walk = Walk::new(&log, Tip::ORIGIN);
     while let Some(stretch) = walk.next(log.last()).unwrap() {
-        let mut entries = stretch.entries.0.to_vec();
+        let mut entries = stretch.entries.bytes().to_vec();
         swap_drug(&mut entries);
-        store.apply(&Batch(entries.into()), stretch.after).unwrap();
+        store.apply(&Batch::new(entries.into()), stretch.after).unwrap();
     }
     store.flush().unwrap();
     let differ = format!("position {position}: a version was altered");

@@ -2,8 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,7 +13,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::packing::WORTH_PACKING;
 use super::{Event, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
 use crate::handshake::Connection;
@@ -39,20 +36,11 @@ pub(super) enum Kind {
     Message,
     Roster,
     Busy,
-    /// Holds another frame's content.
-    Packed,
-}
-
-#[derive(Default)]
-struct Queue {
-    bytes: Vec<u8>,
-    /// Where the frames that are worth packing lie, each with its longest field.
-    packable: Vec<(Range<usize>, Range<usize>)>,
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    queue: Mutex<Queue>,
+    queue: Mutex<Vec<u8>>,
     filled: Notify,
     closed: Notify,
 }
@@ -61,14 +49,9 @@ impl Outbox {
     /// Returns whether there was room.
     pub fn push(&self, kind: Kind, message: &impl Serialize) -> bool {
         let mut queue = self.queue.lock();
-        let start = queue.bytes.len();
-        let room = start < QUEUE_BYTES;
+        let room = queue.len() < QUEUE_BYTES;
         if room {
-            let field = frame::put(&mut queue.bytes, &(kind as u8, message));
-            if WORTH_PACKING.contains(&field.len()) {
-                let end = queue.bytes.len();
-                queue.packable.push((start..end, field));
-            }
+            frame::put(&mut queue, &(kind as u8, message));
             drop(queue);
             self.filled.notify_one();
         }
@@ -85,7 +68,6 @@ struct Link<'a> {
     outbox: &'a Outbox,
     peer: Peer,
     lane: Lane,
-    packs: bool,
     /// Since the last beat.
     heard: AtomicBool,
     wrote: AtomicBool,
@@ -99,12 +81,7 @@ struct Link<'a> {
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
     let Connection { peer, lane, certificate, stream } = connection;
     let (heard, wrote, stalled, excused) = Default::default();
-    let socket = stream.get_ref().0.get_ref();
-    let address = |address: io::Result<SocketAddr>| address.ok().map(|address| address.ip());
-    let is_remote = address(socket.local_addr()) != address(socket.peer_addr());
-    // Files, which take the other lane, are compressed already.
-    let packs = is_remote && lane == Lane::Main;
-    let link = Link { shared, outbox, peer, lane, packs, heard, wrote, stalled, excused };
+    let link = Link { shared, outbox, peer, lane, heard, wrote, stalled, excused };
     let (reader, writer) = tokio::io::split(stream);
     let Err(reason) = tokio::select! {
         biased;
@@ -120,30 +97,13 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
 
 impl Link<'_> {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let (mut queue, mut packed) = (Queue::default(), Vec::new());
+        let mut queue = Vec::new();
         loop {
             self.outbox.filled.notified().await;
             std::mem::swap(&mut queue, &mut *self.outbox.queue.lock());
-            let mut sent = 0;
-            for (whole, field) in queue.packable.drain(..).filter(|_| self.packs) {
-                // A backlog is many milliseconds' work, which other links must not wait for.
-                if sent > 0 {
-                    tokio::task::yield_now().await;
-                }
-                let start = whole.start + frame::HEADER_BYTES;
-                let content = &queue.bytes[start..whole.end];
-                let message =
-                    self.shared.packer.pack(content, field.start - start..field.end - start)?;
-                packed.extend_from_slice(&queue.bytes[sent..whole.start]);
-                frame::put(&mut packed, &(Kind::Packed as u8, message));
-                self.send(&mut writer, &packed).await?;
-                packed.clear();
-                sent = whole.end;
-            }
-            self.send(&mut writer, &queue.bytes[sent..]).await?;
-            queue.bytes.clear();
-            queue.bytes.shrink_to(KEPT_BYTES);
-            packed.shrink_to(KEPT_BYTES);
+            self.send(&mut writer, &queue).await?;
+            queue.clear();
+            queue.shrink_to(KEPT_BYTES);
         }
     }
 
@@ -165,9 +125,6 @@ impl Link<'_> {
             self.heard.store(true, Relaxed);
             while let Some(mut message) = frames.next()? {
                 self.shared.traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
-                if let Some(packed) = message.strip_prefix(&[Kind::Packed as u8]) {
-                    message = self.shared.packer.unpack(frame::decode(packed)?)?;
-                }
                 match message.try_get_u8() {
                     Err(_empty) => {}
                     Ok(kind) if kind == Kind::Roster as u8 => self.adopt(frame::decode(&message)?),
@@ -231,7 +188,7 @@ impl Link<'_> {
     /// Takes and returns the count of silent beats.
     fn beat(&self, silent: u32) -> io::Result<u32> {
         if !self.wrote.swap(false, Relaxed) {
-            self.outbox.queue.lock().bytes.extend_from_slice(&frame::EMPTY);
+            self.outbox.queue.lock().extend_from_slice(&frame::EMPTY);
             self.outbox.filled.notify_one();
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {

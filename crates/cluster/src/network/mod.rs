@@ -21,10 +21,8 @@ use crate::handshake::{self, Connection, HandshakeError};
 use crate::{Member, Membership, Peer};
 
 mod link;
-mod packing;
 
 use link::{Kind, Outbox};
-use packing::Packer;
 
 /// When this many events wait for the driver, sockets are no longer read.
 const EVENT_QUEUE: usize = 256;
@@ -88,16 +86,14 @@ struct Shared {
     /// Why each peer that answers was not connected to.
     refusals: Mutex<BTreeMap<Peer, String>>,
     traffic: Traffic,
-    packer: Packer,
 }
 
 impl Network {
     /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE);
-        let (open, refusals, traffic, packer) = Default::default();
-        let network =
-            Self(Arc::new(Shared { membership, events, open, refusals, traffic, packer }));
+        let (open, refusals, traffic) = Default::default();
+        let network = Self(Arc::new(Shared { membership, events, open, refusals, traffic }));
         tokio::spawn(network.clone().follow_roster());
         (network, receiver)
     }

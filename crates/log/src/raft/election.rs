@@ -75,7 +75,7 @@ impl Election {
         let (now, slack) = (core.now.time, core.config.timing.heartbeat / 5);
         let is_excused = self.heard.is_some_and(|(_, at)| at > now);
         let pulse = match self.pulse.filter(|_| !is_excused) {
-            Some(pulse) => pulse.after(now, append.sent, append.piece.len(), slack),
+            Some(pulse) => pulse.after(now, append.sent, append.piece.len_bytes(), slack),
             None => Some(Pulse::on_time(now, append.sent)),
         };
         let Some(pulse) = pulse else { return };

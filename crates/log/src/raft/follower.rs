@@ -1,6 +1,5 @@
 //! Following one term's leader: matching its log by position and hash, and acknowledging.
 
-use bytes::Bytes;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Incarnation, LogId, Position, Tip};
@@ -75,12 +74,8 @@ impl Follower {
         self.matched = self.matched.max(before.position);
         let (offset, expected) = (append.piece_offset, append.batch_bytes);
         match self.assemble(append) {
-            Some(bytes)
-                if core.storage.accept(&Stretch {
-                    before,
-                    entries: Batch(bytes.clone()),
-                    after,
-                })? =>
+            Some(entries)
+                if core.storage.accept(&Stretch { before, entries: entries.clone(), after })? =>
             {
                 self.matched = after.position;
             }
@@ -96,8 +91,8 @@ impl Follower {
     }
 
     /// The whole batch, once its last piece has come.
-    fn assemble(&mut self, append: Append) -> Option<Bytes> {
-        if append.piece.len() == append.batch_bytes {
+    fn assemble(&mut self, append: Append) -> Option<Batch> {
+        if append.piece.len_bytes() == append.batch_bytes {
             return Some(append.piece);
         }
         reached("log-append-in-pieces");
@@ -106,12 +101,12 @@ impl Follower {
         }
         let (tip, bytes) = self.pieces.as_mut()?;
         if *tip == append.after && bytes.len() == append.piece_offset {
-            bytes.extend_from_slice(&append.piece);
+            bytes.extend_from_slice(append.piece.bytes());
         }
         let whole = self
             .pieces
             .take_if(|(tip, bytes)| *tip == append.after && bytes.len() == append.batch_bytes);
-        whole.map(|(_, bytes)| bytes.into())
+        whole.map(|(_, bytes)| Batch::new(bytes.into()))
     }
 
     /// Acknowledges, if there is news. Entries are acknowledged only once they are synced.

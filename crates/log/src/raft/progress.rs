@@ -129,7 +129,7 @@ impl Progress {
     fn send_pieces(&mut self, core: &mut Core, notice: Notice) -> bool {
         let Some(mut pieces) = self.pieces.take() else { return true };
         let (length, piece_bytes) =
-            (pieces.stretch.entries.0.len(), 2 * core.config.sizes.message_bytes);
+            (pieces.stretch.entries.len_bytes(), 2 * core.config.sizes.message_bytes);
         while pieces.sent_bytes - pieces.answered_bytes < PIECES_IN_FLIGHT * piece_bytes {
             let end = length.min(pieces.sent_bytes + piece_bytes);
             self.send_piece(core, notice, &pieces.stretch, pieces.sent_bytes..end);
@@ -159,8 +159,8 @@ impl Progress {
             before: stretch.before,
             after: stretch.after,
             piece_offset: part.start,
-            piece: stretch.entries.0.slice(part),
-            batch_bytes: stretch.entries.0.len(),
+            piece: stretch.entries.slice(part),
+            batch_bytes: stretch.entries.len_bytes(),
         };
         core.say(self.id, Says::Append(append));
         self.told = notice;

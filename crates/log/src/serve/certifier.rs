@@ -6,19 +6,17 @@
 use daybook_format::codec::Decoder;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{
-    Body, Guess, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposal, Rebase, Refusal, Write,
+    Body, Guess, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposed, Refusal, Write, WriteAt,
     key,
 };
-
-use smallvec::SmallVec;
 
 use super::ranges::{RangeSet, WrittenKeys};
 use crate::storage::Storage;
 
 const BUCKET_SLOTS: usize = 4;
 
-/// A larger body has enough keys of its own to keep the memory busy.
-const MAX_WARMED_BYTES: usize = 4096;
+/// More buckets than this would push the first ones out of the cache again.
+const MAX_WARMED: usize = 4096;
 
 /// The high half of a key's hash above the write's offset in its body, then its position.
 /// Plain words, so that a new table is zero pages and costs an election nothing.
@@ -60,17 +58,11 @@ impl Certifier {
         first..first + BUCKET_SLOTS
     }
 
-    /// Loads the buckets that these proposals will need. Back to back, the cache misses overlap.
-    pub fn warm(&self, proposals: &[Proposal]) {
-        let mut hashes = SmallVec::<[KeyHash; 256]>::new();
-        for proposal in proposals.iter().filter(|it| it.body.len() <= MAX_WARMED_BYTES) {
-            hashes.extend(proposal.reads.keys.iter().copied());
-            let writes = Body::decode(&proposal.body).into_iter().flat_map(|body| body.writes());
-            hashes.extend(writes.map(|write| KeyHash::of(write.key)));
-        }
+    /// Loads the buckets of keys that will soon be needed. Back to back, the cache misses overlap.
+    pub fn warm(&self, hashes: impl Iterator<Item = KeyHash>) {
         let ends = hashes
-            .iter()
-            .map(|&hash| self.bucket(hash))
+            .take(MAX_WARMED)
+            .map(|hash| self.bucket(hash))
             .map(|it| self.slots[it.start][0] ^ self.slots[it.end - 1][1]);
         std::hint::black_box(ends.fold(0, |all, word| all ^ word));
     }
@@ -91,31 +83,34 @@ impl Certifier {
         if oldest > snapshot { Since::Unknown(oldest) } else { Since::Unwritten }
     }
 
-    /// Notes the writes of the entry at `position`, whose encoded body is `bytes`.
-    pub fn record(&mut self, position: Position, body: &Body<'_>, bytes: &[u8]) {
-        let end_of = |part: &[u8]| (part.as_ptr_range().end.addr() - bytes.as_ptr().addr()) as u64;
-        let mut offset = end_of(body.label.reason.as_bytes());
-        for write in body.writes() {
-            let hash = KeyHash::of(write.key);
-            let (tag, bucket) = (hash.get() & TAG_MASK, self.bucket(hash));
+    /// Notes the writes of the entry at `position`.
+    pub fn record(&mut self, position: Position, body: &[u8], writes: &[WriteAt]) {
+        for write in writes {
+            let (tag, bucket) = (write.hash.get() & TAG_MASK, self.bucket(write.hash));
             let slots = self.slots[bucket].iter_mut();
             let slot = slots.min_by_key(|slot| (slot[0] & TAG_MASK != tag, slot[1]));
-            *slot.expect("a bucket has slots") = [tag | offset, position.get()];
-            offset = end_of(write.value);
-            self.written.record(position, write.key);
-            if write.key == key::SCHEMA {
+            *slot.expect("a bucket has slots") = [tag | u64::from(write.offset), position.get()];
+            self.written.record(position, write.key(body));
+            if write.key(body) == key::SCHEMA {
                 self.schema_written = position;
             }
         }
     }
 
-    /// Refuses unless nothing that was read has been written since `snapshot`.
-    pub fn check(
-        &self,
-        snapshot: Position,
-        keys: &[KeyHash],
-        ranges: &RangeSet,
-    ) -> Result<(), Refusal> {
+    /// Refuses unless all that the proposal read still holds, its rebasable rows aside.
+    pub fn check(&self, storage: &Storage, proposal: &Proposed<'_>) -> Result<(), Refusal> {
+        let snapshot = proposal.snapshot;
+        self.check_keys(snapshot, proposal.keys)?;
+        let Some(reads) = proposal.other_reads else { return Ok(()) };
+        let ranges = RangeSet::new(reads.ranges.clone());
+        if !ranges.is_empty() {
+            self.written.check(snapshot, &ranges)?;
+        }
+        self.check_guesses(storage, snapshot, &reads.guesses)?;
+        self.check_live(storage, snapshot, &reads.live)
+    }
+
+    fn check_keys(&self, snapshot: Position, keys: &[KeyHash]) -> Result<(), Refusal> {
         if self.schema_written > snapshot {
             return Err(Refusal::Conflict { with: self.schema_written });
         }
@@ -127,14 +122,11 @@ impl Certifier {
                 Since::Unknown(forgotten) => oldest = oldest.max(forgotten),
             }
         }
-        if snapshot < oldest {
-            return Err(Refusal::TooOld { oldest });
-        }
-        if ranges.is_empty() { Ok(()) } else { self.written.check(snapshot, ranges) }
+        if snapshot < oldest { Err(Refusal::TooOld { oldest }) } else { Ok(()) }
     }
 
     /// Refuses unless each of these keys, live at `snapshot`, is live after the last entry.
-    pub fn check_live(
+    fn check_live(
         &self,
         storage: &Storage,
         snapshot: Position,
@@ -150,7 +142,7 @@ impl Certifier {
     }
 
     /// Refuses unless each guess is its key's latest write, and that came after `snapshot`.
-    pub fn check_guesses(
+    fn check_guesses(
         &self,
         storage: &Storage,
         snapshot: Position,
@@ -176,29 +168,28 @@ impl Certifier {
     pub fn rebase(
         &self,
         storage: &Storage,
-        snapshot: Position,
-        body: &Body<'_>,
-        rebases: &[Rebase],
+        proposal: &Proposed<'_>,
         out: &mut Vec<u8>,
     ) -> Result<usize, Refusal> {
-        let (mut writes, mut images, mut with) = (body.writes().zip(0..), Vec::new(), snapshot);
-        for rebase in rebases {
-            let found = writes.find(|&(_, number)| number == rebase.write);
-            let (write, _) =
-                found.filter(|(write, _)| write.op == Op::Update).ok_or(Refusal::Malformed)?;
-            match self.since(snapshot, KeyHash::of(write.key)) {
+        let (body, mut images, mut with) = (proposal.body, Vec::new(), proposal.snapshot);
+        for at in proposal.rebases {
+            let write = proposal.writes[at.write as usize];
+            match self.since(proposal.snapshot, write.hash) {
                 Since::Unwritten => {}
                 Since::Unknown(oldest) => return Err(Refusal::TooOld { oldest }),
                 Since::Written(position, offset) => {
                     with = with.max(position);
-                    let latest = live_image(storage, position, offset, write.key);
-                    let image = latest.and_then(|latest| rebase.apply(write.value, latest));
-                    images.push((rebase.write, image.ok_or(Refusal::Conflict { with: position })?));
+                    let (key, rebase) = (write.key(body), proposal.rebase(at));
+                    let ours = live_value(body, write.offset as usize, key);
+                    let (rebase, ours) = rebase.zip(ours).ok_or(Refusal::Malformed)?;
+                    let latest = live_image(storage, position, offset, key);
+                    let image = latest.and_then(|latest| rebase.apply(ours, latest));
+                    images.push((at.write, image.ok_or(Refusal::Conflict { with: position })?));
                 }
             }
         }
         if !images.is_empty() {
-            encode_with(body, &images, out);
+            encode_with(&Body::decode(body).map_err(|_| Refusal::Malformed)?, &images, out);
             if out.len() > MAX_BODY_BYTES {
                 return Err(Refusal::Conflict { with });
             }
@@ -230,7 +221,12 @@ fn live_image<'a>(
         reached("log-rebase-image-gone");
         return None;
     };
-    let mut input = Decoder(Header::decode(entry).ok()?.1.get(offset..)?);
+    live_value(Header::decode(entry).ok()?.1, offset, key)
+}
+
+/// The value of the write at `offset` in a body, if it has this key and is not a delete.
+fn live_value<'a>(body: &'a [u8], offset: usize, key: &[u8]) -> Option<&'a [u8]> {
+    let mut input = Decoder(body.get(offset..)?);
     let is_live = input.byte().ok()? != Op::Delete as u8 && input.bytes().ok()? == key;
     input.bytes().ok().filter(|_| is_live)
 }

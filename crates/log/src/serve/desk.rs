@@ -5,14 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
-    Body, Header, Kind, LinkName, MAX_BODY_BYTES, Position, Proposal, Refusal, Salt, Timestamp,
+    Body, Header, Kind, LinkName, Position, Proposals, Proposed, Refusal, Salt, Timestamp, WriteAt,
 };
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::brake::Brake;
 use super::certifier::Certifier;
-use super::ranges::RangeSet;
 use super::turns::Turns;
 use crate::core::Core;
 use crate::{ClientId, Counters, Sizes};
@@ -66,6 +65,7 @@ pub struct Desk {
     certifier: Certifier,
     turns: Turns,
     rebased_body: Vec<u8>,
+    rebased_writes: Vec<WriteAt>,
 }
 
 impl Desk {
@@ -77,6 +77,7 @@ impl Desk {
             certifier: Certifier::new(last, sizes.certifier_keys),
             turns: Turns::default(),
             rebased_body: Vec::new(),
+            rebased_writes: Vec::new(),
         }
     }
 
@@ -120,7 +121,7 @@ impl Desk {
                 core.out.client(client, FromLog::LinkEnded { link });
             }
             ToLog::Propose { link, proposals } => {
-                self.propose(core, pen, client, link, proposals, is_open)
+                self.propose(core, pen, client, link, &proposals, is_open)
             }
             ToLog::AskTurn { link, turn, kind, reads, micros } => {
                 self.turns.ask(core, client, (link, turn), kind, reads, micros)
@@ -158,14 +159,14 @@ impl Desk {
         pen: &mut Pen,
         client: ClientId,
         link: Position,
-        proposals: Vec<Proposal>,
+        proposals: &Proposals,
         is_open: bool,
     ) {
         let Link { mut judged, mut accepted, mut brake, .. } =
             self.links.remove(&link).expect("it is open");
         let mut refusals = Vec::new();
-        self.certifier.warm(&proposals);
-        for proposal in proposals {
+        self.certifier.warm(proposals.hashes());
+        for proposal in proposals.iter() {
             let sequence = proposal.sequence;
             if Some(sequence) <= judged {
                 reached("log-proposal-overtaken");
@@ -180,7 +181,7 @@ impl Desk {
                 reached("log-bulk-held");
             }
             let verdict = if is_open && !is_held && has_room(core) {
-                self.judge(core, pen, link, proposal)
+                self.judge(core, pen, link, &proposal)
             } else {
                 Err(Refusal::Busy)
             };
@@ -199,35 +200,28 @@ impl Desk {
         core: &mut Core,
         pen: &mut Pen,
         link: Position,
-        proposal: Proposal,
+        proposal: &Proposed<'_>,
     ) -> Result<(), Refusal> {
-        let Proposal { sequence, snapshot, turn, reads, rebases, body: bytes } = proposal;
-        if bytes.len() > MAX_BODY_BYTES || snapshot > core.storage.last().position {
+        let Proposed { sequence, snapshot, turn, mut body, mut writes, .. } = *proposal;
+        if proposal.is_malformed || snapshot > core.storage.last().position {
             return Err(Refusal::Malformed);
         }
-        let (mut bytes, turn) = (&bytes[..], turn.map(|turn| (link, turn)));
-        let mut body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
-        self.certifier.check(snapshot, &reads.keys, &RangeSet::new(reads.ranges))?;
-        self.certifier.check_guesses(&core.storage, snapshot, &reads.guesses)?;
-        self.certifier.check_live(&core.storage, snapshot, &reads.live)?;
-        let rebased = self.certifier.rebase(
-            &core.storage,
-            snapshot,
-            &body,
-            &rebases,
-            &mut self.rebased_body,
-        )?;
+        self.certifier.check(&core.storage, proposal)?;
+        let rebased = self.certifier.rebase(&core.storage, proposal, &mut self.rebased_body)?;
         // Last, so that one that has lost is told so, and queues for a turn.
-        if self.turns.holds_back(turn, &body) {
+        let turn = turn.map(|turn| (link, turn));
+        if self.turns.holds_back(turn, proposal) {
             return Err(Refusal::Busy);
         }
         if rebased > 0 {
             core.storage.counters.rows_rebased += rebased as u64;
-            bytes = &self.rebased_body;
-            body = Body::decode(bytes).map_err(|_| Refusal::Malformed)?;
+            body = &self.rebased_body;
+            self.rebased_writes.clear();
+            WriteAt::index(body, &mut self.rebased_writes).map_err(|_| Refusal::Malformed)?;
+            writes = &self.rebased_writes;
         }
-        let position = pen.append(core, Kind::Transaction { link, sequence }, bytes);
-        self.certifier.record(position, &body, bytes);
+        let position = pen.append(core, Kind::Transaction { link, sequence }, body);
+        self.certifier.record(position, body, writes);
         turn.into_iter().for_each(|turn| self.turns.used(turn));
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use daybook_format::protocol::FromLog;
-use daybook_format::{Body, KeyHash, Position, Time, TurnKind};
+use daybook_format::{KeyHash, Position, Proposed, Time, TurnKind};
 
 use super::ranges::RangeSet;
 use crate::ClientId;
@@ -108,18 +108,17 @@ impl Held {
         true
     }
 
-    /// Whether `body` writes into the reads of a turn that was granted before `own`.
-    pub fn holds_back(&self, own: Option<TurnName>, body: &Body<'_>) -> bool {
+    /// Whether `proposal` writes into the reads of a turn that was granted before `own`.
+    pub fn holds_back(&self, own: Option<TurnName>, proposal: &Proposed<'_>) -> bool {
         if self.narrow.is_empty() && self.wide.is_empty() {
             return false;
         }
         let own = own.and_then(|name| self.find(name)).map_or(u64::MAX, |own| own.number);
-        body.writes().any(|write| {
-            let hash = KeyHash::of(write.key);
+        proposal.writes.iter().any(|write| {
+            let (hash, key) = (write.hash, write.key(proposal.body));
             let mut earlier = self.wide.iter().filter(|held| held.number < own);
             self.narrow_keys.get(&hash).is_some_and(|&number| number < own)
-                || earlier
-                    .any(|held| held.turn.has_key(&hash) || held.turn.ranges.contains(write.key))
+                || earlier.any(|held| held.turn.has_key(&hash) || held.turn.ranges.contains(key))
         })
     }
 }

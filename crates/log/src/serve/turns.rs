@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::probe::reached;
-use daybook_format::{Body, KeyHash, Position, Reads, TurnKind};
+use daybook_format::{KeyHash, Position, Proposed, Reads, TurnKind};
 
 use super::held::{Granted, Held, Turn, TurnName, take};
 use super::ranges::RangeSet;
@@ -93,9 +93,9 @@ impl Turns {
         names.into_iter().for_each(|name| self.end(name));
     }
 
-    /// Whether `body` writes into the reads of a turn that comes before `own`.
-    pub fn holds_back(&self, own: Option<TurnName>, body: &Body<'_>) -> bool {
-        self.held.holds_back(own, body)
+    /// Whether `proposal` writes into the reads of a turn that comes before `own`.
+    pub fn holds_back(&self, own: Option<TurnName>, proposal: &Proposed<'_>) -> bool {
+        self.held.holds_back(own, proposal)
     }
 
     /// Ends the turns whose time is up, and grants those that can now begin.

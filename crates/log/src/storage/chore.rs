@@ -127,7 +127,7 @@ impl Sealing {
             }
             match self.source.read(&*self.disk, draft.last(), self.source.last, 1) {
                 Ok(block) => {
-                    copied_bytes += block.entries.0.len();
+                    copied_bytes += block.entries.len_bytes();
                     draft.add(block)?;
                 }
                 Err(LogError::Damaged { .. }) => {

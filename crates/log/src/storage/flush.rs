@@ -77,7 +77,7 @@ impl Storage {
                 .tail
                 .read(after, last, sizes.block_bytes)
                 .expect("unwritten entries are in memory");
-            (after, bytes) = (stretch.after.position, bytes + stretch.entries.0.len());
+            (after, bytes) = (stretch.after.position, bytes + stretch.entries.len_bytes());
             entries.push(stretch);
         }
         entries

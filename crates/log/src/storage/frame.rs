@@ -42,11 +42,11 @@ pub struct Slice<'a> {
 
 impl<'a> Slice<'a> {
     pub fn of(stretch: &'a Stretch) -> Self {
-        Self { before: stretch.before, bytes: &stretch.entries.0, after: stretch.after }
+        Self { before: stretch.before, bytes: stretch.entries.bytes(), after: stretch.after }
     }
 
     pub fn to_stretch(self) -> Stretch {
-        let entries = Batch(bytes::Bytes::copy_from_slice(self.bytes));
+        let entries = Batch::new(bytes::Bytes::copy_from_slice(self.bytes));
         Stretch { before: self.before, entries, after: self.after }
     }
 

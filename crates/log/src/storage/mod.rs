@@ -230,7 +230,7 @@ impl Storage {
             self.truncate(kept)?;
         }
         let skipped_bytes: usize = old.iter().map(|&(size, _)| size).sum();
-        self.tail.extend(stretch.entries.0.slice(skipped_bytes..), new);
+        self.tail.extend(stretch.entries.bytes().slice(skipped_bytes..), new);
         for (position, kind) in parsed.namings.iter().filter(|(position, _)| *position > kept) {
             self.roster.record(*position, kind);
         }

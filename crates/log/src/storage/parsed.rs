@@ -18,7 +18,7 @@ impl Parsed {
     pub fn of(stretch: &Stretch) -> Result<Self, DecodeError> {
         let mut parsed =
             Self { entries: Vec::new(), namings: Vec::new(), ending: Default::default() };
-        let (mut input, mut tip) = (Decoder(&stretch.entries.0), stretch.before);
+        let (mut input, mut tip) = (Decoder(stretch.entries.bytes()), stretch.before);
         while !input.is_empty() {
             let remaining = input.0.len();
             let entry = input.bytes()?;

@@ -155,7 +155,7 @@ impl Segment {
             }
         }
         let (before, after) = joiner.tips.ok_or_else(|| self.damaged(wanted))?;
-        Ok(Stretch { before, entries: Batch(joiner.bytes.into()), after })
+        Ok(Stretch { before, entries: Batch::new(joiner.bytes.into()), after })
     }
 
     fn join(&self, joiner: &mut Joiner, entries: Slice<'_>) -> Option<()> {

@@ -158,7 +158,7 @@ impl Tail {
             last = self.base().plus(fit as u64).max(after.next());
             end = self.mark(last)?.end;
         }
-        let entries = Batch(self.bytes(start..end));
+        let entries = Batch::new(self.bytes(start..end));
         Some(Stretch { before: self.tip_at(after)?, entries, after: self.tip_at(last)? })
     }
 

@@ -100,7 +100,7 @@ impl Placement {
 }
 
 fn frame_bytes(entries: &[Stretch]) -> usize {
-    entries.iter().map(|stretch| HEADER_BYTES + stretch.entries.0.len()).sum()
+    entries.iter().map(|stretch| HEADER_BYTES + stretch.entries.len_bytes()).sum()
 }
 
 #[derive(Debug)]

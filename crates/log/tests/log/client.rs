@@ -81,7 +81,10 @@ impl Client {
             self.start_link(now_ms);
         }
         let message = match self.link {
-            Some(link) => ToLog::Propose { link, proposals: vec![self.proposal(rng)] },
+            Some(link) => ToLog::Propose {
+                link,
+                proposals: daybook_format::Proposals::of([&self.proposal(rng)]),
+            },
             None => ToLog::OpenLink(LinkName { process: self.process, count: self.link_count }),
         };
         messages.push((LogId(self.leader), message));

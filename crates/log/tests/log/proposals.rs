@@ -54,7 +54,13 @@ impl Script {
     fn send(&mut self, cluster: &mut Cluster, proposal: Proposal) {
         self.sequence += 1;
         let proposals = vec![Proposal { sequence: self.sequence, ..proposal }];
-        cluster.send(self.leader, ToLog::Propose { link: self.link, proposals });
+        cluster.send(
+            self.leader,
+            ToLog::Propose {
+                link: self.link,
+                proposals: daybook_format::Proposals::of(&proposals),
+            },
+        );
     }
 
     fn propose(&mut self, cluster: &mut Cluster, proposal: Proposal) -> Result<Position, Refusal> {
@@ -315,7 +321,7 @@ fn a_feed_stops_at_its_window_and_queries_reach_sealed_entries() {
     cluster.send(script.leader, ToLog::Follow { feed: 1, after: Position::ORIGIN });
     cluster.run(500);
     let sizes = cluster.heard.drain(..).map(|message| match message {
-        FromLog::Feed { stretch, .. } => stretch.entries.0.len(),
+        FromLog::Feed { stretch, .. } => stretch.entries.len_bytes(),
         other => panic!("{other:?}"),
     });
     let window = Sizes::tiny().feed_window_bytes;

@@ -320,7 +320,7 @@ fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
 
 fn proposals(effect: &Effect) -> usize {
     match effect {
-        Effect::ToLog(_, ToLog::Propose { proposals, .. }) => proposals.len(),
+        Effect::ToLog(_, ToLog::Propose { proposals, .. }) => proposals.count(),
         _ => 0,
     }
 }

@@ -53,7 +53,7 @@ struct Decoded<'a> {
 
 impl<'a> Decoded<'a> {
     fn new(batch: &'a Batch, head: Head) -> Result<Self> {
-        let guess = (batch.0.len() / USUAL_VERSION_BYTES).min(4096);
+        let guess = (batch.len_bytes() / USUAL_VERSION_BYTES).min(4096);
         let (stamps, versions) = (Vec::with_capacity(guess / 2), Vec::with_capacity(guess));
         let mut decoded = Self { head, room: Room::default(), stamps, versions };
         for entry in batch.entries() {

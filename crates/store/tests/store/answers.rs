@@ -234,7 +234,7 @@ fn a_bad_batch_changes_nothing() {
     let (late, tip) = model.batch(Position::new(1), 5);
     assert!(matches!(node.store.apply(&late, tip), Err(StoreError::OutOfOrder { .. })));
     let (whole, tip) = model.batch(Position::ORIGIN, 10);
-    let torn = Batch(whole.0.slice(..whole.0.len() - 1));
+    let torn = Batch::new(whole.bytes().slice(..whole.len_bytes() - 1));
     assert!(matches!(node.store.apply(&torn, tip), Err(StoreError::BadEntry { .. })));
     assert!(matches!(node.store.apply(&whole, Tip::ORIGIN), Err(StoreError::BadEntry { .. })));
     assert_eq!(node.store.view().tip(), Tip::ORIGIN);

@@ -29,9 +29,9 @@ impl Check {
     pub fn run(self) -> Option<Checked> {
         let mut tip = self.tips.0;
         let check = |packed: Packed| {
-            let entries = Batch(decompress(&packed.bytes)?.into());
+            let entries = Batch::new(decompress(&packed.bytes)?.into());
             let (before, entry_bytes) =
-                (std::mem::replace(&mut tip, packed.after), entries.0.len());
+                (std::mem::replace(&mut tip, packed.after), entries.len_bytes());
             let Parsed { namings, ending, .. } =
                 Parsed::of(&Stretch { before, entries, after: packed.after }).ok()?;
             let is_sound = before == packed.before && entry_bytes > 0;

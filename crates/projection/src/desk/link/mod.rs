@@ -11,7 +11,8 @@ use std::time::Duration;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
 use daybook_format::{
-    Header, Kind, LinkName, Position, Proposal, Reads, Refusal, Term, Time, TurnKind,
+    Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Reads, Refusal, Term, Time,
+    TurnKind,
 };
 
 use super::waiter::{Reply, Waiter};
@@ -144,15 +145,15 @@ impl Link {
             }
             return;
         };
+        let mut proposals = ProposalsBuilder::default();
         while !self.queued.is_empty() {
-            let (mut proposals, mut bytes) = (Vec::with_capacity(self.queued.len()), 0);
-            while let Some((proposal, waiter)) = self.queued.pop_front_if(|_| bytes < MESSAGE_BYTES)
+            while let Some((proposal, waiter)) =
+                self.queued.pop_front_if(|_| proposals.len_bytes() < MESSAGE_BYTES)
             {
-                bytes += proposal.payload_bytes();
                 self.sent.insert(proposal.sequence, (now, waiter));
-                proposals.push(proposal);
+                proposals.push(&proposal);
             }
-            send(ToLog::Propose { link: open.position, proposals });
+            send(ToLog::Propose { link: open.position, proposals: proposals.finish() });
         }
         self.notes.drain(..).for_each(send);
     }
