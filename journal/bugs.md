@@ -77,6 +77,14 @@ Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wron
 | A lone statement got `40001` under packet loss and slow disks, though its client had seen no result (142 times on separate machines) | Running out of time between conflicts was reported as a conflict | It is `YD003` |
 | A wiped projection took 4.58 s to replay what its reported rate promised in 3.46 s (1 of 2,352 catch-ups) | The rate counted only time spent applying, not waiting for a busy source | Waits count while the source has more |
 
+## Sessions and retries
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| A correct retry got `22023`, with advice that wrote twice | The fingerprint hashed the text after literals were lifted, which depends on the protocol and on today's schema | Every test sent both tries in the same way, to an unchanged schema. They now cross five ways with four schemas |
+| `42704` for a transaction that had committed | Errors after the commit were sorted by SQLSTATE class | Builds were tested alone, never after another statement or beside a `DROP`. The build now says whether it was undone |
+| A refusal came after twice the wait limit | Each layer started its own budget from the setting | The simulator checks the limit below SQL, where there is one budget |
+
 ## Schema changes in the past
 
 Found by a random script of writes and `ALTER TABLE`s, some in one transaction, that compared `diff()` and the feed with

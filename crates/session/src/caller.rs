@@ -9,7 +9,10 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
+use daybook_projection::ReadAt;
+use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError};
+use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
 use crate::{Engine, errors};
@@ -30,6 +33,8 @@ pub(crate) struct Caller {
     /// The peer's host as text, or empty.
     pub address: String,
     pub key: CancelKey,
+    /// What the current statement may still wait.
+    pub waits: WaitBudget,
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
     canceled: Notify,
@@ -56,6 +61,16 @@ impl Caller {
     pub fn cancel(&self) {
         self.is_canceled.store(true, SeqCst);
         self.canceled.notify_waiters();
+    }
+
+    /// Waits for a snapshot, within the statement's wait limit.
+    pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
+        self.unless_canceled(self.waits.read(&self.engine.0.projection, at)).await
+    }
+
+    /// `None` if the statement's wait limit passes first.
+    pub async fn within_wait_limit<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
+        self.waits.spend(|left| tokio::time::timeout(left, wait)).await.ok()
     }
 
     /// For waits that can be given up without leaving anything half done.
@@ -116,6 +131,7 @@ impl Engine {
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },
+                    waits: WaitBudget::default(),
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
                     long_work: Arc::default(),

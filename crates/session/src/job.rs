@@ -217,7 +217,7 @@ impl Job {
                 extensions: &SystemNames,
                 drawn,
                 alone: is_alone,
-                wait_limit: self.settings.wait_limit,
+                waits: &self.caller.waits,
             };
             context.limits.account().charge(|| work(&mut run))
         })
@@ -252,20 +252,16 @@ pub struct Long<T>(JoinHandle<T>);
 
 impl<T: Send + 'static> Long<T> {
     /// Waits for a free thread, up to the wait limit.
-    pub async fn start(
-        caller: &Caller,
-        settings: &Settings,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<Self> {
-        let (shared, wait_limit) = (&caller.engine.0, settings.wait_limit);
-        let free = tokio::time::timeout(wait_limit, shared.long_statements.clone().acquire_owned());
-        let busy = |_| {
-            let running = shared.options.max_long_statements;
+    pub async fn start(caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> Result<Self> {
+        let shared = &caller.engine.0;
+        let free = caller.within_wait_limit(shared.long_statements.clone().acquire_owned());
+        let busy = || {
+            let (running, wait_limit) = (shared.options.max_long_statements, caller.waits.limit());
             let message =
                 format!("waited {wait_limit:?} for one of {running} long statements to end");
             SqlError::new(SqlState::WAIT_LIMIT, message)
         };
-        let permit = caller.unless_canceled(async { free.await.map_err(busy) }).await?;
+        let permit = caller.unless_canceled(async { free.await.ok_or_else(busy) }).await?;
         let held = (permit, Arc::clone(&caller.long_work));
         Ok(Self(tokio::task::spawn_blocking(move || {
             let _held = held;
@@ -277,11 +273,7 @@ impl<T: Send + 'static> Long<T> {
         self.0.await.map_err(|error| SqlError::internal(format!("the statement failed: {error}")))
     }
 
-    pub async fn run(
-        caller: &Caller,
-        settings: &Settings,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T> {
-        Self::start(caller, settings, work).await?.finish().await
+    pub async fn run(caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        Self::start(caller, work).await?.finish().await
     }
 }

@@ -28,6 +28,7 @@ pub const LONG_SQL_BYTES: usize = 8 << 10;
 pub struct Source {
     pub sql: Box<str>,
     pub parsed: Parsed,
+    pub outline: syntax::Outline,
     pub is_write: bool,
     pub is_shared: bool,
     /// A write that may take values from other rows than its target's.
@@ -148,6 +149,7 @@ impl Source {
         Ok(Self {
             sql: sql.into(),
             parsed,
+            outline: syntax::Outline::of(sql),
             is_write,
             is_shared,
             copies_rows: is_write && is_shared && syntax::draws_on_tables(sql),

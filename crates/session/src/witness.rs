@@ -11,7 +11,6 @@ use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_format::Position;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
-use tokio::time::timeout;
 
 use crate::caller::Caller;
 use crate::errors::is_transient;
@@ -117,7 +116,7 @@ impl Caller {
         &self,
         error: SqlError,
         refused: Option<Refused>,
-        (context, wait_limit): (Context, Duration),
+        context: Context,
     ) -> SqlError {
         tracing::debug!(role = self.name, code = %error.code, "refusal");
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
@@ -135,8 +134,8 @@ impl Caller {
         if is_transient(&error) || !self.engine.0.local_catalog().is_ok_and(|c| is_strict(&c)) {
             return error;
         }
-        let committed = timeout(wait_limit, self.read_log().wait_for_commit(ticket)).await;
-        committed.map_or_else(|_| not_recorded(wait_limit), |()| error)
+        let committed = self.within_wait_limit(self.read_log().wait_for_commit(ticket)).await;
+        committed.map_or_else(|| not_recorded(self.waits.limit()), |()| error)
     }
 
     /// Whether [`Job::witness_read`] would have to block.
@@ -228,9 +227,11 @@ impl Job {
                 read_log.wait_for_commit(ticket).await;
             }
         };
-        let limit = self.settings.wait_limit;
         Handle::current().block_on(caller.unless_canceled(async {
-            timeout(limit, recorded).await.map_err(|_| not_recorded(limit))
+            caller
+                .within_wait_limit(recorded)
+                .await
+                .ok_or_else(|| not_recorded(caller.waits.limit()))
         }))
     }
 }

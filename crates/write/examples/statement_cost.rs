@@ -12,7 +12,7 @@ use daybook_projection::standalone::Standalone;
 use daybook_query::{Context, NoExtensions, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Value, text};
-use daybook_write::{Drawn, Plan, Run, Writer, commit_error, read_error};
+use daybook_write::{Drawn, Plan, Run, WaitBudget, Writer, commit_error, read_error};
 use pollster::block_on;
 
 const WAIT_LIMIT: Duration = Duration::from_secs(60);
@@ -63,7 +63,7 @@ fn main() -> Result<()> {
             extensions: &NoExtensions,
             drawn: &Drawn::default(),
             alone: false,
-            wait_limit: WAIT_LIMIT,
+            waits: &WaitBudget::new(WAIT_LIMIT),
         })
     };
 

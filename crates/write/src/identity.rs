@@ -114,7 +114,9 @@ fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Res
     let draws = drawn.entry(counter).or_default();
     if draws.used == draws.ordinals.len() {
         let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());
-        let Some(mut block) = block.try_lock_for(run.wait_limit) else {
+        let (left, started) = (run.waits.left(), Instant::now());
+        let still_left = || left.saturating_sub(started.elapsed());
+        let Some(mut block) = block.try_lock_for(left) else {
             return Err(not_reserved("another session's reservation did not finish in time"));
         };
         if block.left.is_empty() {
@@ -124,8 +126,12 @@ fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Res
                 _ => 1,
             };
             let size = size.min(largest);
-            block.left = reserve(run, catalog, counter, size)?;
+            block.left = reserve(run, catalog, counter, size, still_left())?;
             block.reserved = Some((Instant::now(), size));
+        }
+        // Further reservations are work that grows with the rows, and not a wait.
+        if draws.ordinals.is_empty() {
+            run.waits.set_left(still_left());
         }
         draws.ordinals.extend(block.left.next());
     }
@@ -133,9 +139,15 @@ fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Res
     Ok(draws.ordinals[draws.used - 1])
 }
 
-fn reserve(run: &Run<'_>, catalog: &Catalog, counter: Space, size: u64) -> Result<Range<u64>> {
+fn reserve(
+    run: &Run<'_>,
+    catalog: &Catalog,
+    counter: Space,
+    size: u64,
+    wait_limit: Duration,
+) -> Result<Range<u64>> {
     let label = Label { actor: run.actor(catalog), ..Label::default() };
-    let reserving = run.writer.transact(run.txn.position(), label, run.wait_limit, |txn| {
+    let reserving = run.writer.transact(run.txn.position(), label, wait_limit, |txn| {
         let first = read(txn, counter)?;
         write(txn, counter, first + size).map(|()| first..first + size)
     });

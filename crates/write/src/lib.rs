@@ -22,6 +22,7 @@ mod plan;
 mod retention;
 mod run;
 mod sweep;
+mod wait_budget;
 mod writer;
 
 pub use dml::{LateRow, Loader, Stamp};
@@ -29,4 +30,5 @@ pub use errors::{commit_error, read_error, write_error};
 pub use identity::Drawn;
 pub use plan::{Plan, is_write};
 pub use run::{Outcome, Run};
-pub use writer::{FollowUp, SettingCheck, Writer};
+pub use wait_budget::WaitBudget;
+pub use writer::{FollowUp, SettingCheck, Stopped, Writer};

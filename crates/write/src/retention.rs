@@ -97,8 +97,8 @@ fn plain_arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
 fn committed(run: &Run<'_>, position: i64) -> Result<(Position, Snapshot)> {
     let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
     let position = Position::new(u64::try_from(position).map_err(negative)?);
-    let read = run.writer.projection.read(ReadAt::AtLeast(position), run.wait_limit);
-    Ok((position, pollster::block_on(read).map_err(read_error)?))
+    let read = run.waits.read(&run.writer.projection, ReadAt::AtLeast(position));
+    Ok((position, pollster::block_on(read)?))
 }
 
 fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
@@ -113,7 +113,7 @@ fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
         }
         if let Some(period) = period(run.txn)? {
             let expiry = expiry(latest.stamp(to)?.time, period)?;
-            let reaching = clock_after(run.writer, expiry, run.wait_limit);
+            let reaching = run.waits.spend(|left| clock_after(run.writer, expiry, left));
             if pollster::block_on(reaching)?.is_none() {
                 let message = format!("position {to} is still within the retention period");
                 return Err(refusal(message).with_hint("See daybook.set_retention."));

@@ -1,7 +1,5 @@
 //! What one execution of a statement is given, and what it gives back.
 
-use std::time::Duration;
-
 use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_projection::Transaction;
 use daybook_query::{Context, Env, Extensions};
@@ -9,7 +7,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, Value};
 
 use crate::errors::denied;
-use crate::{Drawn, FollowUp, LateRow, Writer};
+use crate::{Drawn, FollowUp, LateRow, WaitBudget, Writer};
 
 /// Loops over rows look for a cancellation once in this many.
 pub(crate) const ROWS_PER_CHECK: u64 = 1024;
@@ -24,7 +22,7 @@ pub struct Run<'a> {
     pub drawn: &'a Drawn,
     /// Whether this is the only statement of its transaction.
     pub alone: bool,
-    pub wait_limit: Duration,
+    pub waits: &'a WaitBudget,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,12 +1,13 @@
 //! What one projection's writing statements share, and the work that follows a commit.
 
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{CatalogCache, ClusterKey};
 use daybook_format::{Label, Position, Timestamp};
 use daybook_projection::{Finish, Projection, Transaction};
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, SqlState};
 
 use crate::ddl::backfill::Build;
 use crate::identity::Reserves;
@@ -33,6 +34,39 @@ pub struct FollowUp {
     pub(crate) everywhere: bool,
 }
 
+/// Why a [`FollowUp`] was not completed.
+#[derive(Debug)]
+pub enum Stopped {
+    /// What its statement added has been removed again.
+    Undone(SqlError),
+    /// What its statement added is still there. The error's hint says how to go on.
+    Unfinished(SqlError),
+}
+
+/// The terms of the transactions that follow a commit. Each has the whole wait limit, since their
+/// number grows with the table.
+pub(crate) struct AfterCommit<'a> {
+    pub writer: &'a Writer,
+    /// Of the statement's latest entry.
+    pub position: Position,
+    label: Label<'a>,
+    wait_limit: Duration,
+    cancel: &'a AtomicBool,
+}
+
+impl AfterCommit<'_> {
+    pub async fn transact<T>(
+        &self,
+        work: impl FnMut(&mut Transaction) -> Result<T>,
+    ) -> Result<(T, Position)> {
+        if self.cancel.load(Relaxed) {
+            let message = "canceling statement due to user request";
+            return Err(SqlError::new(SqlState::QUERY_CANCELED, message));
+        }
+        self.writer.transact(self.position, self.label, self.wait_limit, work).await
+    }
+}
+
 impl Writer {
     pub fn new(projection: Projection, key: ClusterKey) -> Self {
         Self {
@@ -55,20 +89,21 @@ impl Writer {
     pub async fn follow_up(
         &self,
         work: FollowUp,
-        mut position: Position,
+        position: Position,
         label: &Label<'_>,
         wait_limit: Duration,
         cancel: &AtomicBool,
-    ) -> Result<Position> {
+    ) -> Result<Position, Stopped> {
         if work.everywhere {
             self.projection.await_everywhere(position).await;
         }
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
+        let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
         for build in work.builds {
-            position = build.finish(self, position, label, wait_limit, cancel).await?;
+            after.position = build.finish(&after).await?;
         }
-        Ok(position)
+        Ok(after.position)
     }
 
     /// Moves the horizon if the retention period has passed over more history, and works at

@@ -118,6 +118,11 @@ impl Attempts {
         (self.waits.limit, self.waits.left, self.first_conflict) = (wait_limit, wait_limit, None);
     }
 
+    /// What is left of the wait limit. A caller that has waits of its own takes them off here.
+    pub fn wait_left(&mut self) -> &mut Duration {
+        &mut self.waits.left
+    }
+
     /// The default is [`Ack::OnApply`].
     pub fn set_ack(&mut self, ack: Ack) {
         self.ack = ack;

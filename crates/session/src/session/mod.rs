@@ -29,6 +29,7 @@ use crate::errors::is_transient;
 use crate::job::Job;
 use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
+use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
 use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, Statement};
@@ -63,6 +64,8 @@ pub struct Session {
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
     released: Vec<Outcome>,
+    /// The last statement's result has not been released.
+    is_last_held: bool,
     scopes: Scopes,
     /// What RESET returns to.
     baseline: Arc<Settings>,
@@ -78,6 +81,7 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(seat: Seat, settings: Settings) -> Self {
+        seat.0.waits.renew(settings.wait_limit);
         let scopes = Scopes::new(Arc::new(settings));
         Self {
             seat,
@@ -87,6 +91,7 @@ impl Session {
             doubt: None,
             at_fault: None,
             released: Vec::new(),
+            is_last_held: false,
             baseline: scopes.baseline(),
             scopes,
             reported: None,
@@ -146,10 +151,25 @@ impl Session {
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.forget_cancel();
         self.at_fault = None;
-        match call.action() {
-            Action::Command(_) => Box::pin(self.command(call, then)).await,
-            _ => self.run(call, then).await,
+        // A commit that a held result depends on is part of that statement's wait.
+        if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
+            self.renew_wait_limit();
         }
+        let reply = match call.action() {
+            Action::Command(_) => Box::pin(self.command(call, then)).await?,
+            _ => self.run(call, then).await?,
+        };
+        match reply {
+            Reply::Held => self.is_last_held = true,
+            _ => self.renew_wait_limit(),
+        }
+        Ok(reply)
+    }
+
+    /// Call when a statement has ended, so that preparing the next counts toward that one's limit.
+    fn renew_wait_limit(&mut self) {
+        self.is_last_held = false;
+        self.caller().waits.renew(self.settings().wait_limit);
     }
 
     /// Checks that rows which were set aside may still be read.
@@ -235,6 +255,9 @@ impl Session {
             (TransactionStatus::Idle, None) => self.end(Scopes::commit),
             _ => {}
         }
+        if self.work.is_none() || !self.is_last_held {
+            self.renew_wait_limit();
+        }
         Ok(())
     }
 
@@ -244,6 +267,9 @@ impl Session {
             work.release(&mut self.released).await?;
         }
         self.take_position();
+        if self.is_last_held {
+            self.renew_wait_limit();
+        }
         Ok(())
     }
 
@@ -263,8 +289,7 @@ impl Session {
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
         let mut is_in_block = self.status != TransactionStatus::Idle;
-        let (mut refused, terms) =
-            (self.at_fault.take(), (self.context(), self.settings().wait_limit));
+        let (mut refused, context) = (self.at_fault.take(), self.context());
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             (error, is_in_block) = (aborted.error, aborted.was_in_block.unwrap_or(is_in_block));
@@ -282,7 +307,9 @@ impl Session {
                 self.doubt = Some(error.clone());
             }
         }
-        Box::pin(self.caller().witness_refusal(error, refused, terms)).await
+        let error = Box::pin(self.caller().witness_refusal(error, refused, context)).await;
+        self.renew_wait_limit();
+        error
     }
 
     async fn commit(&mut self) -> Result<()> {

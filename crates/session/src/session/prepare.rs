@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
@@ -10,6 +11,7 @@ use super::Session;
 use crate::engine::Shared;
 use crate::job::Long;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
+use crate::request::{self, Record};
 use crate::statement::Action;
 use crate::syntax::{self, Command, Operand, SettingUse};
 use crate::witness::Refused;
@@ -76,7 +78,22 @@ impl Session {
         {
             planned = past;
         }
+        let repeated = match planned {
+            Ok(_) => None,
+            Err(_) => self.repeated_request()?,
+        };
+        if let Some(first) = repeated {
+            // The schema has changed since the first try, whose record will answer for this one.
+            for position in [first.previous(), first] {
+                let past = Box::pin(self.plan_at(&source, Some(ReadPoint::AsOf(position))));
+                if let Ok(past) = past.await {
+                    planned = Ok(past);
+                    break;
+                }
+            }
+        }
         let (parameters, description) = match planned {
+            Err(error) if repeated.is_some() => (source.declared_types(), Err(error)),
             Ok(planned) => (planned.parameters.clone(), Ok(planned.columns.clone())),
             // Until the arguments come, it is not known which schema applies.
             Err(error)
@@ -87,6 +104,18 @@ impl Session {
             Err(error) => return Err(error),
         };
         Ok(Statement::new(Action::Planned(source), parameters, description))
+    }
+
+    /// Where the session's request id has been recorded, if it has.
+    fn repeated_request(&self) -> Result<Option<Position>> {
+        let (shared, id) = (self.shared(), &self.settings().request_id);
+        if id.is_empty() {
+            return Ok(None);
+        }
+        let (latest, key) =
+            (shared.projection.view().latest(), request::key(self.caller().role, id));
+        let found = Record::find(&latest, &key, shared.options.request_id_lifetime)?;
+        Ok(found.map(|(_, position)| position))
     }
 
     /// The plan at the position that a statement reads, if that is known without its arguments.
@@ -129,7 +158,7 @@ impl Session {
             return Ok(planned);
         }
         let source = Arc::clone(source);
-        Long::run(self.caller(), self.settings(), move || source.plan(&catalog)).await?
+        Long::run(self.caller(), move || source.plan(&catalog)).await?
     }
 
     /// Today's catalog, with the transaction's own changes.
@@ -151,7 +180,7 @@ impl Session {
             return work(self.shared(), sql);
         }
         let (engine, sql) = (self.caller().engine.clone(), sql.to_owned());
-        Long::run(self.caller(), self.settings(), move || work(&engine.0, &sql)).await?
+        Long::run(self.caller(), move || work(&engine.0, &sql)).await?
     }
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.

@@ -8,7 +8,6 @@ use daybook_projection::ReadAt;
 use daybook_query::{ReadPoint, Sink};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
-use daybook_write::read_error;
 
 use super::Session;
 use crate::engine::wall_clock;
@@ -77,8 +76,7 @@ impl Session {
             Some(ReadPoint::AsOf(position)) => ReadAt::AsOf(position),
             Some(ReadPoint::AsOfTime(time)) => ReadAt::AsOfTime(time),
         };
-        let read = self.shared().projection.read(at, self.settings().wait_limit);
-        self.caller().unless_canceled(async { read.await.map_err(read_error) }).await
+        self.caller().snapshot(at).await
     }
 
     pub(super) async fn read(&mut self, call: Call, point: Option<ReadPoint>) -> Result<Reply> {
@@ -112,7 +110,7 @@ impl Session {
             None => {
                 let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
                 let plan = move || job.plan(&source, &catalog, Pace::Patient);
-                let planned = Box::pin(Long::run(self.caller(), self.settings(), plan)).await??;
+                let planned = Box::pin(Long::run(self.caller(), plan)).await??;
                 planned.expect("a patient job always plans")
             }
         };
@@ -132,7 +130,7 @@ impl Session {
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
         let is_packed = packer.is_some();
         let (mut sender, receiver) = stream::channel(&query.job);
-        let running = Long::start(self.caller(), self.settings(), move || {
+        let running = Long::start(self.caller(), move || {
             let result = query.run(Pace::Patient, packer.as_ref(), &mut |row| sender.push(row));
             sender.finish(result.map(drop));
         });

@@ -4,6 +4,7 @@ mod command;
 mod copy;
 mod lexer;
 mod lift;
+mod outline;
 mod words;
 
 use std::borrow::Cow;
@@ -11,6 +12,7 @@ use std::borrow::Cow;
 pub use command::{Command, Operand, SettingCall, SettingUse};
 pub use lexer::split;
 pub use lift::{Lifted, lift};
+pub use outline::Outline;
 
 /// Whether a statement's meaning is worth keeping for others. The rest are rare, and may hold a
 /// password.

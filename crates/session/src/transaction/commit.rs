@@ -7,8 +7,9 @@ use daybook_format::{Label, Position};
 use daybook_projection::{Ack, CommitError, Finish};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Text, Value};
-use daybook_write::{Stamp, commit_error, write_error};
+use daybook_write::{Stamp, Stopped, commit_error, write_error};
 use tokio::runtime::Handle;
+use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Step, Work};
 use crate::errors::{conflict, is_transient};
@@ -70,11 +71,15 @@ impl Work {
             let key = request::key(self.caller.role, &self.request_id);
             run.txn.put(key, record(&self.steps[..steps]).encode()).map_err(write_error)?;
         }
-        if run.txn.written_bytes() > LARGE_BYTES {
-            return Box::pin(self.propose_large(reason.into())).await;
-        }
-        let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
-        self.attempts.finish(&run.txn, label).await.map_err(commit_error)
+        *self.attempts.wait_left() = self.caller.waits.left();
+        let finish = if run.txn.written_bytes() > LARGE_BYTES {
+            Box::pin(self.propose_large(reason.into())).await
+        } else {
+            let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
+            self.attempts.finish(&run.txn, label).await.map_err(commit_error)
+        };
+        self.caller.waits.set_left(*self.attempts.wait_left());
+        finish
     }
 
     /// Lets a lone statement take its result from the commit, if nobody has that result yet and
@@ -205,6 +210,8 @@ impl Work {
 
     /// Does what must come between the commit and its acknowledgement, such as filling an index.
     async fn follow_up(&mut self, mut position: Position, settings: &Arc<Settings>) -> Result<()> {
+        // Only then does undoing a statement leave nothing of its transaction.
+        let is_alone = self.steps.len() == 1 && self.request_id.is_empty();
         let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
         let follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         for follow_up in follow_ups {
@@ -217,12 +224,18 @@ impl Work {
                     writer.follow_up(*follow_up, position, &label, settings.wait_limit, cancel);
                 Handle::current().block_on(work)
             });
-            let done =
-                work.await.unwrap_or_else(|error| Err(SqlError::internal(error.to_string())));
-            position = done.map_err(|error| {
+            let failed =
+                |error: JoinError| Stopped::Unfinished(SqlError::internal(error.to_string()));
+            position = work.await.map_err(failed).flatten().map_err(|stopped| {
                 // The error must not be taken for one of a statement that can still be undone.
                 self.steps.truncate(self.seen);
-                if is_transient(&error) { unfinished(position, &error) } else { error }
+                match stopped {
+                    Stopped::Undone(error) if is_alone => error,
+                    Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
+                    Stopped::Unfinished(cause) => {
+                        unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
+                    }
+                }
             })?;
         }
         // A repeat can only know the first position, so a request with an id is told that one.
@@ -276,13 +289,14 @@ fn has_more(step: &Step) -> bool {
 }
 
 /// The cause's own code would say that nothing was written.
-fn unfinished(position: Position, cause: &SqlError) -> SqlError {
+fn unfinished(position: Position, cause: &SqlError, hint: &str) -> SqlError {
     let message = format!(
-        "the transaction committed at position {position}, but an index that it made may be unfinished"
+        "the transaction committed at position {position}, but an index or constraint that it \
+         added is not in force"
     );
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
         .with_detail(cause.to_string())
-        .with_hint("Do not repeat the transaction. Drop the index and create it again.")
+        .with_hint(format!("Do not repeat the transaction. {hint}"))
 }
 
 fn unreadable(position: Position, cause: &SqlError) -> SqlError {
@@ -302,5 +316,6 @@ fn record(steps: &[Step]) -> Record {
     Record {
         steps: steps.iter().filter_map(stored).collect(),
         has_follow_up: steps.iter().any(has_follow_up),
+        is_version_1: false,
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Attempts, ReadAt};
+use daybook_projection::{Attempts, ReadAt, Transaction};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
@@ -136,10 +136,7 @@ impl Work {
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
         if self.steps.is_empty() && !self.is_fresh {
-            let txn = self.caller.unless_canceled(async {
-                self.attempts.begin(self.floor).await.map_err(read_error)
-            });
-            let txn = txn.await?;
+            let txn = self.begin(false).await?;
             self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
         } else if self.is_fresh || self.run.as_ref().is_none_or(|run| run.position() < floor) {
             Box::pin(self.catch_up(job)).await?;
@@ -167,6 +164,21 @@ impl Work {
         }
         self.note_catalog();
         Ok(Added::Held)
+    }
+
+    async fn begin(&mut self, is_fresh: bool) -> Result<Transaction> {
+        let Self { caller, attempts, floor, .. } = self;
+        *attempts.wait_left() = caller.waits.left();
+        let txn = caller.unless_canceled(async {
+            let txn = match is_fresh {
+                true => attempts.begin_fresh(*floor).await,
+                false => attempts.begin(*floor).await,
+            };
+            txn.map_err(read_error)
+        });
+        let txn = txn.await;
+        caller.waits.set_left(*attempts.wait_left());
+        txn
     }
 
     fn current(&mut self) -> &mut Run {
@@ -212,8 +224,7 @@ impl Work {
         self.reclaim().await?;
         let shared = job.shared();
         // This also refuses if the projection has been cut off for too long to know its roles.
-        let today = shared.projection.read(ReadAt::AtLeast(self.floor), job.settings.wait_limit);
-        let today = self.caller.unless_canceled(async { today.await.map_err(read_error) }).await?;
+        let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
         let schema_changed = today.view().schema_changed();
         // A write must be made under the newest schema. A read needs only its privileges.
         let needed = if self.tried_to_write { self.floor.max(schema_changed) } else { self.floor };
@@ -268,10 +279,7 @@ impl Work {
     /// Performs every step on a fresh snapshot, up to the first error that has not been seen.
     async fn run_again(&mut self) -> Result<()> {
         self.reclaim().await?;
-        let txn = self.caller.unless_canceled(async {
-            self.attempts.begin_fresh(self.floor).await.map_err(read_error)
-        });
-        let txn = txn.await?;
+        let txn = self.begin(true).await?;
         let was_fresh = std::mem::replace(&mut self.is_fresh, true);
         if let Some(run) = &self.run
             && !was_fresh
@@ -347,9 +355,7 @@ impl Work {
         work: impl FnOnce(&mut Run, &Order) -> Result<Effect> + Send + 'static,
     ) -> Result<Effect> {
         let mut run = self.run.take().expect("a run has begun");
-        let settings = Arc::clone(&order.job.settings);
-        let (result, run) =
-            Long::run(&self.caller, &settings, move || (work(&mut run, &order), run)).await?;
+        let (result, run) = Long::run(&self.caller, move || (work(&mut run, &order), run)).await?;
         self.run = Some(run);
         result
     }

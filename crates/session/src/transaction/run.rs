@@ -286,8 +286,8 @@ impl Run {
             }));
         }
         let Some(Some(repeat)) = &mut self.repeat else { return Ok(None) };
-        match repeat.record.steps.get(repeat.answered) {
-            Some((first, result)) if *first == fingerprint && !repeat.has_strayed => {
+        match repeat.record.result_of(repeat.answered, job, fingerprint) {
+            Some(result) if !repeat.has_strayed => {
                 repeat.answered += 1;
                 result.as_ref().map_err(Clone::clone)?.restore(job.context()).map(Some)
             }

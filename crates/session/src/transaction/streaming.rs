@@ -26,7 +26,7 @@ impl Work {
         let position = run.position();
         let (mut sender, receiver) = stream::channel(job);
         let moved = job.clone();
-        let query = Long::start(&job.caller, &job.settings, move || {
+        let query = Long::start(&job.caller, move || {
             let (digest, result) = run.stream(&moved, &mut |row| sender.push(row));
             sender.finish(result);
             (run, digest)

@@ -112,3 +112,25 @@ async fn a_role_that_does_not_exist_looks_the_same_everywhere() {
         SqlState::INVALID_PASSWORD
     );
 }
+
+/// The statement waits for a thread, and then for its record. With a limit for each, the second
+/// would still be running when the record commits.
+#[tokio::test]
+async fn all_of_a_statements_waits_share_one_limit() {
+    let cluster = Cluster::with(Options { max_long_statements: 1, ..Options::default() });
+    let mut admin = cluster.session(0, "admin").await;
+    let role = "CREATE ROLE ann LOGIN; ALTER ROLE ann SET daybook.read_log = 'strict'";
+    admin.query(role).await.unwrap();
+    let mut ann = cluster.session(0, "ann").await;
+    ann.query("SET daybook.wait_limit = '3s'").await.unwrap();
+    tokio::spawn(async move { admin.query("SELECT pg_sleep(2.8)").await });
+    while cluster.engines[0].stats().long_statements == 0 {
+        tokio::task::yield_now().await;
+    }
+    let asked = tokio::spawn(async move { ann.query("SELECT 1").await });
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.deliver();
+    let refusal = asked.await.unwrap().unwrap_err();
+    assert_eq!(refusal.code, SqlState::WAIT_LIMIT);
+    assert!(refusal.message.starts_with("waited 3s for"), "{refusal}");
+}

@@ -5,6 +5,7 @@ mod concurrency;
 mod copy;
 mod limits;
 mod read_log;
+mod retries;
 mod stories;
 mod views;
 
@@ -19,7 +20,7 @@ const KEY: [u8; 32] = [7; 32];
 /// Two projections.
 struct Cluster {
     engines: [Engine; 2],
-    _running: Standalone,
+    running: Standalone,
 }
 
 impl Cluster {
@@ -35,7 +36,7 @@ impl Cluster {
         let genesis = genesis("admin", "secret", &ClusterKey::new(KEY));
         let running = Standalone::with_delay(&genesis, 2, delay);
         let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, options.clone()));
-        Self { engines, _running: running }
+        Self { engines, running }
     }
 
     /// A session that a busy machine cannot make time out.

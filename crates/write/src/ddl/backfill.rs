@@ -9,18 +9,16 @@
 //! it fails exactly the batch that would write a stale entry. It also writes the row's new entry,
 //! which the next try finds and skips. So each row costs at most one conflict.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
-
 use daybook_catalog::{Catalog, Index, Table};
-use daybook_format::{KeyRange, Label, Position, Space};
+use daybook_format::{KeyRange, Position, Space};
 use daybook_projection::Transaction;
 use daybook_store::{Reader, VersionRef};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::errors::too_large;
 use crate::limits::{self, MAX_KEY_BYTES};
-use crate::{Run, Writer, keys};
+use crate::writer::AfterCommit;
+use crate::{Run, Stopped, Writer, keys};
 
 /// One transaction stops at whichever it reaches first.
 const BATCH_ROWS: usize = 4096;
@@ -31,6 +29,7 @@ const BATCH_BYTES: usize = 1 << 20;
 pub(crate) struct Build {
     pub table: Space,
     pub index: Space,
+    pub is_unique: bool,
 }
 
 /// Fills an index in the statement's own transaction.
@@ -76,37 +75,34 @@ fn is_missing(reader: &dyn Reader, index: &Index, key: &[u8], value: &[u8]) -> R
 impl Build {
     /// Fills the index and marks it valid. If the rows do not allow it, drops it. If anything else
     /// stops the work, the index stays maintained and unused, and the work can be done again.
-    pub async fn finish(
-        self,
-        writer: &Writer,
-        added: Position,
-        label: Label<'_>,
-        wait_limit: Duration,
-        cancel: &AtomicBool,
-    ) -> Result<Position> {
+    pub async fn finish(self, after: &AfterCommit<'_>) -> Result<Position, Stopped> {
+        let writer = after.writer;
         // The transaction that added the index may have gone on to drop it.
-        let at_commit = writer.projection.view().at(added);
+        let at_commit = writer.projection.view().at(after.position);
         if at_commit.is_ok_and(|at| writer.catalogs.of(&at).is_ok_and(|c| self.find(&c).is_err())) {
-            return Ok(added);
+            return Ok(after.position);
         }
         let mut left = Some(self.table.range());
         let mut filled = Ok(());
         while let Some(range) = left.take() {
-            if cancel.load(Ordering::Relaxed) {
-                let message = "canceling statement due to user request";
-                return Err(interrupted(SqlError::new(SqlState::QUERY_CANCELED, message)));
-            }
-            let batch = |txn: &mut Transaction| self.fill(writer, txn, &range);
-            match writer.transact(added, label, wait_limit, batch).await {
+            match after.transact(|txn| self.fill(writer, txn, &range)).await {
                 Ok((rest, _)) => left = rest,
                 Err(error) if is_final(&error) => filled = Err(error),
                 Err(error) => return Err(interrupted(error)),
             }
         }
-        let end = |txn: &mut Transaction| self.end(writer, txn, filled.is_ok());
-        let ended = writer.transact(added, label, wait_limit, end).await;
-        filled?;
-        Ok(ended.map_err(interrupted)?.1)
+        match after.transact(|txn| self.end(writer, txn, filled.is_ok())).await {
+            Ok((_, position)) => filled.map(|()| position).map_err(Stopped::Undone),
+            // It is as if it had been dropped just after, unless its success would vouch for rows.
+            Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {
+                if self.is_unique {
+                    Err(Stopped::Undone(error))
+                } else {
+                    Ok(after.position)
+                }
+            }
+            Err(error) => Err(interrupted(error)),
+        }
     }
 
     /// Gives the first rows of `range` their entries, and returns the rest of it.
@@ -164,10 +160,7 @@ fn is_final(error: &SqlError) -> bool {
     matches!(error.code, S::UNIQUE_VIOLATION | S::PROGRAM_LIMIT_EXCEEDED | S::UNDEFINED_OBJECT)
 }
 
-/// The statement's first entry has committed, so no code that promises otherwise may be given.
-fn interrupted(mut error: SqlError) -> SqlError {
-    if matches!(error.code, SqlState::WAIT_LIMIT | SqlState::SERIALIZATION_FAILURE) {
-        error.code = SqlState::STATEMENT_COMPLETION_UNKNOWN;
-    }
-    error.with_hint("The index is unfinished and unused. Run CREATE INDEX again, or drop it.")
+fn interrupted(error: SqlError) -> Stopped {
+    let hint = "The index is unfinished and unused. Run CREATE INDEX again, or drop it.";
+    Stopped::Unfinished(error.with_hint(hint))
 }

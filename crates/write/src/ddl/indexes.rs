@@ -146,7 +146,8 @@ impl Editor<'_, '_> {
             }
             table.indexes.iter_mut().for_each(|index| index.valid |= index.space == space);
         } else {
-            self.follow_up().builds.push(Build { table: table.id, index: space });
+            let build = Build { table: table.id, index: space, is_unique: wanted.unique };
+            self.follow_up().builds.push(build);
         }
         self.catalog.put_relation(table);
         Ok(())

@@ -11,7 +11,9 @@ use daybook_projection::{Attempts, Finish, Projection, ReadAt, Transaction};
 use daybook_query::{Binder, Context, Env, NoExtensions, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
-use daybook_write::{Drawn, FollowUp, Plan, Run, Writer, commit_error, is_write};
+use daybook_write::{
+    Drawn, FollowUp, Plan, Run, Stopped, WaitBudget, Writer, commit_error, is_write,
+};
 use pollster::block_on;
 
 /// Longer than a busy machine could make any step take.
@@ -123,7 +125,8 @@ impl Node {
 
     pub fn follow_up(&self, work: FollowUp, position: Position, cancelled: bool) -> Result<()> {
         let (label, cancel) = (Label::default(), AtomicBool::new(cancelled));
-        block_on(self.writer.follow_up(work, position, &label, WAIT_LIMIT, &cancel)).map(drop)
+        let done = block_on(self.writer.follow_up(work, position, &label, WAIT_LIMIT, &cancel));
+        done.map(drop).map_err(|(Stopped::Undone(error) | Stopped::Unfinished(error))| error)
     }
 }
 
@@ -163,7 +166,7 @@ impl Open<'_> {
             extensions: &NoExtensions,
             drawn: &self.drawn,
             alone: true,
-            wait_limit: WAIT_LIMIT,
+            waits: &WaitBudget::new(WAIT_LIMIT),
         })?;
         self.follow_up = outcome.follow_up;
         let types = || plan.columns().iter().map(|column| column.ty).collect();

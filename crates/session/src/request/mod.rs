@@ -4,6 +4,8 @@
 //! fingerprint and the result of each statement. Every attempt reads that key, so at most one
 //! commits, and the others answer from the record. `docs/transactions.md` specifies the bytes.
 
+mod fingerprint;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,16 +14,16 @@ use daybook_format::{DecodeError, Position, Space, Timestamp};
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, Type, Value, binary};
 use daybook_write::Stamp;
-use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+pub use self::fingerprint::Fingerprint;
 use crate::copy::take_binary_field;
 use crate::job::Job;
-use crate::statement::Action;
 use crate::transaction::Effect;
 use crate::{Column, Layout, Outcome, Rows, Table, Tag};
 
-const RECORD_VERSION: u8 = 1;
+/// Version 1 has the same layout, with other fingerprints.
+const RECORD_VERSION: u8 = 2;
 
 pub fn key(role: RoleId, id: &str) -> Vec<u8> {
     [&spaces::REQUESTS.prefix(), &role.0.to_be_bytes(), id.as_bytes()].concat()
@@ -33,38 +35,6 @@ pub fn is_permanent(key: &[u8]) -> bool {
     key[Space::PREFIX_BYTES + size_of::<u32>()..].starts_with(b"import/1/")
 }
 
-/// Stands for a statement and its arguments. It is keyed, since a statement may hold a password
-/// and the log is shown to outsiders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 12]);
-
-impl Fingerprint {
-    pub fn of(job: &Job) -> Self {
-        let mut hash = hmac::Context::with_key(&job.shared().secret);
-        let mut part = |bytes: &[u8]| {
-            hash.update(&(bytes.len() as u64).to_le_bytes());
-            hash.update(bytes);
-        };
-        match job.call.action() {
-            Action::Planned(source) => part(source.sql.as_bytes()),
-            Action::Load { copy, data } => {
-                copy.table.iter().chain(&copy.columns).for_each(|name| part(name.as_bytes()));
-                part(data);
-            }
-            // Savepoints. Drivers number their names, so a repeat may use others.
-            Action::Command(command) => part(command.savepoint_verb().unwrap_or("").as_bytes()),
-        }
-        let mut arguments = Vec::new();
-        put_row(
-            &mut arguments,
-            job.call.statement.parameters().iter().copied(),
-            &job.call.arguments,
-        );
-        part(&arguments);
-        Self(*hash.sign().as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
-    }
-}
-
 pub fn put_row(out: &mut Vec<u8>, types: impl Iterator<Item = Type>, row: &[Value]) {
     types.zip(row).for_each(|(ty, value)| binary::write_field(out, ty, value));
 }
@@ -74,6 +44,8 @@ pub struct Record {
     pub steps: Vec<(Fingerprint, Result<StoredEffect>)>,
     /// Its acknowledgement waited for every projection, so a repeat's must too.
     pub has_follow_up: bool,
+    #[serde(skip)]
+    pub is_version_1: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,11 +106,23 @@ impl Record {
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&RECORD_VERSION, rest) => {
-                postcard::from_bytes(rest).map_err(|_| DecodeError::Invalid("request record"))
-            }
+            (&version @ (1 | RECORD_VERSION), rest) => match postcard::from_bytes(rest) {
+                Ok(record) => Ok(Self { is_version_1: version == 1, ..record }),
+                Err(_) => Err(DecodeError::Invalid("request record")),
+            },
             (&version, _) => Err(DecodeError::UnknownVersion(version)),
         }
+    }
+
+    /// What the first attempt got at this place, if it sent the same statement there.
+    pub fn result_of(
+        &self,
+        place: usize,
+        job: &Job,
+        fingerprint: Fingerprint,
+    ) -> Option<&Result<StoredEffect>> {
+        let (first, result) = self.steps.get(place)?;
+        (*first == fingerprint || self.is_version_1 && first.fits_version_1(job)).then_some(result)
     }
 
     /// The record under `key` and its position, unless there is none or it has expired.
@@ -164,7 +148,11 @@ pub fn expired_before(now: Timestamp, lifetime: Duration) -> Timestamp {
 
 pub fn reused(id: &str, position: Position) -> SqlError {
     SqlError::invalid_parameter(format!(
-        "request id \"{id}\" was used for different statements, at position {position}"
+        "request id \"{id}\" was used for different statements, whose outcome at position \
+         {position} stands"
     ))
-    .with_hint("Nothing was written. Give each transaction an id of its own.")
+    .with_hint(
+        "This try added nothing. If it is a retry, do not send it under a new id, which could \
+         write twice. Other work needs an id of its own.",
+    )
 }
