@@ -59,7 +59,7 @@ pub struct Args {
     #[arg(long, default_value_t = 3000, value_parser = value_parser!(u32).range(1..=100_000))]
     pub connections: u32,
 
-    /// Connections that read, 50 queries a second each
+    /// Connections that read, 50 queries a second each. For lookups: on each projection
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(0..=10_000))]
     pub auditors: u32,
 
@@ -71,17 +71,39 @@ pub struct Args {
     #[arg(long, value_enum, default_value_t = Style::Pipelined)]
     pub style: Style,
 
+    /// Send a request id and a reason with every write, and give dispensings a foreign key
+    #[arg(long)]
+    pub careful: bool,
+
+    /// Give each pharmacy a login of its own
+    #[arg(long)]
+    pub logins: bool,
+
+    /// With --logins: how many passwords change each second [default: 1]
+    #[arg(long, value_name = "RATE", requires = "logins", value_parser = value_parser!(u32).range(0..=100))]
+    pub password_changes: Option<u32>,
+
     /// Leave the retention horizon where it is
     #[arg(long)]
     pub fixed_horizon: bool,
 
     /// Make every client hang up and connect again, this many seconds into the measuring
     #[arg(long, value_name = "SECOND", value_parser = value_parser!(u32).range(0..=MOST_SECONDS))]
+    #[arg(help_heading = "Faults")]
     pub reconnect_at: Option<u32>,
 
     /// How many hosts may be down in a round that meets the limits
-    #[arg(long, default_value_t = 0, value_name = "N")]
+    #[arg(long, default_value_t = 0, value_name = "N", help_heading = "Faults")]
     pub tolerate_down: usize,
+
+    /// Count these hosts' clients and lag apart from the rest. The URL's first host is 1
+    #[arg(long, value_delimiter = ',', value_name = "N,...", help_heading = "Faults")]
+    #[arg(value_parser = value_parser!(u8).range(1..))]
+    pub apart: Vec<u8>,
+
+    /// Report the longest write due within 2 s of these moments: seconds into the round, or Unix times
+    #[arg(long, value_delimiter = ',', value_name = "SECOND,...", help_heading = "Faults")]
+    pub at: Vec<f64>,
 
     /// Prescriptions to load into new tables [default: 10000000]
     #[arg(long, value_parser = value_parser!(u32).range(1..=2_000_000_000), help_heading = "Data")]
@@ -151,7 +173,7 @@ pub struct Args {
         "mode", "rate", "seconds", "warmup", "auditors", "connections", "zipf", "style",
         "fixed_horizon", "reconnect_at", "tolerate_down", "preload", "seed", "reload", "state_dir",
         "from", "probe_seconds", "busy_share", "projections", "versions", "json", "plots",
-        "timeline", "threads", "lead",
+        "timeline", "threads", "lead", "careful", "logins", "apart", "at",
     ])]
     pub join: Option<String>,
 }
@@ -180,6 +202,7 @@ impl Args {
                 self.rate.is_none() || !only(Mode::Lookups),
                 "lookups has no --rate: it is a closed loop",
             ),
+            (self.at.iter().all(|at| (0.0..1e11).contains(at)), "--at takes seconds"),
             (self.auditors > 0 || !only(Mode::Lookups), "lookups needs --auditors"),
             (
                 self.reconnect_at.is_none_or(|at| at < self.seconds()),
@@ -194,6 +217,11 @@ impl Args {
 
     pub(crate) fn seconds(&self) -> u32 {
         self.seconds.unwrap_or(if self.mode == Mode::Main { 60 } else { 10 })
+    }
+
+    /// The hosts of `--apart`, counted from 0.
+    pub(crate) fn apart(&self) -> Vec<usize> {
+        self.apart.iter().map(|place| usize::from(*place) - 1).collect()
     }
 
     pub(crate) fn state_dir(&self) -> PathBuf {

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use crate::error::{Error, Result, code};
 use crate::load::Position;
 use crate::load::sql::{Dialect, Statement};
-use crate::pg::{Cell, Connection, Connector, Url};
+use crate::logins::{self, Password};
+use crate::pg::{Cell, Connection, Connector, Login, Url};
 
 /// How long a request of the load, or a probe, may go unanswered.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -59,6 +60,14 @@ impl Cluster {
         }
     }
 
+    pub fn host_count(&self) -> usize {
+        self.connector.host_count()
+    }
+
+    pub fn login(&self) -> Login {
+        self.connector.login()
+    }
+
     pub fn host_name(&self, host: usize) -> String {
         self.connector.host_name(host)
     }
@@ -78,13 +87,24 @@ impl Cluster {
     }
 
     /// Connects to the `turn`th of `hosts`, or the next that works, and prepares `role`'s statements.
-    pub fn client(&self, role: Role, hosts: &[usize], turn: usize) -> Result<Connection> {
+    ///
+    /// It logs in as `pharmacy`, or else as the URL says.
+    pub fn client(
+        &self,
+        role: Role,
+        pharmacy: Option<u32>,
+        hosts: &[usize],
+        turn: usize,
+    ) -> Result<Connection> {
         let statements = match role {
             Role::Pharmacy => &Statement::WRITES[..],
             Role::Auditor => &Statement::READS[..],
         };
         first_success(hosts, turn, |host| {
-            let mut connection = self.connect(host)?;
+            let mut connection = match pharmacy {
+                Some(pharmacy) => self.connect_pharmacy(pharmacy, host)?,
+                None => self.connect(host)?,
+            };
             for statement in statements {
                 let types = statement.types().iter().copied();
                 connection.queue_parse(statement.name(), &statement.sql(self.dialect), types);
@@ -92,6 +112,20 @@ impl Cluster {
             connection.sync()?;
             Ok(connection)
         })
+    }
+
+    fn connect_pharmacy(&self, pharmacy: u32, host: usize) -> Result<Connection> {
+        let with = |password| {
+            self.connector.connect_as(
+                &logins::of_pharmacy(self, pharmacy, password),
+                host,
+                PATIENCE,
+            )
+        };
+        match with(Password::Usual) {
+            Err(error) if error.code() == Some(code::WRONG_PASSWORD) => with(Password::Changed),
+            result => result,
+        }
     }
 
     /// A patient connection to a host that takes writes.
@@ -182,6 +216,7 @@ impl LagProbe {
 /// Whether another host, or a later try, may do better.
 pub fn is_transient(error: &Error) -> bool {
     matches!(error, Error::Io(_) | Error::Connect { .. })
+        || matches!(error, Error::Server(refusal) if refusal.sends_away())
         || matches!(
             error.code(),
             Some(code::WAITED_TOO_LONG | code::CONFLICT | code::OUTCOME_UNKNOWN)

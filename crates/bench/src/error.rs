@@ -71,6 +71,13 @@ pub enum Error {
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;
 
+impl ServerError {
+    /// Whether the host wants its client to go elsewhere.
+    pub(crate) fn sends_away(&self) -> bool {
+        matches!(self.code.as_str(), code::SHUTTING_DOWN | code::CANNOT_CONNECT_NOW)
+    }
+}
+
 impl Error {
     /// The SQLSTATE, if the server refused a statement or a connection.
     pub(crate) fn code(&self) -> Option<&str> {
@@ -89,10 +96,14 @@ impl Error {
 /// The SQLSTATEs that the tool acts on.
 pub(crate) mod code {
     pub const DUPLICATE_KEY: &str = "23505";
+    pub const WRONG_PASSWORD: &str = "28P01";
     pub const CONFLICT: &str = "40001";
     pub const OUTCOME_UNKNOWN: &str = "40003";
     pub const NO_SUCH_TABLE: &str = "42P01";
     pub const NO_SUCH_SETTING: &str = "42704";
+    pub const ALREADY_EXISTS: &str = "42710";
+    pub const SHUTTING_DOWN: &str = "57P01";
+    pub const CANNOT_CONNECT_NOW: &str = "57P03";
     pub const BEFORE_HORIZON: &str = "YD002";
     pub const WAITED_TOO_LONG: &str = "YD003";
 }

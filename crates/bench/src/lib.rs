@@ -15,6 +15,7 @@ mod cluster;
 mod engine;
 mod error;
 mod load;
+mod logins;
 mod modes;
 mod output;
 mod pg;
@@ -44,6 +45,9 @@ pub fn run(args: Args) -> Result<(), Error> {
     }
     if !args.fixed_horizon && cluster.holds_other_tables()? {
         return Err(Error::OtherTables);
+    }
+    if args.apart().iter().any(|host| *host >= cluster.host_count()) {
+        return Err(Error::Usage(format!("--apart must be from 1 to {}", cluster.host_count())));
     }
     let mut report = Report::new(&args, &cluster)?;
     let team = match (&args.lead, args.helpers) {

@@ -44,6 +44,25 @@ pub fn drop_tables(cluster: &Cluster) -> Result<()> {
     history.into_iter().chain(sql::DROP_TABLES).try_for_each(|sql| admin.execute(sql).map(drop))
 }
 
+/// Gives `dispensings` its foreign key, or takes it away, unless that has been done.
+pub fn set_foreign_key(cluster: &Cluster, wanted: bool) -> Result<()> {
+    let sql = "SELECT count(*) FROM pg_constraint WHERE conname = 'dispensed_prescription'";
+    cluster.persistently(|admin| {
+        let present = match admin.query(sql, &[]) {
+            // The `baseline` build has no catalog to ask, and no foreign keys.
+            Err(error) if error.code() == Some(code::NO_SUCH_TABLE) => false,
+            reply => reply?.integer()? > 0,
+        };
+        if wanted && !present {
+            eprintln!("adding the foreign key, which reads every dispensing");
+            admin.execute(sql::ADD_FOREIGN_KEY)?;
+        } else if present && !wanted {
+            admin.execute(sql::DROP_FOREIGN_KEY)?;
+        }
+        Ok(())
+    })
+}
+
 /// Creates the tables, which must not exist, with prescriptions `0..count`.
 pub fn preload(cluster: &Cluster, rows: &Rows, count: u32) -> Result<Vec<Ack>> {
     let mut admin = cluster.admin(0)?;

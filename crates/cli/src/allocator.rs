@@ -20,6 +20,13 @@ pub fn keep_freed_memory() {
     unsafe { mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
 }
 
+/// Never gives memory back. A virtual machine stalls while it returns pages to its host, and the
+/// load tool would count that against the servers.
+pub fn keep_all_memory() {
+    // SAFETY: as above.
+    unsafe { mi_option_set_default(PURGE_DELAY, -1) }
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

@@ -68,7 +68,10 @@ fn main() -> ExitCode {
         Command::Sql(args) => sql::run(args),
         Command::Import(args) => import::run(*args),
         Command::Export(args) => export::run(args),
-        Command::Bench(args) => daybook_bench::run(*args).map_err(Into::into),
+        Command::Bench(args) => {
+            allocator::keep_all_memory();
+            daybook_bench::run(*args).map_err(Into::into)
+        }
         Command::Receipt(args) => receipt::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Backup(args) => backup::run(args),

@@ -10,8 +10,13 @@ use crate::engine::{Ack, Doubt, Record};
 use crate::error::Result;
 use crate::load::{Position, Rows, Rx, WriteKind};
 
-/// Adds the doubtful writes that committed to `record.acks`.
-pub fn resolve_doubts(cluster: &Cluster, rows: &Rows, record: &mut Record) -> Result<()> {
+/// Adds the doubtful writes that committed to `record.acks`. Nothing after `horizon` has expired.
+pub fn resolve_doubts(
+    cluster: &Cluster,
+    rows: &Rows,
+    horizon: Position,
+    record: &mut Record,
+) -> Result<()> {
     if record.doubts.is_empty() {
         return Ok(());
     }
@@ -19,7 +24,10 @@ pub fn resolve_doubts(cluster: &Cluster, rows: &Rows, record: &mut Record) -> Re
     // Bumps share one query, which reads the busy row's whole round.
     let earliest = record.doubts.iter().map(|doubt| doubt.floor).min().unwrap_or_default();
     let query = |doubt: &Doubt| {
-        let floor = if doubt.write.kind == WriteKind::Bump { earliest } else { doubt.floor };
+        let floor = match doubt.write.kind {
+            WriteKind::Bump => Some(earliest.max(horizon)),
+            _ => Some(doubt.floor).filter(|floor| *floor >= horizon),
+        };
         doubt.write.trace_query(cluster.dialect, rows, floor)
     };
     let queries: Vec<_> = record.doubts.iter().map(query).collect();

@@ -13,5 +13,5 @@ mod tests;
 pub use doubts::resolve_doubts;
 pub use judge::{Horizon, Judge, shared_positions};
 pub use ledger::Ledger;
-pub use model::Model;
-pub use sweep::{await_catch_up, sweep};
+pub use model::{Model, RxSet};
+pub use sweep::{Sweep, await_catch_up, sample};

@@ -1,4 +1,4 @@
-//! Every version that the acknowledged writes made, without any of their text.
+//! Every version that acknowledged writes made of some prescriptions, without any of their text.
 
 use rayon::prelude::*;
 
@@ -16,6 +16,26 @@ pub struct Version {
     pub dispensing: Serial,
 }
 
+/// A set of prescriptions, at a bit for each that there is.
+#[derive(Default)]
+pub struct RxSet(Vec<u64>);
+
+impl RxSet {
+    pub fn contains(&self, rx: Rx) -> bool {
+        self.0.get(rx.0 as usize / 64).is_some_and(|word| word >> (rx.0 % 64) & 1 == 1)
+    }
+}
+
+impl Extend<Rx> for RxSet {
+    fn extend<I: IntoIterator<Item = Rx>>(&mut self, members: I) {
+        for rx in members {
+            let word = rx.0 as usize / 64;
+            self.0.resize(self.0.len().max(word + 1), 0);
+            self.0[word] |= 1 << (rx.0 % 64);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Model {
     /// Invariant: sorted by prescription, then by position, with no two alike in both.
@@ -23,10 +43,6 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn len(&self) -> usize {
-        self.versions.len()
-    }
-
     pub fn versions(&self, rx: Rx) -> &[Version] {
         let from = &self.versions[self.versions.partition_point(|version| version.rx < rx)..];
         // Galloping finds the end of a short chain in a few steps, without leaving the cache.
@@ -37,7 +53,7 @@ impl Model {
         &from[..from[..bound.min(from.len())].partition_point(|version| version.rx == rx)]
     }
 
-    /// Applies one round's writes in position order. Reports those that no serial history allows.
+    /// Applies writes in position order. Reports those that no serial history allows.
     pub fn add(&mut self, acks: &mut [Ack]) -> Wrong {
         acks.par_sort_unstable_by_key(|ack| (ack.write.rx, ack.position));
         let mut wrong = Wrong::default();

@@ -211,9 +211,12 @@ fn the_ledger_restores_any_round_and_refuses_a_broken_chain() {
     let first = ledger.end_round(marks, &[ack(Prescribe, RX, 10)]).unwrap();
     let second = ledger.end_round(Marks { rounds: 1, ..marks }, &[ack(Dispense, RX, 20)]).unwrap();
 
-    let (model, marks) = ledger.restore(second).unwrap();
-    assert_eq!((model.versions(RX)[1].fills, marks.rounds), (1, 1));
-    assert_eq!(ledger.restore(first).unwrap().0.len(), 1);
+    assert_eq!(ledger.restore(second).unwrap().rounds, 1);
+    let both = [ack(Prescribe, RX, 10), ack(Dispense, RX, 20)];
+    assert_eq!(ledger.writes(|rx| rx == RX).unwrap(), both);
+    assert_eq!(ledger.writes(|rx| rx != RX).unwrap(), []);
+    assert_eq!(ledger.restore(first).unwrap().rounds, 0);
+    assert_eq!(ledger.writes(|_| true).unwrap(), both[..1]);
     assert!(matches!(ledger.restore(second ^ 1), Err(Error::NoModel(_))));
 
     let mut bytes = std::fs::read(ledger.path(first)).unwrap();

@@ -1,8 +1,9 @@
 //! One request's conversation with the server, from first message to verdict.
 //!
 //! A write whose answer is lost is *in doubt*. The next connection looks for its traces, and sends
-//! it again only if there are none, as a careful client without request ids would. Primary keys stop
+//! it again only if there are none, as a client without request ids would. Primary keys stop
 //! a dispensing or a new prescription from landing twice; a change that does is found after the round.
+//! With a request id, a write is simply sent again, and must land once.
 
 use std::io;
 
@@ -11,8 +12,10 @@ use postgres_protocol::message::backend::Message;
 use super::record::{Ack, Class, Doubt, Outcome, Record, Sample, Seen};
 use crate::error::{ServerError, code};
 use crate::load::sql::{self, Dialect, Statement};
-use crate::load::{Micros, Position, Question, Requests, Rows, SECOND, Style, Write, WriteKind};
-use crate::pg::{Connection, affected_rows, first_cell, server_error};
+use crate::load::{
+    Micros, Plan, Position, Question, Requests, Rows, SECOND, Style, Write, WriteKind, request_id,
+};
+use crate::pg::{Cell, Connection, affected_rows, first_cell, server_error};
 
 /// The horizon trails the auditors by longer than this, so only a slower lookup can be overtaken.
 const OVERTAKEN_AFTER: Micros = 2 * SECOND;
@@ -59,13 +62,36 @@ pub struct Inbox {
 /// What a lane lends to its jobs.
 pub struct Context<'a> {
     pub dialect: Dialect,
+    pub plan: &'a Plan,
     pub rows: &'a Rows,
     pub requests: Requests<'a>,
     pub record: Record,
     /// The highest position that this machine has seen acknowledged.
     pub latest: Position,
     /// The SQL of [`Statement::WRITES`].
-    pub write_sql: [String; 6],
+    pub write_sql: [String; 7],
+}
+
+impl Context<'_> {
+    /// Whether the server knows a write that is sent again. Ids are each role's own, and another
+    /// pharmacy's connection may be the one that sends it.
+    fn remembers_requests(&self) -> bool {
+        self.dialect == Dialect::Daybook && self.plan.load.careful && !self.plan.load.logins
+    }
+
+    /// The statements of `write`'s transaction, other than `BEGIN` and `COMMIT`. Each counts one row.
+    fn statements(&self, write: Write) -> impl Iterator<Item = Statement> + Clone + use<> {
+        let label = self.plan.load.careful.then_some(Statement::Label);
+        label.into_iter().chain(write.statements().iter().copied())
+    }
+
+    fn bind(&self, write: Write, statement: Statement, take: impl FnOnce(&[Cell<'_>])) {
+        if statement != Statement::Label {
+            return write.bind(statement, self.rows, take);
+        }
+        let (id, reason) = (request_id(self.plan.id, write.serial), self.rows.reason(write.serial));
+        take(&[Cell::Text(&id), Cell::Text(&reason)]);
+    }
 }
 
 #[derive(PartialEq, Eq)]
@@ -112,7 +138,7 @@ impl Job {
                 queue_write(write, style, trip, connection, context);
             }
             (Stage::Tracing, Request::Write(write, _)) => {
-                let sql = write.trace_query(context.dialect, context.rows, self.floor);
+                let sql = write.trace_query(context.dialect, context.rows, Some(self.floor));
                 connection.queue_parse("", &sql, []);
                 connection.queue_call("", &[]);
                 connection.queue_sync();
@@ -128,6 +154,8 @@ impl Job {
     }
 
     /// Takes in the messages received so far. Returns whether the reply is complete.
+    ///
+    /// A host that sends its client away counts as a lost connection.
     pub fn receive(&self, connection: &mut Connection, inbox: &mut Inbox) -> io::Result<bool> {
         let in_text = self.stage != Stage::Tracing
             && matches!(self.request, Request::Write(_, Style::Unprepared));
@@ -136,7 +164,10 @@ impl Job {
                 Message::DataRow(row) if in_text => inbox.rows.push(text_position(row.buffer())),
                 Message::DataRow(row) => inbox.rows.push(Seen::from_row(row.buffer())),
                 Message::CommandComplete(tag) => inbox.affected += affected_rows(&tag),
-                Message::ErrorResponse(body) => inbox.error = Some(server_error(&body)),
+                Message::ErrorResponse(body) => match server_error(&body) {
+                    error if error.sends_away() => return Err(io::Error::other(error)),
+                    error => inbox.error = Some(error),
+                },
                 Message::ReadyForQuery(ready) => {
                     inbox.in_transaction = ready.status() != b'I';
                     return Ok(true);
@@ -161,8 +192,8 @@ impl Job {
         if let Some(error) = inbox.error.take() {
             return self.refused(error, context, now);
         }
-        let returned = inbox.rows.first().map(|row| row.position);
-        match (self.request, self.stage, returned) {
+        let traced = inbox.rows.first().map(|row| row.position);
+        match (self.request, self.stage, traced) {
             (Request::Lookup(question), ..) => self.answered(question, inbox, reported, context),
             (Request::Write(..), Stage::Tracing, None) => return self.go_to(Stage::Trip(0)),
             (Request::Write(write, _), Stage::Tracing, Some(position)) => {
@@ -170,18 +201,21 @@ impl Job {
                 self.acknowledged(write, position, context);
             }
             (Request::Write(write, Style::RoundTrips), Stage::Trip(trip), _)
-                if trip <= write.statements().len() =>
+                if trip <= context.statements(write).count() =>
             {
                 return self.go_to(Stage::Trip(trip + 1));
             }
             (Request::Write(write, _), ..) => {
-                if inbox.affected != write.statements().len() as u64 {
+                if inbox.affected != context.statements(write).count() as u64 {
                     context.record.wrong.add(format!("{write:?} touched {} rows", inbox.affected));
                 }
                 let position = match context.dialect {
                     Dialect::Daybook => reported,
-                    Dialect::Postgres => returned.unwrap_or_default(),
+                    Dialect::Postgres => inbox.rows.last().map_or(Position(0), |row| row.position),
                 };
+                if context.remembers_requests() {
+                    self.unanswered_sendings = 0;
+                }
                 self.acknowledged(write, position, context);
             }
         }
@@ -191,6 +225,10 @@ impl Job {
     /// Notes that no reply will come. The job continues on another connection, if it safely can.
     pub fn interrupt(&mut self, context: &mut Context<'_>, now: Micros) -> Progress {
         let Request::Write(write, _) = self.request else { return Progress::Continues };
+        if context.remembers_requests() {
+            self.unanswered_sendings = 1;
+            return self.go_to(Stage::Trip(0));
+        }
         self.unanswered_sendings += u32::from(self.stage != Stage::Tracing);
         if write.kind == WriteKind::Bump {
             return self.finish(Outcome::Failed, context, now);
@@ -219,7 +257,11 @@ impl Job {
         let unknown = error.code == code::OUTCOME_UNKNOWN && self.stage != Stage::Tracing;
         match error.code.as_str() {
             // An earlier sending landed after all.
-            code::DUPLICATE_KEY if self.unanswered_sendings > 0 && now - self.due < 60 * SECOND => {
+            code::DUPLICATE_KEY
+                if self.unanswered_sendings > 0
+                    && !context.remembers_requests()
+                    && now - self.due < 60 * SECOND =>
+            {
                 return self.go_to(Stage::Tracing);
             }
             code::BEFORE_HORIZON
@@ -278,21 +320,19 @@ fn queue_write(
     connection: &mut Connection,
     context: &Context<'_>,
 ) {
-    let bare = write.statements().iter().copied();
+    let bare = context.statements(write);
     if style == Style::Unprepared {
         let mut text = String::new();
         for statement in bare {
             let template = &context.write_sql[statement as usize];
-            write.bind(statement, context.rows, |cells| {
-                text += &sql::with_literals(template, cells)
-            });
+            context.bind(write, statement, |cells| text += &sql::with_literals(template, cells));
             text.push(';');
         }
         return connection.queue_simple(&text);
     }
     let mut block = [Statement::Begin].into_iter().chain(bare.clone()).chain([Statement::Commit]);
     let queue = |statement: Statement| {
-        write.bind(statement, context.rows, |cells| connection.queue_call(statement.name(), cells));
+        context.bind(write, statement, |cells| connection.queue_call(statement.name(), cells));
     };
     match style {
         Style::Block => block.for_each(queue),

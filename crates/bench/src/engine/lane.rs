@@ -83,6 +83,7 @@ impl<'a> Lane<'a> {
             ],
             context: Context {
                 dialect,
+                plan,
                 rows,
                 requests: Requests::new(plan, number),
                 record: Record::expecting(
@@ -127,7 +128,9 @@ impl<'a> Lane<'a> {
                 return Ok(self.conclude(now));
             }
             let until = self.next_send(now);
-            self.alarm.wait(&mut self.poll, &mut events, now, until, self.open_jobs)?;
+            // Only a lone machine may share its cores with the servers.
+            let crowd = if self.plan.machines == 1 { self.open_jobs } else { 0 };
+            self.alarm.wait(&mut self.poll, &mut events, now, until, crowd)?;
             for event in events.iter().filter(|event| event.token() != WAKE) {
                 let index = event.token().0;
                 if self.read(index, event.is_read_closed()).is_err() {
@@ -265,8 +268,8 @@ impl<'a> Lane<'a> {
         let now = self.now();
         let link = &mut self.links[index];
         self.context.record.connections_lost += 1;
-        // Spreads a dead host's clients over all the others.
-        link.turn += 1 + index;
+        // Like a driver with `load_balance_hosts=random`, so a host's clients spread over the others.
+        link.turn = rand::random::<u32>() as usize;
         if let Some(mut job) = link.job.take() {
             match job.interrupt(&mut self.context, now) {
                 Progress::Continues => self.pools[link.role as usize].retries.push_back(job),
@@ -280,7 +283,7 @@ impl<'a> Lane<'a> {
         let link = &mut self.links[index];
         (link.connection, link.retiring) = (None, false);
         self.pools[link.role as usize].idle.retain(|idle| *idle != index);
-        self.redialler.redial(index, link.role, link.turn)
+        self.redialler.redial(index, link)
     }
 
     fn retire_all(&mut self) -> io::Result<()> {

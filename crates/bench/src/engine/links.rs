@@ -21,6 +21,8 @@ const THREAD_GAP: Duration = Duration::from_millis(5);
 /// One pharmacy or auditor.
 pub struct Link {
     pub role: Role,
+    /// The pharmacy whose login it uses, if it has its own.
+    pub login: Option<u32>,
     /// Which of its role's hosts it tries first.
     pub turn: usize,
     /// Invariant: `job` is `None` while this is.
@@ -32,8 +34,16 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(role: Role, turn: usize) -> Self {
-        Self { role, turn, connection: None, job: None, inbox: Inbox::default(), retiring: false }
+    pub fn new(role: Role, login: Option<u32>, turn: usize) -> Self {
+        Self {
+            role,
+            login,
+            turn,
+            connection: None,
+            job: None,
+            inbox: Inbox::default(),
+            retiring: false,
+        }
     }
 
     pub fn attach(&mut self, connection: Connection, poll: &Poll, index: usize) -> io::Result<()> {
@@ -53,9 +63,17 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn connect(&self, role: Role, turn: usize) -> crate::error::Result<Connection> {
-        let hosts = if role == Role::Pharmacy { &self.writers } else { &self.readers };
-        self.cluster.client(role, hosts, turn)
+    fn hosts(&self, role: Role) -> &[usize] {
+        if role == Role::Pharmacy { &self.writers } else { &self.readers }
+    }
+
+    pub fn connect(
+        &self,
+        role: Role,
+        login: Option<u32>,
+        turn: usize,
+    ) -> crate::error::Result<Connection> {
+        self.cluster.client(role, login, self.hosts(role), turn)
     }
 }
 
@@ -85,12 +103,12 @@ impl Redialler {
         Ok(Self { routes, waker, dials, bell, sender, receiver })
     }
 
-    pub fn redial(&self, index: usize, role: Role, turn: usize) -> io::Result<()> {
+    pub fn redial(&self, index: usize, &Link { role, login, turn, .. }: &Link) -> io::Result<()> {
         let (routes, sender) = (self.routes.clone(), self.sender.clone());
         let waker = Arc::downgrade(&self.waker);
         let dial = move || {
             while waker.strong_count() > 0 {
-                let Ok(connection) = routes.connect(role, turn) else {
+                let Ok(connection) = routes.connect(role, login, turn) else {
                     thread::sleep(REDIAL_PAUSE);
                     continue;
                 };

@@ -16,6 +16,9 @@ use crate::cluster::{Cluster, Role};
 use crate::error::{Error, Result};
 use crate::load::{Plan, Rows};
 
+/// Logins under way at once. Each takes six round trips, which may be long ones.
+const DIALLERS: usize = 32;
+
 pub struct Machine<'a> {
     lanes: Vec<Lane<'a>>,
 }
@@ -35,19 +38,25 @@ impl<'a> Machine<'a> {
             writers: cluster.reachable(cluster.hosts(Role::Pharmacy))?,
             readers: cluster.reachable(&readers[..plan.load.read_hosts.min(readers.len())])?,
         });
+        let diallers = rayon::ThreadPoolBuilder::new().num_threads(DIALLERS).build();
+        let diallers = diallers.map_err(io::Error::other)?;
         let lane = |lane: u32| {
             // Consecutive turns, so that every lane reaches every host.
             let links = |role, total: u32| {
                 let first: u64 = (0..lane).map(|earlier| plan.share(total.into(), earlier)).sum();
-                (first..first + plan.share(total.into(), lane))
-                    .map(move |turn| Link::new(role, turn as usize))
+                let own_login = plan.load.logins && role == Role::Pharmacy;
+                (first..first + plan.share(total.into(), lane)).map(move |turn| {
+                    Link::new(role, own_login.then_some(turn as u32), turn as usize)
+                })
             };
             let links: Vec<_> = links(Role::Pharmacy, plan.load.pharmacies)
                 .chain(links(Role::Auditor, plan.load.auditors))
                 .collect();
-            let connect =
-                |link: Link| routes.connect(link.role, link.turn).map(|open| (link, open));
-            let clients = links.into_par_iter().map(connect).collect::<Result<_>>()?;
+            let connect = |link: Link| {
+                routes.connect(link.role, link.login, link.turn).map(|open| (link, open))
+            };
+            let clients =
+                diallers.install(|| links.into_par_iter().map(connect).collect::<Result<_>>())?;
             Lane::new(plan, lane, rows, routes.clone(), clients)
         };
         let numbers = number * plan.threads..(number + 1) * plan.threads;

@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ use crate::error::{Error, Result};
 use crate::load::{Plan, Rows};
 
 /// Opens every link between machines, and carries the version of the messages.
-const GREETING: &[u8; 16] = b"daybook-bench/2\n";
+const GREETING: &[u8; 16] = b"daybook-bench/3\n";
 const GATHERING_TIME: Duration = Duration::from_secs(300);
 /// How long a helper may take to connect its clients, or to send its record.
 const HELPER_PATIENCE: Duration = Duration::from_secs(180);
@@ -32,6 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 enum Order {
     Connect { plan: Box<Plan>, machine: u32 },
     Start,
+    Report,
     Dismiss,
 }
 
@@ -90,8 +92,10 @@ impl Team {
         let (record, watched) =
             watch::during(cluster, plan, start, &latest, || machine.run(start, &latest));
         let mut record = record?;
-        for helper in &mut self.helpers {
-            record.merge(receive::<Report<Record>>(helper)?.map_err(Error::Team)?);
+        self.helpers.iter_mut().try_for_each(|helper| send(helper, &Order::Report))?;
+        let reports: Vec<_> = self.helpers.par_iter_mut().map(receive::<Report<Record>>).collect();
+        for report in reports {
+            record.merge(report?.map_err(Error::Team)?);
         }
         Ok((record, watched, started_at))
     }
@@ -129,6 +133,8 @@ pub fn follow(cluster: &Arc<Cluster>, leader: &str) -> Result<()> {
         let machine = machine?;
         let Order::Start = receive(link)? else { break };
         let record = machine.run(Instant::now(), &AtomicU64::new(plan.marks.position.0));
+        // Sending it at once would take the leader's link and cores from its last requests.
+        let Order::Report = receive(link)? else { break };
         send(link, &record.map_err(|error| error.to_string()))?;
     }
     Ok(())

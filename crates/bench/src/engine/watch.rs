@@ -1,4 +1,5 @@
-//! What runs beside the load: a lag probe for each reading host, and the mover of the horizon.
+//! What runs beside the load: a lag probe for each reading host, the mover of the horizon, and
+//! the changer of passwords.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -8,7 +9,9 @@ use std::time::{Duration, Instant};
 use crate::cluster::{Cluster, LagProbe, Role};
 use crate::error::{Error, Result};
 use crate::load::sql::Dialect;
-use crate::load::{Micros, Plan, Position};
+use crate::load::{Load, Micros, Plan, Position, SECOND};
+use crate::logins::{self, Password};
+use crate::pg::Connection;
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_A_MOVE: usize = 10;
@@ -18,6 +21,7 @@ const TICKS_BEHIND: usize = 30;
 /// From `at`, a host took `lag` to show what had been acknowledged by then.
 #[derive(Clone, Copy)]
 pub struct LagSample {
+    pub host: usize,
     pub at: Micros,
     pub lag: Micros,
 }
@@ -33,12 +37,14 @@ pub struct HorizonMove {
 pub struct Watched {
     pub lags: Vec<LagSample>,
     /// Hosts that could not be probed at some time.
-    pub down: Vec<String>,
+    pub down: Vec<usize>,
     pub moves: Vec<HorizonMove>,
     /// The highest horizon asked for, confirmed or not.
     pub horizon_asked: Position,
     /// Why the last attempt to move the horizon failed, if it did.
     pub horizon_error: Option<String>,
+    /// The pharmacies whose passwords were changed.
+    pub passwords_changed: Vec<u32>,
 }
 
 struct Watch<'a> {
@@ -63,15 +69,17 @@ pub fn during<T>(
         let probes: Vec<_> =
             hosts.iter().map(|&host| scope.spawn(move || watch.lag(host))).collect();
         let mover = moving.then(|| scope.spawn(|| watch.move_horizon(plan)));
+        let changer = scope.spawn(|| watch.change_passwords(plan));
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(load));
         watch.ended.store(true, Ordering::Relaxed);
         let result = result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let mut watched =
             mover.map_or_else(Watched::default, |m| m.join().expect("the mover panicked"));
+        watched.passwords_changed = changer.join().expect("the changer panicked");
         for (probe, host) in probes.into_iter().zip(hosts) {
             let (lags, was_down) = probe.join().expect("a lag probe panicked");
             watched.lags.extend(lags);
-            watched.down.extend(was_down.then(|| cluster.host_name(*host)));
+            watched.down.extend(was_down.then_some(*host));
         }
         (result, watched)
     })
@@ -108,10 +116,44 @@ impl Watch<'_> {
             let at = self.now();
             // A probe that gave up has waited for seconds, which is a lower bound on the lag.
             probe.catches_up(self.latest())?;
-            samples.push(LagSample { at, lag: self.now() - at });
+            samples.push(LagSample { host, at, lag: self.now() - at });
             thread::sleep(TICK);
         }
         Ok(())
+    }
+
+    /// A connection to a host that takes writes and is expected to be well.
+    fn writer(&self, plan: &Plan, turn: usize) -> Result<Connection> {
+        let all = self.cluster.hosts(Role::Pharmacy);
+        let well: Vec<_> =
+            all.iter().copied().filter(|host| !plan.load.apart.contains(host)).collect();
+        self.cluster.client(Role::Pharmacy, None, if well.is_empty() { all } else { &well }, turn)
+    }
+
+    fn change_passwords(&self, plan: &Plan) -> Vec<u32> {
+        let Load { password_changes_a_second: rate, pharmacies, .. } = plan.load;
+        let (mut changed, mut connection, mut turn) = (Vec::new(), None, 0);
+        while rate > 0 && pharmacies > 0 && self.running() {
+            let count = changed.len() as u64;
+            if count * u64::from(SECOND) > u64::from(self.now()) * u64::from(rate) {
+                thread::sleep(TICK / 10);
+                continue;
+            }
+            let pharmacy = ((plan.id + count) % u64::from(pharmacies)) as u32;
+            let change = |mut admin| {
+                logins::set_password(self.cluster, &mut admin, pharmacy, Password::Changed)
+                    .map(|()| admin)
+            };
+            connection =
+                connection.map_or_else(|| self.writer(plan, turn), Ok).and_then(change).ok();
+            if connection.is_some() {
+                changed.push(pharmacy);
+            } else {
+                turn += 1;
+                thread::sleep(TICK);
+            }
+        }
+        changed
     }
 
     fn move_horizon(&self, plan: &Plan) -> Watched {
@@ -126,8 +168,7 @@ impl Watch<'_> {
             if tick % TICKS_A_MOVE == 0 && horizon > confirmed {
                 watched.horizon_asked = horizon;
                 let mut advance = || {
-                    let writers = self.cluster.hosts(Role::Pharmacy);
-                    let open = || self.cluster.client(Role::Pharmacy, writers, tick / TICKS_A_MOVE);
+                    let open = || self.writer(plan, tick / TICKS_A_MOVE);
                     let mut writer = connection.take().map_or_else(open, Ok)?;
                     writer.execute(&format!("CALL daybook.advance_horizon({horizon})"))?;
                     let visible_from = self.cluster.position(&mut writer)?;

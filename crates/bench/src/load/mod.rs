@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use arrivals::Arrivals;
 pub use plan::{Busy, Flow, Load, Marks, Phase, Plan, Style};
 pub use requests::{Question, Requests, Write, WriteKind};
-pub use rows::{Prescription, Rows};
+pub use rows::{Prescription, Rows, request_id};
 
 /// A log position in Daybook; a value of the history trigger's sequence in PostgreSQL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -57,6 +57,12 @@ impl Flow {
         phases.iter().map(|phase| phase.rate * u64::from(phase.seconds)).sum()
     }
 
+    /// The highest rate of any phase, in an open loop.
+    pub fn peak(&self) -> Option<u64> {
+        let Self::Open(phases) = self else { return None };
+        Some(phases.iter().map(|phase| phase.rate).max().unwrap_or(0))
+    }
+
     /// Whether it may run out of requests before it runs out of time.
     pub fn is_bounded(&self) -> bool {
         matches!(self, Self::Closed { requests, .. } if *requests < u64::MAX)
@@ -94,6 +100,13 @@ pub struct Load {
     pub read_hosts: usize,
     pub zipf: f64,
     pub style: Style,
+    /// Every write carries a request id and a reason.
+    pub careful: bool,
+    /// Each pharmacy logs in as its own role.
+    pub logins: bool,
+    pub password_changes_a_second: u32,
+    /// Hosts whose clients and lag are counted apart, from 0.
+    pub apart: Vec<usize>,
     pub busy: Option<Busy>,
     /// Auditors ask only for the busy row.
     pub audit_busy_row: bool,
@@ -155,6 +168,8 @@ impl Marks {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
+    /// Random, so that request ids differ from those of tables loaded earlier from the same seed.
+    pub id: u64,
     pub load: Load,
     pub marks: Marks,
     pub machines: u32,
@@ -199,6 +214,10 @@ impl Plan {
             read_hosts: 1,
             zipf: 0.8,
             style: Style::Pipelined,
+            careful: false,
+            logins: false,
+            password_changes_a_second: 0,
+            apart: Vec::new(),
             busy: None,
             audit_busy_row: false,
             single_lookups: false,
@@ -206,6 +225,7 @@ impl Plan {
             reconnect_at: None,
         };
         Self {
+            id: 1,
             load,
             marks: Marks::after_preload(1, preloaded, Position(1)),
             machines: 1,

@@ -17,6 +17,8 @@ const PATIENT_BLOCK: u32 = PATIENT_STRIDE * PRESCRIPTIONS_A_PATIENT;
 const YEAR_MICROS: i64 = 365 * 86_400 * 1_000_000;
 const QUANTITIES: &[u32] = &[100, 750, 1000, 1400, 2000, 2800, 3000, 3000, 6000, 9000, 12_050];
 const STATUSES: &[&str] = &["active", "active", "active", "active", "on hold", "transferred"];
+const OCCASIONS: &[&str] =
+    &["Requested by the patient", "Ordered by the prescriber", "Scheduled refill", "Corrected"];
 
 pub type RxId = ArrayString<14>;
 type Text = ArrayString<128>;
@@ -28,6 +30,7 @@ enum Stream {
     Prescription,
     Terms,
     Dispensing,
+    Reason,
 }
 
 pub struct Rows {
@@ -143,6 +146,12 @@ impl Rows {
         }
     }
 
+    /// Why the write `serial` was made, in about 40 bytes.
+    pub fn reason(&self, serial: Serial) -> Text {
+        let rng = &mut stream(self.seed, Stream::Reason, serial.0);
+        joined(&[pick(rng, OCCASIONS), " for ", word(rng, &self.words.complaints)])
+    }
+
     /// At least `length` bytes of words, cut to exactly that.
     pub fn prose(&self, number: u64, length: usize) -> String {
         let rng = &mut stream(self.seed, Stream::Words, number + 1);
@@ -206,6 +215,21 @@ impl Dispensing {
             Cell::Timestamptz(self.dispensed_at),
         ]
     }
+}
+
+/// A request id that looks like a random UUID, and so compresses no better than one.
+pub fn request_id(round: u64, serial: Serial) -> ArrayString<36> {
+    let mut bits = xxhash_rust::xxh3::xxh3_128_with_seed(&serial.0.to_le_bytes(), round);
+    let mut id = ArrayString::new();
+    for place in 0..id.capacity() {
+        if matches!(place, 8 | 13 | 18 | 23) {
+            id.push('-');
+        } else {
+            id.push(b"0123456789abcdef"[bits as usize % 16].into());
+            bits >>= 4;
+        }
+    }
+    id
 }
 
 fn stream(seed: u64, stream: Stream, number: u64) -> SplitMix64 {

@@ -27,9 +27,13 @@ pub const TABLES: [&str; 6] = [
     "INSERT INTO bench_marker VALUES (1, 0)",
 ];
 
+pub const ADD_FOREIGN_KEY: &str = "ALTER TABLE dispensings ADD CONSTRAINT dispensed_prescription \
+    FOREIGN KEY (rx_id) REFERENCES prescriptions (rx_id)";
+pub const DROP_FOREIGN_KEY: &str = "ALTER TABLE dispensings DROP CONSTRAINT dispensed_prescription";
+
 pub const DROP_TABLES: [&str; 4] = [
-    "DROP TABLE IF EXISTS prescriptions",
     "DROP TABLE IF EXISTS dispensings",
+    "DROP TABLE IF EXISTS prescriptions",
     "DROP TABLE IF EXISTS bench_scratch",
     "DROP TABLE bench_marker",
 ];
@@ -101,6 +105,8 @@ pub enum Statement {
     Dispense,
     Fill,
     Change,
+    /// Sets the request id and the reason.
+    Label,
     Prescription,
     Patient,
     History,
@@ -108,12 +114,19 @@ pub enum Statement {
 
 impl Statement {
     /// Invariant: in the order of the variants.
-    pub const WRITES: [Self; 6] =
-        [Self::Begin, Self::Commit, Self::Prescribe, Self::Dispense, Self::Fill, Self::Change];
+    pub const WRITES: [Self; 7] = [
+        Self::Begin,
+        Self::Commit,
+        Self::Prescribe,
+        Self::Dispense,
+        Self::Fill,
+        Self::Change,
+        Self::Label,
+    ];
     pub const READS: [Self; 3] = [Self::Prescription, Self::Patient, Self::History];
 
     pub fn name(self) -> &'static str {
-        ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8"][self as usize]
+        ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7", "s8", "s9"][self as usize]
     }
 
     pub fn types(self) -> &'static [Type] {
@@ -124,6 +137,7 @@ impl Statement {
             Self::Dispense => &[Text, Bigint, Integer, Text, Text, Numeric, Timestamptz],
             Self::Fill | Self::History => &[Text],
             Self::Change => &[Text, Numeric, Text],
+            Self::Label => &[Text, Text],
             Self::Prescription => &[Text, Bigint],
             Self::Patient => &[Bigint, Bigint],
         }
@@ -143,6 +157,9 @@ impl Statement {
             (Self::Change, _) => format!(
                 "UPDATE prescriptions SET quantity = $2, directions = $3 WHERE rx_id = $1{returning}"
             ),
+            (Self::Label, _) => "SELECT set_config('daybook.request_id', $1, true), \
+                set_config('daybook.reason', $2, true)"
+                .into(),
             (Self::Prescription, Dialect::Daybook) => {
                 format!("SELECT {COLUMNS} FROM prescriptions AS OF POSITION $2 WHERE rx_id = $1")
             }
@@ -211,14 +228,15 @@ impl Write {
     /// A query for the versions after `floor` that show this write's traces, oldest first.
     ///
     /// If the write committed, the first is its own, except for a bump, which leaves no trace
-    /// to tell it from another.
-    pub fn trace_query(&self, dialect: Dialect, rows: &Rows, floor: Position) -> String {
+    /// to tell it from another. A `floor` that the horizon may have passed must be left out.
+    pub fn trace_query(&self, dialect: Dialect, rows: &Rows, floor: Option<Position>) -> String {
         let id = rows.rx_id(self.rx);
         let (id, history) = (Cell::Text(&id), dialect.history());
+        let later = floor.map_or_else(String::new, |floor| format!(" AND _position > {floor}"));
         let versions = |condition: String| {
             format!(
                 "SELECT _position FROM {history} \
-                 WHERE rx_id = {id} AND _position > {floor}{condition} ORDER BY _position"
+                 WHERE rx_id = {id}{later}{condition} ORDER BY _position"
             )
         };
         let dispensing = rows.dispensing_id(self.serial);

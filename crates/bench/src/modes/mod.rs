@@ -51,6 +51,10 @@ impl Sitting<'_> {
             read_hosts: self.bench.cluster.hosts(Role::Auditor).len(),
             zipf: args.zipf,
             style: args.style,
+            careful: args.careful,
+            logins: args.logins,
+            password_changes_a_second: args.password_changes.unwrap_or(args.logins.into()),
+            apart: args.apart(),
             busy: None,
             audit_busy_row: false,
             single_lookups: false,
@@ -139,9 +143,10 @@ impl Sitting<'_> {
             )?;
         }
         for &read_hosts in counts {
+            let auditors = self.args.auditors * read_hosts as u32;
             self.measure(
                 &format!("lookups on {read_hosts}"),
-                Load { read_hosts, ..self.only_lookups() },
+                Load { read_hosts, auditors, ..self.only_lookups() },
             )?;
         }
         Ok(())

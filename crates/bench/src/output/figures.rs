@@ -8,11 +8,30 @@ use serde::Serialize;
 
 use crate::bench::Round;
 use crate::engine::{Class, Outcome, Sample};
-use crate::load::{Micros, SECOND};
+use crate::load::{Load, Micros, SECOND};
 
-const WRITE_LIMIT_MS: f64 = 25.0;
+pub const WRITE_LIMIT_MS: f64 = 25.0;
 const LOOKUP_LIMIT_MS: f64 = 10.0;
 const LAG_LIMIT_MS: f64 = 1000.0;
+
+/// Whose requests and lag count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clients {
+    /// All but the others.
+    Usual,
+    /// Those first sent to a host that is counted apart.
+    Apart,
+}
+
+impl Clients {
+    pub fn of(load: &Load, host: Option<usize>) -> Self {
+        if host.is_some_and(|host| load.apart.contains(&host)) { Self::Apart } else { Self::Usual }
+    }
+
+    pub fn sent(self, load: &Load, sample: &Sample) -> bool {
+        self == Self::of(load, sample.host.map(usize::from))
+    }
+}
 
 /// Exact percentiles, not a histogram's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -97,12 +116,12 @@ impl HostWaits {
 }
 
 impl Figures {
-    pub fn over(round: &Round, seconds: Range<u32>) -> Self {
-        Self::of(round, seconds, &round.record.samples)
+    pub fn over(round: &Round, clients: Clients, seconds: Range<u32>) -> Self {
+        Self::of(round, clients, seconds, &round.record.samples)
     }
 
     /// One item for each second of the round.
-    pub fn timeline(round: &Round) -> Vec<Self> {
+    pub fn timeline(round: &Round, clients: Clients) -> Vec<Self> {
         let last = round.record.samples.iter().map(|sample| sample.due / SECOND).max();
         let mut buckets = vec![Vec::new(); last.map_or(0, |last| last as usize + 1)];
         for sample in &round.record.samples {
@@ -113,15 +132,16 @@ impl Figures {
             }
         }
         let figures = |(second, samples): (usize, &Vec<_>)| {
-            Self::of(round, second as u32..second as u32 + 1, samples)
+            Self::of(round, clients, second as u32..second as u32 + 1, samples)
         };
         buckets.par_iter().enumerate().map(figures).collect()
     }
 
-    fn of(round: &Round, seconds: Range<u32>, samples: &[Sample]) -> Self {
+    fn of(round: &Round, clients: Clients, seconds: Range<u32>, samples: &[Sample]) -> Self {
         let load = &round.plan.load;
         let span = seconds.start * SECOND..seconds.end * SECOND;
-        let due = || samples.iter().filter(|sample| span.contains(&sample.due));
+        let theirs = || samples.iter().filter(|sample| clients.sent(load, sample));
+        let due = || theirs().filter(|sample| span.contains(&sample.due));
         let waits = |class| {
             Waits::of(
                 due().filter(|sample| sample.class == class).map(|sample| sample.wait).collect(),
@@ -136,14 +156,16 @@ impl Figures {
         let length =
             f64::from((ended_early.unwrap_or(span.end) - span.start).max(1)) / f64::from(SECOND);
         let rate = |lookups: bool| {
-            let answered = samples.iter().filter(|sample| {
+            let answered = theirs().filter(|sample| {
                 (sample.class == Class::Lookup) == lookups
                     && sample.outcome == Outcome::Answered
                     && span.contains(&(sample.due + sample.wait))
             });
             answered.count() as f64 / length
         };
-        let lags = round.watched.lags.iter().filter(|sample| span.contains(&sample.at));
+        let lags = round.watched.lags.iter().filter(|sample| {
+            span.contains(&sample.at) && clients == Clients::of(load, Some(sample.host))
+        });
         Self {
             from_second: seconds.start,
             seconds: length,
@@ -207,6 +229,25 @@ mod tests {
     }
 
     #[test]
+    fn a_host_counted_apart_spoils_only_its_own_figures() {
+        let write =
+            |host, wait, outcome| Sample { due: 0, wait, class: Class::Write, outcome, host };
+        let samples =
+            vec![write(Some(0), 1000, Outcome::Answered), write(Some(1), SECOND, Outcome::Failed)];
+        let mut round = Round {
+            plan: Plan::example(1, Flow::steady(Some(1), 2)),
+            record: Record { samples, ..Record::default() },
+            watched: Watched::default(),
+            started_at: std::time::UNIX_EPOCH,
+        };
+        let misses = |round: &Round, clients| Figures::over(round, clients, 0..2).misses();
+        assert_eq!(misses(&round, Clients::Usual), ["writes", "failures"]);
+        round.plan.load.apart.push(1);
+        assert!(misses(&round, Clients::Usual).is_empty());
+        assert_eq!(misses(&round, Clients::Apart), ["writes", "failures"]);
+    }
+
+    #[test]
     fn a_stall_counts_where_it_was_due_and_its_answer_where_it_arrived() {
         let sample =
             |due, wait, outcome| Sample { due, wait, class: Class::Write, outcome, host: None };
@@ -218,7 +259,7 @@ mod tests {
             watched: Watched::default(),
             started_at: std::time::UNIX_EPOCH,
         };
-        let seconds = Figures::timeline(&round);
+        let seconds = Figures::timeline(&round, Clients::Usual);
         assert_eq!((seconds[0].acknowledged_a_second, seconds[0].misses()), (0.0, vec!["writes"]));
         assert_eq!((seconds[1].acknowledged_a_second, seconds[1].misses()), (1.0, vec!["backlog"]));
     }

@@ -3,6 +3,7 @@
 mod figures;
 mod plot;
 mod report;
+mod stalls;
 
-pub use figures::{Figures, HostWaits, Waits};
+pub use figures::{Clients, Figures, HostWaits, Waits};
 pub use report::{Report, Timing, Window};

@@ -8,7 +8,8 @@ use std::time::UNIX_EPOCH;
 
 use serde::Serialize;
 
-use super::{Figures, HostWaits, Waits, plot};
+use super::stalls::{Stall, Tenths};
+use super::{Clients, Figures, HostWaits, Waits, plot};
 use crate::args::{Args, Mode};
 use crate::bench::{Bench, Round};
 use crate::cluster::{Cluster, Role};
@@ -18,6 +19,8 @@ use crate::load::Load;
 use crate::load::sql::Dialect;
 
 const JSON_VERSION: u32 = 1;
+/// The JSON has them all.
+const STALLS_PRINTED: usize = 12;
 
 const HEADINGS: &str = "                                writes a second         write wait, ms   lookups      lookup wait, ms     lag
                                offered    acked  median     p99 longest  a second  median     p99 longest      ms  limits";
@@ -44,13 +47,26 @@ struct ToolCost {
 }
 
 #[derive(Serialize)]
+struct Moment {
+    second: f64,
+    longest_write_ms: Option<f64>,
+}
+
+/// The clients of the hosts that are counted apart.
+#[derive(Serialize)]
+struct Apart {
+    lines: Vec<Line>,
+    timeline: Vec<Figures>,
+}
+
+#[derive(Serialize)]
 pub struct RoundReport {
     started_unix_ms: u64,
     load: Load,
     pub lines: Vec<Line>,
     answers_checked: usize,
     wrong: Wrong,
-    /// In the whole round, warm-up included.
+    /// In the whole round, warm-up included, other than those counted apart.
     pub failed: usize,
     errors: BTreeMap<String, ErrorCount>,
     connections_lost: u64,
@@ -59,7 +75,12 @@ pub struct RoundReport {
     horizon_error: Option<String>,
     tool: ToolCost,
     hosts: Vec<HostWaits>,
+    passwords_changed: usize,
     pub timeline: Vec<Figures>,
+    write_tenths: Tenths,
+    stalls: Vec<Stall>,
+    moments: Vec<Moment>,
+    apart: Option<Apart>,
 }
 
 /// A case timed one statement after another on a single connection.
@@ -85,6 +106,8 @@ pub struct Report {
     timings: Vec<Timing>,
     #[serde(skip)]
     args: Args,
+    #[serde(skip)]
+    host_names: Vec<String>,
 }
 
 impl Report {
@@ -108,6 +131,7 @@ impl Report {
             rounds: Vec::new(),
             timings: Vec::new(),
             args: args.clone(),
+            host_names: (0..cluster.host_count()).map(|host| cluster.host_name(host)).collect(),
         })
     }
 
@@ -124,7 +148,7 @@ impl Report {
 
     /// Prints and keeps a round. Fails if any of its answers was wrong.
     pub fn add(&mut self, round: Round, windows: &[Window<'_>]) -> Result<&RoundReport> {
-        let report = RoundReport::new(round, windows, self.args.tolerate_down);
+        let report = RoundReport::new(round, windows, &self.args, &self.host_names);
         report.print(self.args.timeline);
         let verdict = verdict(&report.wrong);
         self.rounds.push(report);
@@ -172,6 +196,9 @@ impl Report {
     fn draw(&self, folder: &Path) -> Result<()> {
         if let Some(last) = self.rounds.last() {
             plot::over_time(&folder.join("wait-over-time.svg"), &last.timeline)?;
+            if let Some(apart) = &last.apart {
+                plot::over_time(&folder.join("wait-over-time-apart.svg"), &apart.timeline)?;
+            }
         }
         if self.mode == Mode::Main && self.rounds.len() > 1 {
             let lines = self.rounds.iter().flat_map(|round| &round.lines);
@@ -185,32 +212,48 @@ impl Report {
 }
 
 impl RoundReport {
-    fn new(round: Round, windows: &[Window<'_>], tolerate_down: usize) -> Self {
-        let failed =
-            round.record.samples.iter().filter(|sample| sample.outcome == Outcome::Failed).count();
-        let line = |(name, seconds): &Window<'_>| {
-            let figures = Figures::over(&round, seconds.clone());
+    fn new(round: Round, windows: &[Window<'_>], args: &Args, host_names: &[String]) -> Self {
+        let load = &round.plan.load;
+        let usual =
+            || round.record.samples.iter().filter(|sample| Clients::Usual.sent(load, sample));
+        let failed = usual().filter(|sample| sample.outcome == Outcome::Failed).count();
+        let down = round.watched.down.iter().filter(|host| !load.apart.contains(host)).count();
+        let line = |clients, (name, seconds): &Window<'_>| {
+            let figures = Figures::over(&round, clients, seconds.clone());
             let mut limits_missed = figures.misses();
-            limits_missed
-                .extend((round.watched.down.len() > tolerate_down).then_some("hosts down"));
+            limits_missed.extend((down > args.tolerate_down).then_some("hosts down"));
             limits_missed.extend(round.watched.horizon_error.is_some().then_some("horizon"));
             limits_missed.extend((round.record.wrong.count > 0).then_some("WRONG ANSWERS"));
             Line { name: (*name).into(), figures, limits_missed }
         };
-        let (lines, timeline) = (windows.iter().map(line).collect(), Figures::timeline(&round));
-        let Round { plan, record, watched, started_at } = round;
+        let figures = |clients| {
+            let lines = windows.iter().map(|window| line(clients, window)).collect();
+            (lines, Figures::timeline(&round, clients))
+        };
+        let (lines, timeline) = figures(Clients::Usual);
+        let apart = (!load.apart.is_empty()).then(|| figures(Clients::Apart));
+        let apart = apart.map(|(lines, timeline)| Apart { lines, timeline });
+        let write_tenths = Tenths::of(usual());
+        let started = round.started_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let moment = |at: &f64| {
+            // No round lasts a day, and no Unix time of interest is less.
+            let second = if *at > 86_400.0 { at - started.as_secs_f64() } else { *at };
+            Moment { second, longest_write_ms: write_tenths.longest_near(second) }
+        };
+        let moments = args.at.iter().map(moment).collect();
+        let Round { plan, record, watched, .. } = round;
         let sent =
             record.samples.iter().filter(|sample| sample.outcome != Outcome::Unsent).count().max(1);
         Self {
-            started_unix_ms: started_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
-                as u64,
+            started_unix_ms: started.as_millis() as u64,
             lines,
             answers_checked: record.answers.len(),
             wrong: record.wrong,
             failed,
             errors: record.errors,
             connections_lost: record.connections_lost,
-            hosts_down: watched.down,
+            hosts_down: watched.down.iter().map(|host| host_names[*host].clone()).collect(),
+            passwords_changed: watched.passwords_changed.len(),
             horizon_moves: watched.moves.len(),
             horizon_error: watched.horizon_error,
             tool: ToolCost {
@@ -223,6 +266,10 @@ impl RoundReport {
             hosts: HostWaits::of(&record.samples),
             load: plan.load,
             timeline,
+            stalls: write_tenths.stalls(),
+            moments,
+            write_tenths,
+            apart,
         }
     }
 
@@ -239,6 +286,28 @@ impl RoundReport {
                     "  its other writes"
                 );
             }
+        }
+        for Line { figures, limits_missed, .. } in self.apart.iter().flat_map(|apart| &apart.lines)
+        {
+            print_line("  counted apart", figures, limits_missed);
+        }
+        for Moment { second, longest_write_ms } in &self.moments {
+            let longest =
+                longest_write_ms.map_or("none was due".into(), |ms| format!("{ms:.1} ms"));
+            println!("  the longest write near second {second:.1}: {longest}");
+        }
+        for Stall { from_second, seconds, longest_ms } in self.stalls.iter().take(STALLS_PRINTED) {
+            println!(
+                "  writes over their limit from second {from_second:.1} (Unix time {:.1}) \
+                 for {seconds:.1} s, longest {longest_ms:.0} ms",
+                self.started_unix_ms as f64 / 1000.0 + from_second
+            );
+        }
+        if self.stalls.len() > STALLS_PRINTED {
+            println!("  and {} more times", self.stalls.len() - STALLS_PRINTED);
+        }
+        if self.load.password_changes_a_second > 0 {
+            println!("  {} passwords were changed", self.passwords_changed);
         }
         if self.failed > 0 {
             println!("  {} requests failed", self.failed);

@@ -19,6 +19,12 @@ use crate::error::{Error, Result};
 /// How long one step of a login may take before the host counts as down.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(5);
 
+/// A role and its password. Not `Debug`, for the password's sake.
+pub struct Login {
+    pub role: String,
+    pub password: String,
+}
+
 /// Opens connections to the hosts of one URL.
 pub struct Connector {
     url: Url,
@@ -38,11 +44,20 @@ impl Connector {
         self.url.hosts[host].to_string()
     }
 
+    /// The URL's own login.
+    pub fn login(&self) -> Login {
+        Login { role: self.url.user.clone(), password: self.url.password.clone() }
+    }
+
     /// A blocking connection whose reads fail after `patience`.
     pub fn connect(&self, host: usize, patience: Duration) -> Result<Connection> {
+        self.connect_as(&self.login(), host, patience)
+    }
+
+    pub fn connect_as(&self, login: &Login, host: usize, patience: Duration) -> Result<Connection> {
         let attempt = || {
             let mut connection = self.open(host)?;
-            self.log_in(&mut connection)?;
+            self.log_in(login, &mut connection)?;
             connection.socket().set_read_timeout(Some(patience))?;
             connection.socket().set_write_timeout(Some(patience))?;
             Ok(connection)
@@ -79,15 +94,14 @@ impl Connector {
         Ok(Connection::new(number, socket, Some(tls)))
     }
 
-    fn log_in(&self, connection: &mut Connection) -> Result<()> {
+    fn log_in(&self, login: &Login, connection: &mut Connection) -> Result<()> {
         let parameters = [
-            ("user", self.url.user.as_str()),
+            ("user", login.role.as_str()),
             ("database", &self.url.database),
             ("application_name", "daybook bench"),
         ];
         frontend::startup_message(parameters, &mut connection.output)?;
-        let mut scram =
-            ScramSha256::new(self.url.password.as_bytes(), ChannelBinding::unsupported());
+        let mut scram = ScramSha256::new(login.password.as_bytes(), ChannelBinding::unsupported());
         loop {
             match connection.receive()? {
                 Message::AuthenticationSasl(_) => {

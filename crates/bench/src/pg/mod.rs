@@ -9,6 +9,6 @@ mod url;
 
 pub use cell::{Cell, Type};
 pub use connection::{Connection, affected_rows, server_error};
-pub use login::Connector;
+pub use login::{Connector, Login};
 pub use query::{Reply, first_cell, first_integer};
 pub use url::Url;

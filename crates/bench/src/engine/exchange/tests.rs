@@ -1,7 +1,7 @@
 //! Scripted replies, for what can be judged without the model and for writes left in doubt.
 
 use super::*;
-use crate::load::{Flow, Plan, Rx, Serial};
+use crate::load::{Flow, Rx, Serial};
 
 const FLOOR: u64 = 100;
 
@@ -16,11 +16,16 @@ use Event::{Done, Lost, Refused, Traced};
 
 /// Plays `events` to one job, which must end with the last.
 fn play(request: Request, events: &[Event]) -> Record {
-    let (plan, rows) = (Plan::example(10, Flow::NONE), Rows::new(1));
+    play_in(&Plan::example(10, Flow::NONE), request, events)
+}
+
+fn play_in(plan: &Plan, request: Request, events: &[Event]) -> Record {
+    let rows = Rows::new(1);
     let mut context = Context {
         dialect: Dialect::Daybook,
+        plan,
         rows: &rows,
-        requests: Requests::new(&plan, 0),
+        requests: Requests::new(plan, 0),
         record: Record::default(),
         latest: Position(FLOOR),
         write_sql: Default::default(),
@@ -70,6 +75,19 @@ fn a_stale_position_or_a_wrong_row_count_is_wrong_on_its_face() {
     assert_eq!((wrong(history, Done(1, FLOOR)), wrong(history, Done(1, FLOOR - 1))), (0, 1));
     let lookup = Request::Lookup(Question::Prescription(Rx(1)));
     assert_eq!((wrong(lookup, Done(1, FLOOR)), wrong(lookup, Done(1, FLOOR + 1))), (0, 1));
+}
+
+#[test]
+fn a_write_with_a_request_id_is_sent_again_and_may_land_only_once() {
+    let mut plan = Plan::example(10, Flow::NONE);
+    plan.load.careful = true;
+    let run = |kind, events: &[Event]| summary(&play_in(&plan, write(kind), events));
+    assert_eq!(
+        run(WriteKind::Bump, &[Lost, Lost, Done(2, 105)]),
+        (Some(105), 0, Outcome::Answered)
+    );
+    let twice = [Lost, Refused(code::DUPLICATE_KEY)];
+    assert_eq!(run(WriteKind::Dispense, &twice), (None, 1, Outcome::Failed));
 }
 
 #[test]
