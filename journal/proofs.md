@@ -36,6 +36,28 @@ so their leaves are kept when they pass 8 MiB.
 Tiles have no checksums. A tile's root is in its parent, so checking costs 255 hashes and catches
 stale and misplaced tiles too. That also makes a failed sync harmless here, unlike in the log.
 
+## Two computations for each root
+
+One flipped bit in `tree-head`, under a good checksum, had half of all checkpoints signed with a false root for good.
+The tree checked each tile against its parent, up to an edge that nothing checked.
+
+| Way | Why, or why not |
+|---|---|
+| Check the edge against the tiles below it, at each start | It catches that very case for about 65,536 hashes. A leaf that goes wrong in memory is stored consistently at every level, and passes. Not built. |
+| Put the root in the log, or in Raft's messages | The tree would be on the ordering thread, which it was moved off. Not built. |
+| Each projection keeps an edge, as it has the leaves anyway | It gives only the latest root, and a projection that copied a peer has no independent one. Not built. |
+| The asker collects unsigned roots, and then has the agreed one signed | Two round trips where there was one, and nothing on the write path. The backup is an asker with one root of its own. Chosen. |
+
+The second message goes to every replica, so a dissenter learns that it is outvoted without any message between replicas.
+
+My first plan for one root against another was that both replicas start again. But a third replica that is a
+millisecond behind says "unavailable", so that would throw away a good tree, which takes hours to make at six billion
+entries, at the very moment when it is needed. Now a disputed replica keeps its tree and computes a twin beside it. A
+lone replica is the same case for ever, so it needed no mechanism of its own. It hashes each entry twice.
+
+A proof comes with the leaf or old root that it starts from, so the projection needs no entry to check it: a false
+start could reach the agreed root only through a collision.
+
 ## What a restore does to checkpoints
 
 With one origin for ever, a restore to an earlier position, or a mere drill, signs two histories under

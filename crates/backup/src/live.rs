@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use daybook_cluster::{Config, Home, Membership, Peer};
-use daybook_format::protocol::{Answer, Query, Stretch};
-use daybook_format::{ClusterId, Position};
+use daybook_format::protocol::{Answer, Claim, Query, Stretch};
+use daybook_format::{ClusterId, Hash, Position};
 use daybook_node::{Control, ControlError, Survey};
-use daybook_proof::{Entries, EntriesError, Name, PublicKeys};
+use daybook_proof::{Entries, EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
@@ -92,18 +92,16 @@ impl LiveLog {
         *self.is_current.lock()
     }
 
-    fn ask<T>(
+    fn ask_in_turn<T>(
         &self,
         wanted: &str,
-        query: &Query,
-        pick: impl Fn(Answer) -> Option<T>,
+        mut ask: impl FnMut(&mut Replica) -> Result<Option<T>, ControlError>,
     ) -> Result<T, BackupError> {
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + PATIENCE);
         loop {
             let mut reasons = Vec::new();
             for _ in 0..replicas.len() {
-                let asked = replicas[0].ask(&self.operator, query.clone());
-                let reason = match self.runtime.block_on(asked).map(&pick) {
+                let reason = match ask(&mut replicas[0]) {
                     Ok(Some(answer)) => return Ok(answer),
                     Ok(None) => "it cannot yet".into(),
                     Err(error) => error.to_string(),
@@ -147,10 +145,11 @@ impl LiveLog {
 
 impl Entries for LiveLog {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        let pick =
-            |answer| if let Answer::Entries(stretch) = answer { Some(stretch) } else { None };
-        let wanted = format!("the entries after position {after}");
-        let answer = self.ask(&wanted, &Query::Entries { after, last }, pick);
+        let answer = self.ask_in_turn(&format!("the entries after position {after}"), |replica| {
+            let asking = replica.ask(&self.operator, Query::Entries { after, last });
+            let answer = self.runtime.block_on(asking)?;
+            Ok(if let Answer::Entries(stretch) = answer { Some(stretch) } else { None })
+        });
         answer.map_err(|error| EntriesError::Unreadable(error.to_string()))
     }
 }
@@ -184,8 +183,26 @@ impl Source for LiveLog {
         }
     }
 
-    fn checkpoint(&self, size: Position) -> Result<String, BackupError> {
-        let pick = |answer| if let Answer::Checkpoint(note) = answer { Some(note) } else { None };
-        self.ask(&format!("the checkpoint at position {size}"), &Query::Checkpoint { size }, pick)
+    /// The backup's own root counts as one computation, so one replica is enough.
+    fn checkpoint(&self, size: Position, root: Hash) -> Result<String, BackupError> {
+        let mut inquiry = Inquiry::new(size, Claim::Checkpoint).with_own_root(root);
+        let (mut query, mut asked) = (inquiry.query(), 0);
+        let replicas = self.replicas.lock().len();
+        self.ask_in_turn(&format!("the checkpoint at position {size}"), |replica| {
+            // A root is disputed only once every replica has had its turn.
+            asked += 1;
+            if asked > replicas {
+                query = inquiry.query();
+            }
+            loop {
+                let answer = self.runtime.block_on(replica.ask(&self.operator, query.clone()))?;
+                let Peer::Log(id) = replica.name else { unreachable!("only replicas are asked") };
+                match inquiry.hear(id, answer) {
+                    Heard::Evidence(Evidence::Checkpoint(note)) => return Ok(Some(note)),
+                    Heard::Agreed(_) => query = inquiry.query(),
+                    _ => return Ok(None),
+                }
+            }
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use daybook_format::{ClusterId, Position, Tip};
+use daybook_format::{ClusterId, Hash, Position, Tip};
 use daybook_proof::{Entries, PublicKeys, Walk};
 
 use crate::audit::Audit;
@@ -28,8 +28,8 @@ pub trait Source: Entries {
 
     fn commit_point(&self) -> Result<Position, BackupError>;
 
-    /// The signed note for the entries up to `size`.
-    fn checkpoint(&self, size: Position) -> Result<String, BackupError>;
+    /// The signed note for the entries up to `size`, whose `root` the backup has computed.
+    fn checkpoint(&self, size: Position, root: Hash) -> Result<String, BackupError>;
 }
 
 /// What one run has done so far.
@@ -150,7 +150,7 @@ fn gather(
         before: end.tip,
         after: walk.tip(),
         earlier_bytes: end.file_bytes,
-        checkpoint: source.checkpoint(walk.tip().position)?,
+        checkpoint: source.checkpoint(walk.tip().position, edge.root())?,
         edge,
     };
     if !header.is_vouched_for() || header.check_signature(source.keys()).is_err() {

@@ -63,7 +63,7 @@ impl LogCopy for LogFolder {
     }
 
     fn tree(&self) -> Option<TreeFiles> {
-        Some(TreeFiles(self.disk.clone()))
+        Some(TreeFiles::new(self.disk.clone()))
     }
 
     fn check_files(&self) -> Result<(), EntriesError> {

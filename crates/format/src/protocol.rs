@@ -120,12 +120,22 @@ pub enum Query {
     /// The entries in `after + 1..=last`: about a megabyte of them, and at least one unless
     /// `after == last`, which asks only for the hash there.
     Entries { after: Position, last: Position },
-    /// The signed checkpoint of the tree over entries `1..=size`.
-    Checkpoint { size: Position },
-    /// The RFC 6962 proof that entry `position` is in the tree of `size`.
-    Inclusion { position: Position, size: Position },
-    /// The RFC 6962 proof that the tree of `size` starts with that of `old_size`.
-    Consistency { old_size: Position, size: Position },
+    /// The root of the replica's tree over entries `1..=size`, unsigned. It is disputed if the
+    /// asker has heard several, and no two the same.
+    Root { size: Position, is_disputed: bool },
+    /// Evidence about the tree of `size`, whose `root` two computations have agreed on. A replica
+    /// with another root gives none, and makes its tree again.
+    Prove { size: Position, root: Hash, claim: Claim },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// The log signs the tree's size and root.
+    Checkpoint,
+    /// The entry at this position is in the tree.
+    Inclusion(Position),
+    /// The tree starts with that of this size.
+    Consistency(Position),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +143,15 @@ pub enum Answer {
     Entries(Stretch),
     /// This replica has not committed that far, or its copy is damaged. Ask another.
     Unavailable,
+    /// It is confirmed if the replica has computed it twice, in two trees.
+    Root {
+        root: Hash,
+        is_confirmed: bool,
+    },
     Checkpoint(String),
-    Proof(Vec<Hash>),
+    /// An RFC 6962 proof, with the leaf or the old root that it leads from.
+    Proof {
+        subject: Hash,
+        hashes: Vec<Hash>,
+    },
 }

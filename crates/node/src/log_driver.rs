@@ -111,6 +111,7 @@ impl LogHandle {
                 term: Some(status.term.0),
                 confirmed: status.confirmed,
                 keeps_marker: self.keeps_marker,
+                tree: Some(self.tree.status()),
             }),
         }
     }
@@ -144,7 +145,10 @@ fn start_prover(
     let key = NoteKey::new(Name::of_log(membership.cluster()), secret.expose());
     let (asks, replies) = (local.clone(), local.clone());
     let log = RemoteLog::new(move |query| ask(asks.clone(), query));
-    Ok(Prover::start(disk, key, log, move |effect| _ = replies.send(Local::Effect(effect))))
+    let replicas = membership.roster().logs().count();
+    Ok(Prover::start(disk, (key, replicas), log, move |effect| {
+        _ = replies.send(Local::Effect(effect))
+    }))
 }
 
 /// Starts threads that run jobs and return the results to the core.

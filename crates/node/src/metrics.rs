@@ -9,7 +9,6 @@ use daybook_log::{Role as LogRole, Status, Trouble};
 use crate::Node;
 use crate::node::Role;
 use crate::projection_driver::ProjectionHandle;
-use crate::prover::TreeGauges;
 use crate::report::NodeState;
 
 #[derive(Default)]
@@ -34,7 +33,7 @@ pub(crate) fn render(node: &Node) -> String {
     match &node.role {
         Role::Log(handle) => {
             log(&mut page, &handle.status());
-            tree(&mut page, &handle.tree);
+            tree(&mut page, handle.tree.status());
         }
         Role::Projection(handle) => {
             projection(&mut page, handle);
@@ -89,9 +88,10 @@ fn log(page: &mut Page, status: &Status) {
 }
 
 #[rustfmt::skip]
-fn tree(page: &mut Page, gauges: &TreeGauges) {
-    page.add("tree_size", gauges.size.load(Relaxed), "The last entry that its Merkle tree covers.");
-    page.add("tree_repairs_total", gauges.mended.load(Relaxed), "Times that damaged hashes were computed again.");
+fn tree(page: &mut Page, tree: daybook_proof::TreeStatus) {
+    page.add("tree_size", tree.size, "The last entry that its Merkle tree covers.");
+    page.add("tree_agreed_size", tree.agreed_size, "The largest size at which another tree has had its root.");
+    page.add("tree_repairs_total", tree.repairs, "Times that damaged hashes were computed again.");
 }
 
 #[rustfmt::skip]

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use daybook_disk::Disk;
 use daybook_format::Position;
 use daybook_format::protocol::{Answer, FromLog, Query};
+use daybook_lock::Mutex;
 use daybook_log::{ClientId, Effect, Status};
-use daybook_proof::{Checkpoint, Entries, NoteKey, Tree, TreeError};
+use daybook_proof::{Keeper, NoteKey, TreeError, TreeStatus};
 
 use crate::process::{Priority, spawn_worker};
 use crate::remote_log::RemoteLog;
@@ -23,16 +24,19 @@ const GROW_GAP: Duration = Duration::from_millis(50);
 /// One tile each time covers six billion entries in about a day.
 const SCRUB_GAP: Duration = Duration::from_secs(1);
 const SAVE_GAP: Duration = Duration::from_secs(10);
-/// A tree that is further behind a question than this many entries leaves it to another replica.
-const NEAR: u64 = 1 << 20;
 
 /// Shared between the core's thread, the tree's and `/metrics`.
 #[derive(Default)]
 pub(crate) struct TreeGauges {
     /// How far the log is both committed and on this replica's disk.
     settled: AtomicU64,
-    pub size: AtomicU64,
-    pub mended: AtomicU64,
+    status: Mutex<TreeStatus>,
+}
+
+impl TreeGauges {
+    pub fn status(&self) -> TreeStatus {
+        *self.status.lock()
+    }
 }
 
 struct Question {
@@ -49,14 +53,14 @@ pub(crate) struct Prover {
 impl Prover {
     pub fn start(
         disk: Arc<dyn Disk>,
-        key: NoteKey,
+        (key, replicas): (NoteKey, usize),
         log: RemoteLog,
         reply: impl Fn(Effect) + Send + 'static,
     ) -> Self {
         let ((questions, queue), gauges) = (sync_channel(QUEUE), Arc::new(TreeGauges::default()));
         let prover = Self { questions, gauges: gauges.clone() };
         spawn_worker("tree", Priority::Background, move || {
-            Keeper { tree: Tree::open(disk), key, log, gauges }.run(&queue, reply);
+            Worker { keeper: Keeper::open(disk, key, replicas), log, gauges }.run(&queue, reply);
         });
         prover
     }
@@ -72,20 +76,20 @@ impl Prover {
     }
 }
 
-struct Keeper {
-    tree: Tree,
-    key: NoteKey,
+struct Worker {
+    keeper: Keeper,
     log: RemoteLog,
     gauges: Arc<TreeGauges>,
 }
 
-impl Keeper {
+impl Worker {
     fn run(mut self, queue: &Receiver<Question>, reply: impl Fn(Effect)) {
         let [mut grow_at, mut scrub_at, mut save_at] = [Instant::now(); 3];
         loop {
             match queue.recv_timeout(grow_at.saturating_duration_since(Instant::now())) {
                 Ok(Question { from, ask, query }) => {
-                    let answer = told(self.answer(query)).unwrap_or(Answer::Unavailable);
+                    let answer = told(self.keeper.answer(&self.log, &query));
+                    let answer = answer.unwrap_or(Answer::Unavailable);
                     reply(Effect::SendClient {
                         to: from,
                         message: FromLog::Answer { ask, answer },
@@ -96,55 +100,21 @@ impl Keeper {
             }
             let (now, settled) = (Instant::now(), Position::new(self.gauges.settled.load(Relaxed)));
             if now >= grow_at {
-                let grew = self.tree.size() < settled
-                    && told(self.tree.grow(&self.log, settled)).is_some();
-                grow_at = if grew && self.tree.size() < settled { now } else { now + GROW_GAP };
+                let has_more = told(self.keeper.grow(&self.log, settled)) == Some(true);
+                grow_at = if has_more { now } else { now + GROW_GAP };
             }
             if now >= scrub_at {
-                told(self.tree.scrub(&self.log));
+                told(self.keeper.scrub(&self.log));
                 scrub_at = now + SCRUB_GAP;
             }
-            // A saved tree is never ahead of the saved log, so one that is shows lost entries.
-            if now >= save_at && (Position::new(1)..=settled).contains(&self.tree.size()) {
-                _ = self
-                    .tree
-                    .save()
-                    .inspect_err(|error| tracing::warn!(%error, "cannot save the tree"));
+            if now >= save_at && (Position::new(1)..=settled).contains(&self.keeper.status().size) {
+                let saved = self.keeper.save(settled);
+                _ = saved.inspect_err(|error| tracing::warn!(%error, "cannot save the tree"));
                 save_at = now + SAVE_GAP;
             }
-            self.gauges.size.store(self.tree.size().get(), Relaxed);
-            self.gauges.mended.store(self.tree.mended(), Relaxed);
+            *self.gauges.status.lock() = self.keeper.status();
         }
     }
-
-    fn answer(&mut self, query: Query) -> Result<Answer, TreeError> {
-        let Self { tree, log, key, .. } = self;
-        Ok(match query {
-            Query::Checkpoint { size } => Answer::Checkpoint(Checkpoint::sign(
-                key,
-                size,
-                reach(tree, log, size)?.root(log, size)?,
-            )),
-            Query::Inclusion { position, size } => {
-                Answer::Proof(reach(tree, log, size)?.inclusion_proof(log, position, size)?)
-            }
-            Query::Consistency { old_size, size } => {
-                Answer::Proof(reach(tree, log, size)?.consistency_proof(log, old_size, size)?)
-            }
-            Query::Entries { .. } => Answer::Unavailable,
-        })
-    }
-}
-
-fn reach<'t>(
-    tree: &'t mut Tree,
-    log: &dyn Entries,
-    size: Position,
-) -> Result<&'t mut Tree, TreeError> {
-    while (1..=NEAR).contains(&size.since(tree.size())) {
-        tree.grow(log, size)?;
-    }
-    Ok(tree)
 }
 
 /// A log that cannot answer yet is ordinary, and it reports its own damage.

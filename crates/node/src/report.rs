@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use daybook_cluster::{Member, Peer};
 use daybook_evidence::compare::Standing;
+use daybook_proof::TreeStatus;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ pub struct LogReport {
     pub confirmed: bool,
     /// Whether it will still be confirmed after its process restarts.
     pub keeps_marker: bool,
+    pub tree: Option<TreeStatus>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

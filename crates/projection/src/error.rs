@@ -41,6 +41,8 @@ pub enum Awaited {
     Leader,
     #[error("a log replica to answer")]
     LogAnswer,
+    #[error("two of the log replicas' trees to agree on the root")]
+    Agreement,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -14,6 +14,7 @@ use crate::tile::WIDTH;
 use crate::{Frontier, Tile, TileId};
 
 const PREFIX: &str = "tree-";
+const TWIN_PREFIX: &str = "tree-twin-";
 /// Ends with the version of the head and of the tiles' files.
 const MAGIC: &[u8] = b"daytree\x01";
 const TILE_BYTES: usize = WIDTH * size_of::<Hash>();
@@ -32,16 +33,39 @@ fn failed(file: &str) -> impl FnOnce(io::Error) -> TreeFileError {
 }
 
 #[derive(Clone, Debug)]
-pub struct TreeFiles(pub Arc<dyn Disk>);
+pub struct TreeFiles {
+    disk: Arc<dyn Disk>,
+    prefix: &'static str,
+}
 
 impl TreeFiles {
     pub const HEAD: &str = "tree-head";
 
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, prefix: PREFIX }
+    }
+
+    pub fn of_twin(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, prefix: TWIN_PREFIX }
+    }
+
+    pub fn head_name(&self) -> String {
+        format!("{}head", self.prefix)
+    }
+
     /// A tile's file and offset. Few tiles of leaves are kept, so each has a file of its own.
-    pub fn place(id: TileId) -> (String, u64) {
+    pub fn place(&self, id: TileId) -> (String, u64) {
         match id.level {
-            0 => (format!("{PREFIX}0-{}", id.index), 0),
-            level => (format!("{PREFIX}{level}"), id.index * TILE_BYTES as u64),
+            0 => (format!("{}0-{}", self.prefix, id.index), 0),
+            level => (format!("{}{level}", self.prefix), id.index * TILE_BYTES as u64),
+        }
+    }
+
+    /// What cannot be removed does no harm: it is checked before use, like any of these files.
+    pub(crate) fn remove(&self) {
+        let names = self.disk.list().unwrap_or_default();
+        for name in names.iter().filter(|name| name.starts_with(self.prefix)) {
+            _ = self.disk.remove(name);
         }
     }
 
@@ -56,15 +80,16 @@ impl TreeFiles {
                 && edge.size() == tip.position;
             is_sound.then_some((tip, edge))
         };
-        let bytes = self.0.read(Self::HEAD).map_err(failed(Self::HEAD))?;
+        let name = self.head_name();
+        let bytes = self.disk.read(&name).map_err(failed(&name))?;
         bytes.map(|bytes| decode(bytes).ok_or(TreeFileError::BadHead)).transpose()
     }
 
     /// A whole tile, unchecked, or `None` if it is not there.
     pub fn tile(&self, id: TileId) -> Result<Option<Tile>, TreeFileError> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
-        let ((name, offset), mut bytes) = (Self::place(id), [0; TILE_BYTES]);
-        match self.0.open(&name).and_then(|file| file.read_at(offset, &mut bytes)) {
+        let ((name, offset), mut bytes) = (self.place(id), [0; TILE_BYTES]);
+        match self.disk.open(&name).and_then(|file| file.read_at(offset, &mut bytes)) {
             Ok(()) => Ok(Some(bytes.as_chunks().0.iter().copied().map(Hash).collect())),
             Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(None),
             Err(error) => Err(failed(&name)(error)),
@@ -80,23 +105,24 @@ impl TreeFiles {
     ) -> Result<(), TreeFileError> {
         let mut written = BTreeSet::new();
         for (&id, tile) in tiles {
-            let (name, offset) = Self::place(id);
+            let (name, offset) = self.place(id);
             let bytes: Vec<u8> = tile.iter().flat_map(|hash| hash.0).collect();
-            let file = match self.0.open(&name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => self.0.create(&name),
+            let file = match self.disk.open(&name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(&name),
                 opened => opened,
             };
             file.and_then(|file| file.write_at(offset, &bytes)).map_err(failed(&name))?;
             written.insert(name);
         }
         for name in &written {
-            self.0.open(name).and_then(|file| file.sync()).map_err(failed(name))?;
+            self.disk.open(name).and_then(|file| file.sync()).map_err(failed(name))?;
         }
         if !written.is_empty() {
-            self.0.sync().map_err(failed("the data folder"))?;
+            self.disk.sync().map_err(failed("the data folder"))?;
         }
         let mut head = postcard::to_extend(&(tip, edge), MAGIC.to_vec()).expect("a head encodes");
         head.extend(xxh3_64(&head).to_le_bytes());
-        self.0.replace(Self::HEAD, &head).map_err(failed(Self::HEAD))
+        let name = self.head_name();
+        self.disk.replace(&name, &head).map_err(failed(&name))
     }
 }

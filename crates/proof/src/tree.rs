@@ -2,7 +2,8 @@
 //!
 //! Leaves are not stored. Hashing 256 entries again costs about as much as reading their tile, and
 //! saves 32 bytes an entry. Every tile is checked against its parent before use, up to the edge in
-//! memory, so damage can cost time but cannot reach a proof.
+//! memory, so damage on disk can cost time but cannot reach a proof. Only another tree can check
+//! the edge itself: see [`crate::Keeper`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,8 +33,17 @@ pub enum TreeError {
     #[error("{0} cannot be mended, and the tree is being built again")]
     Lost(TileId),
 
+    #[error("the tree's root at size {0} is contradicted, and the tree is being built again")]
+    Disagrees(Position),
+
     #[error(transparent)]
     Log(#[from] EntriesError),
+}
+
+impl TreeError {
+    pub fn starts_again(&self) -> bool {
+        matches!(self, Self::OtherLog(_) | Self::Lost(_) | Self::Disagrees(_))
+    }
 }
 
 #[derive(Debug)]
@@ -58,7 +68,14 @@ pub struct Tree {
 impl Tree {
     /// Resumes from the last save, or starts from nothing if there is none that can be read.
     pub fn open(disk: Arc<dyn Disk>) -> Self {
-        let files = TreeFiles(disk);
+        Self::from_files(TreeFiles::new(disk))
+    }
+
+    pub(crate) fn empty(files: TreeFiles) -> Self {
+        Self::at(files, Tip::ORIGIN, Frontier::default())
+    }
+
+    pub(crate) fn from_files(files: TreeFiles) -> Self {
         let (tip, edge) = files.head().ok().flatten().unwrap_or_default();
         Self::at(files, tip, edge)
     }
@@ -85,10 +102,9 @@ impl Tree {
         }
     }
 
-    fn start_again(&mut self, why: TreeError) -> TreeError {
+    pub(crate) fn start_again(&mut self, why: TreeError) -> TreeError {
         reached("tree-built-again");
-        let empty = Self::at(self.files.clone(), Tip::ORIGIN, Frontier::default());
-        *self = Self { mended: self.mended + 1, ..empty };
+        *self = Self { mended: self.mended + 1, ..Self::empty(self.files.clone()) };
         why
     }
 
@@ -114,7 +130,10 @@ impl Tree {
     pub fn grow(&mut self, log: &dyn Entries, last: Position) -> Result<(), TreeError> {
         self.join(log)?;
         let mut walk = Walk::new(log, self.tip);
-        let Some(stretch) = walk.next(last)? else { return Ok(()) };
+        let next = walk.next(last);
+        // The tip may have gone wrong in memory, which the next call then finds.
+        self.is_joined &= !matches!(next, Err(EntriesError::Unjoined(_)));
+        let Some(stretch) = next? else { return Ok(()) };
         for (&leaf, entry) in walk.leaves().iter().zip(stretch.entries.entries().flatten()) {
             self.leaf_bytes += entry.len();
             self.edge.push(leaf, |id, hashes| {
@@ -151,6 +170,12 @@ impl Tree {
         let root =
             self.compute(log, size, |nodes| Ok(vec![tlog::tree_hash(size.get(), &nodes)?]))?;
         Ok(root[0])
+    }
+
+    pub fn leaf(&mut self, log: &dyn Entries, position: Position) -> Result<Hash, TreeError> {
+        check_within(position, self.size())?;
+        let index = tlog::stored_hash_index(0, position.get() - 1);
+        Ok(self.compute(log, position, |nodes| nodes.0.read_hashes(&[index]))?[0])
     }
 
     /// Shows that entry `position` is in the tree of `size`.

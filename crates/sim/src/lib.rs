@@ -20,6 +20,7 @@ mod planted;
 mod profile;
 mod run;
 mod script;
+mod trees;
 mod workload;
 mod world;
 

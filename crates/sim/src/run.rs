@@ -61,6 +61,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.start_faults();
         world.run_for(world.profile.duration);
         world.heal_and_check();
+        world.check_signs(world.members()[0]);
     })
 }
 

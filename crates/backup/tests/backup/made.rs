@@ -73,7 +73,7 @@ impl Source for MadeLog {
         Ok(Position::new(self.commit.get()))
     }
 
-    fn checkpoint(&self, size: Position) -> Result<String, BackupError> {
+    fn checkpoint(&self, size: Position, _: Hash) -> Result<String, BackupError> {
         let mut edge = Frontier::default();
         let entries = &self.entries[..size.get() as usize];
         entries.iter().for_each(|entry| edge.push(Hash::leaf(entry), |_, _| {}));

@@ -7,9 +7,9 @@ use daybook_cluster::{Authority, Home};
 use daybook_disk::RealDisk;
 use daybook_evidence::compare::Standing;
 use daybook_evidence::{LogCopy, LogFolder};
-use daybook_format::{Batch, Tip};
+use daybook_format::{Batch, Hash, Tip};
 use daybook_node::report::NodeState;
-use daybook_proof::Walk;
+use daybook_proof::{Checkpoint, Frontier, TreeFiles, Walk};
 use daybook_store::{Options, Store};
 
 use crate::harness::{Cluster, Ledger, Signal, until};
@@ -116,6 +116,70 @@ async fn checkpoints_under_load_and_crashes_all_hold_on_every_replica() {
         let said = cluster.run(&format!("verify --data daybook-data/{name} {keys}{kept}")).await;
         assert!(said.contains("matches the checkpoints"), "{said}");
     }
+}
+
+/// Stops a replica, and flips a bit of the last leaf in its saved tree under a good checksum.
+async fn restart_with_a_wrong_tree(cluster: &mut Cluster, name: &str) {
+    let path = cluster.dir().join(name).join(TreeFiles::HEAD);
+    until("the tree to be saved", async || path.exists().then_some(())).await;
+    cluster.signal(name, Signal::TERM).await;
+    let mut head = fs::read(&path).unwrap();
+    let (content, checksum) = head.split_last_chunk_mut().unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
+    fs::write(&path, head).unwrap();
+    cluster.start(name);
+    cluster.await_state(name, NodeState::Serving).await;
+}
+
+async fn expect_true_checkpoint(cluster: &Cluster, name: &str) {
+    let note = value(cluster, name, "SELECT daybook.checkpoint()").await;
+    let Checkpoint { size, root, .. } = Checkpoint::unchecked(&note).unwrap();
+    let sql = format!("SELECT encode(bytes, 'hex') FROM daybook.log WHERE position <= {size}");
+    let mut edge = Frontier::default();
+    for row in cluster.sql(name, &sql).await.rows {
+        edge.push(Hash::leaf(&hex::decode(row[0].as_ref().unwrap()).unwrap()), |_, _| {});
+    }
+    assert_eq!(root, edge.root(), "{name} gave a false root");
+}
+
+#[tokio::test]
+async fn a_wrong_tree_signs_nothing_and_is_named_and_made_again() {
+    for (logs, victim) in [(3, "log2"), (1, "log1")] {
+        let mut cluster = Cluster::up(logs, 3).await;
+        prescribe(&cluster).await;
+        restart_with_a_wrong_tree(&mut cluster, victim).await;
+        // With one other replica left, no third tree can settle it.
+        if logs == 3 {
+            cluster.signal("log3", Signal::TERM).await;
+        }
+        for name in ["proj1", "proj2", "proj3"] {
+            expect_true_checkpoint(&cluster, name).await;
+        }
+        let named = format!("{victim}'s Merkle tree was wrong");
+        let mut status = String::new();
+        until("status to name it", async || {
+            let output = cluster.command("status").output().await.unwrap();
+            status = String::from_utf8(output.stdout).unwrap();
+            (status.contains(&named) && status.contains("has made the tree again")).then_some(())
+        })
+        .await;
+        assert_eq!(status.matches("Merkle").count(), 1, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn a_lone_survivor_with_a_wrong_tree_is_still_backed_up() {
+    let mut cluster = Cluster::up(3, 1).await;
+    prescribe(&cluster).await;
+    // Without projections, nobody finds the fault before the backup does.
+    cluster.signal("proj1", Signal::TERM).await;
+    restart_with_a_wrong_tree(&mut cluster, "log1").await;
+    for name in ["log2", "log3"] {
+        cluster.signal(name, Signal::KILL).await;
+    }
+    cluster.expect_refusal("backup --to saved", "the backup is good, but may lack").await;
+    cluster.run("verify --data saved --keys daybook-data/cluster.toml").await;
 }
 
 #[tokio::test]

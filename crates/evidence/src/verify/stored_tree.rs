@@ -41,7 +41,7 @@ impl StoredTree {
         if self.current.get(&id.level).is_none_or(|(held, ..)| *held != id) {
             let (tile, file) = match self.edge.tile(id) {
                 Some(tile) => (tile, TreeFiles::HEAD.into()),
-                None => (self.files.tile(id)?.unwrap_or_default(), TreeFiles::place(id).0),
+                None => (self.files.tile(id)?.unwrap_or_default(), self.files.place(id).0),
             };
             self.current.insert(id.level, (id, tile, file));
         }

@@ -35,6 +35,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     let mut found = Vec::from_iter(quorum(survey));
     found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
     found.extend(down(survey));
+    found.extend(survey.nodes.iter().filter_map(wrong_tree));
     found.extend(survey.nodes.iter().filter_map(|node| comparison(node, survey)));
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
@@ -99,6 +100,19 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             "An election takes a second or two. If this lasts, check the network between them.",
         ))
     }
+}
+
+fn wrong_tree(node: &Report) -> Option<Advice> {
+    let (name, tree) = (node.name, node.log()?.tree?);
+    let wrong_size = tree.wrong_size?;
+    let mending = match tree.size < wrong_size {
+        true => format!("It is making the tree again, and is at position {}", tree.size),
+        false => "It has made the tree again".into(),
+    };
+    Some(advice(
+        format!("{name}'s Merkle tree was wrong by position {wrong_size}. {mending}."),
+        "Nothing false was signed. Test that machine's memory. A restart clears this notice.",
+    ))
 }
 
 /// With no other projection serving, "could not compare" is shown but adds nothing to do.

@@ -21,6 +21,7 @@ fn healthy() -> Survey {
         let (commit_position, last_position) = (Some(900), Some(900));
         let (leader, term) = (number == 1, Some(1));
         let log = LogReport {
+            tree: None,
             leader,
             commit_position,
             last_position,

@@ -1,4 +1,5 @@
-//! The thread that runs the standing comparison, within its share of one core.
+//! The thread that runs the standing comparison, within its share of one core, and the task that
+//! has the log replicas' trees compared.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_evidence::compare::{Comparer, Message, Standing, Surroundings};
+use daybook_format::protocol::Claim;
 use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
 use daybook_projection::{Failure, PeerMessage, Projection, State};
@@ -20,6 +22,8 @@ const CONDEMNED: &str = "wrong-rows";
 /// Each peer has one question out, so this is ample.
 const QUEUE: usize = 256;
 const LOG_LIMIT: Duration = Duration::from_secs(5);
+/// How often each projection has the trees compared, when nobody else asks for evidence.
+const AUDIT_GAP: Duration = Duration::from_secs(10);
 const MIN_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Default)]
@@ -52,6 +56,7 @@ impl Comparison {
             progress.lock().standing = Standing::Wrong { position };
             projection.fail(Failure::WrongRows { position });
         }
+        tokio::spawn(audit_trees(projection.clone()));
         let asker = projection.clone();
         let log = RemoteLog::new(move |query| {
             let asker = asker.clone();
@@ -147,5 +152,15 @@ impl Worker {
         }
         *self.progress.lock() =
             Progress { standing, items: comparer.items, passes: comparer.passes };
+    }
+}
+
+/// Asks for a checkpoint now and then, so that a wrong tree is found before anyone needs it.
+async fn audit_trees(projection: Projection) {
+    loop {
+        tokio::time::sleep(AUDIT_GAP.mul_f64(rand::random_range(0.5..1.5))).await;
+        if let Some(applied) = projection.status().applied {
+            _ = projection.prove(applied.position, Claim::Checkpoint, AUDIT_GAP).await;
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod chaining;
+mod evidence;
 mod guessing;
 mod overlay;
 mod read;

@@ -2,8 +2,9 @@
 
 use daybook_evidence::receipt::{Question, Receipt, Testimony};
 use daybook_format::Position;
-use daybook_format::protocol::{Answer, Query};
+use daybook_format::protocol::Claim;
 use daybook_projection::ReadAt;
+use daybook_proof::Evidence;
 use daybook_query::ReadPoint;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
@@ -48,19 +49,12 @@ pub(super) const INCLUSION_PROOF: SystemTable = SystemTable {
     name: "inclusion_proof",
     parameters: Some(&[Type::Int8, Type::Int8]),
     columns: &[("hash", Type::Bytea)],
-    rows: |system, args, _, emit| {
-        proof(system, args, emit, "position", |position, size| Query::Inclusion { position, size })
-    },
+    rows: |system, args, _, emit| proof(system, args, emit, "position", Claim::Inclusion),
 };
 
 pub(super) const CONSISTENCY_PROOF: SystemTable = SystemTable {
     name: "consistency_proof",
-    rows: |system, args, _, emit| {
-        proof(system, args, emit, "old size", |old_size, size| Query::Consistency {
-            old_size,
-            size,
-        })
-    },
+    rows: |system, args, _, emit| proof(system, args, emit, "old size", Claim::Consistency),
     ..INCLUSION_PROOF
 };
 
@@ -81,9 +75,9 @@ fn size_from(system: &System<'_>, value: &Value) -> Result<Position> {
     Ok(size)
 }
 
-fn ask(system: &System<'_>, query: Query) -> Result<Answer> {
-    let answer = system.job.shared().projection.ask_log(query, system.job.settings.wait_limit);
-    block_on(answer).map_err(read_error)
+fn prove(system: &System<'_>, size: Position, claim: Claim) -> Result<Evidence> {
+    let (projection, limit) = (&system.job.shared().projection, system.job.settings.wait_limit);
+    block_on(projection.prove(size, claim, limit)).map_err(read_error)
 }
 
 fn strange_answer() -> SqlError {
@@ -91,7 +85,7 @@ fn strange_answer() -> SqlError {
 }
 
 fn signed_checkpoint(system: &System<'_>, size: Position) -> Result<String> {
-    let Answer::Checkpoint(note) = ask(system, Query::Checkpoint { size })? else {
+    let Evidence::Checkpoint(note) = prove(system, size, Claim::Checkpoint)? else {
         return Err(strange_answer());
     };
     Ok(note)
@@ -108,14 +102,14 @@ fn proof(
     args: &[Value],
     emit: &mut Emit<'_>,
     what: &str,
-    query: fn(Position, Position) -> Query,
+    claim: fn(Position) -> Claim,
 ) -> Result<()> {
     let (inner, size) = (position_from(&args[0], what)?, size_from(system, &args[1])?);
     if inner == Position::ORIGIN || inner > size {
         let message = format!("the {what} must be from 1 to the size, {size}, and is {inner}");
         return Err(SqlError::invalid_parameter(message));
     }
-    let Answer::Proof(hashes) = ask(system, query(inner, size))? else {
+    let Evidence::Proof(hashes) = prove(system, size, claim(inner))? else {
         return Err(strange_answer());
     };
     for hash in hashes {

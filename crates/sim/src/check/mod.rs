@@ -6,6 +6,7 @@ mod log;
 mod model;
 mod projections;
 mod transactions;
+mod tree;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ pub struct Checker {
     leaders: leaders::Leaders,
     clocks: clocks::Clocks,
     pub model: Model,
+    pub tree: tree::TrueTree,
     pub transactions: transactions::Transactions,
     pub projections: projections::Projections,
     /// A horizon that a client has been told is in force on every projection.
@@ -39,6 +41,7 @@ impl Checker {
             leaders: leaders::Leaders::default(),
             clocks: clocks::Clocks::new(profile.logs),
             model: Model::default(),
+            tree: tree::TrueTree::default(),
             transactions: transactions::Transactions::default(),
             projections: projections::Projections::default(),
             horizon_everywhere: Position::ORIGIN,
@@ -72,6 +75,7 @@ impl Checker {
                 self.transactions.committed(&entry, &self.model);
             }
             self.model.apply(&entry);
+            self.tree.push(&bytes);
             self.committed_at.push(now);
             committed_term = Some(entry.header.term);
         }

@@ -47,7 +47,10 @@ impl World {
         for _ in 0..burst.min(MAX_REQUESTS.saturating_sub(self.projections[index].requests())) {
             match self.rng.random_range(0..100) {
                 0..38 => drop(self.random_read(index)),
-                38..40 => self.read_entries(index),
+                38..40 => {
+                    self.read_entries(index);
+                    self.ask_for_random_evidence(index);
+                }
                 40..42 if self.profile.moves_horizon => {
                     let kept = self.rng.random_range(0..self.profile.retained);
                     let to =

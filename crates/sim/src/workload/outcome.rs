@@ -44,7 +44,7 @@ impl Outcome {
     }
 
     /// Names a refusal, and asserts that damage is reported only where there is some.
-    pub(super) fn refused(projection: &Projection, refusal: &ReadError, checker: &Checker) -> Self {
+    pub(crate) fn refused(projection: &Projection, refusal: &ReadError, checker: &Checker) -> Self {
         let was_damaged = checker.projections.was_damaged(projection.config().id.index());
         match refusal {
             ReadError::BeyondCommit { .. } | ReadError::FutureTime { .. } => Self::BeyondCommit,
@@ -69,7 +69,7 @@ impl Receipt {
         self.0.get().copied().or(dropped.then_some(Outcome::Disconnected))
     }
 
-    pub(super) fn settle(&self, outcome: Outcome, checker: &mut Checker) {
+    pub(crate) fn settle(&self, outcome: Outcome, checker: &mut Checker) {
         self.0.set(outcome).expect("a request ends once");
         *checker.outcomes.entry(outcome.name()).or_default() += 1;
     }

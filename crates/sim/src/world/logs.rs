@@ -11,6 +11,7 @@ use rand::Rng;
 use super::{EPOCH, Machine, Node, Work, World};
 use crate::check::expect_on_disk;
 use crate::profile::{Profile, up_to};
+use crate::trees::TreeNode;
 
 const CLUSTER: ClusterId = ClusterId(*b"a simulated book");
 
@@ -21,6 +22,7 @@ pub struct LogNode {
     pub marker: SimDisk,
     boot: u128,
     pub replica: Option<Replica>,
+    pub tree: TreeNode,
     inbox: Vec<Input>,
     /// The last committed entry that its disk has been known to hold.
     pub owed: Position,
@@ -39,11 +41,13 @@ impl LogNode {
     /// A machine with an empty disk.
     pub fn blank(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
         let (machine, marker) = (Machine::new(rng, profile.disk_time), SimDisk::new(0));
+        let boot: u128 = rng.random();
         Self {
             id,
             machine,
             marker,
-            boot: rng.random(),
+            boot,
+            tree: TreeNode::new(boot as u64),
             replica: None,
             inbox: Vec::new(),
             owed: Position::ORIGIN,
@@ -115,6 +119,7 @@ impl World {
         let (id, was_running) = (log.id, log.replica.take().is_some());
         log.handing_over = false;
         log.inbox.clear();
+        log.tree.stop(power_lost);
         if power_lost {
             return log.reboot();
         }
@@ -134,11 +139,15 @@ impl World {
         match work {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
+                self.tick_tree(index);
                 self.step_log(index);
             }
             Work::LogStep => self.step_log(index),
             Work::Log(input) => {
                 self.note(|| format!("{node:?} <- {:.400}", format!("{input:?}")));
+                if let Some(reply) = self.ask_tree(index, &input) {
+                    return self.carry_out(index, vec![reply]);
+                }
                 self.logs[index].inbox.push(input);
                 if self.profile.step_gap.is_zero() {
                     self.step_log(index);
