@@ -20,7 +20,7 @@ pub const CATALOG_VERSION: u8 = 1;
 const ACCESS: u8 = b'a';
 const ISSUED: u8 = b'i';
 const ROLE: u8 = b'r';
-const RELATION: u8 = b't';
+pub(crate) const RELATION: u8 = b't';
 
 /// A key to write, or to delete if it has no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +99,7 @@ fn change<V: Serialize>(kind: u8, id: u32, record: Option<&V>) -> Change {
     Change { key: [&spaces::CATALOG.prefix()[..], &[kind], &id.to_be_bytes()].concat(), value }
 }
 
-fn decode<V: DeserializeOwned>(value: &[u8]) -> Result<V, DecodeError> {
+pub(crate) fn decode<V: DeserializeOwned>(value: &[u8]) -> Result<V, DecodeError> {
     match value.split_first() {
         Some((&CATALOG_VERSION, json)) => {
             serde_json::from_slice(json).map_err(|_| DecodeError::Invalid("catalog record"))

@@ -8,7 +8,7 @@ use std::time::Instant;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-use crate::exec::{StampCache, SubqueryCache};
+use crate::exec::{PastCache, StampCache, SubqueryCache};
 use crate::{Host, Limits, NoExtensions};
 
 /// What a session gives each of its statements.
@@ -42,6 +42,7 @@ pub struct Env<'a> {
     pub(crate) mode: Mode,
     pub(crate) subqueries: SubqueryCache,
     pub(crate) stamps: StampCache,
+    pub(crate) pasts: PastCache,
     /// The first check, which is soon after the start. A lookup never reads the clock.
     started: OnceLock<Instant>,
     checks: AtomicUsize,
@@ -73,6 +74,7 @@ impl<'a> Env<'a> {
             mode: Mode::Parallel,
             subqueries: SubqueryCache::default(),
             stamps: StampCache::default(),
+            pasts: PastCache::default(),
             started: OnceLock::new(),
             checks: AtomicUsize::new(0),
         }

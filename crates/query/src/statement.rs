@@ -7,7 +7,7 @@ use daybook_value::{Result, Text, Type, Value};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
-use crate::plan::{self, Planner, Step};
+use crate::plan::{self, Op, Planner, Step};
 use crate::tree::{Branch, Generator, Node, Source};
 use crate::{Env, Expr};
 
@@ -70,6 +70,9 @@ impl Plan {
         let Some(step) = &self.direct else { return Ok(None) };
         if step.is_point() {
             return self.run(step, &self.query.outputs, env, sink).map(Some);
+        }
+        if let Op::Scan(scan) = step.source() {
+            scan.check_question(env)?;
         }
         let brief = env.in_mode(Mode::Brief);
         let mut values = Vec::new();

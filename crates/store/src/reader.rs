@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use daybook_format::{KeyRange, Op, Position, Timestamp};
 
-use crate::Result;
+use crate::{Result, Snapshot};
 
 /// What one entry did to one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +61,9 @@ pub trait Reader: Send + Sync {
     fn position(&self) -> Position;
 
     fn horizon(&self) -> Position;
+
+    /// What had committed at a position from the horizon up to the one read.
+    fn snapshot_at(&self, position: Position) -> Result<Snapshot>;
 
     /// A key's live row. Never a delete.
     fn get(&self, key: &[u8]) -> Result<Option<Version>>;

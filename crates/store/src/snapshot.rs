@@ -55,6 +55,10 @@ impl Reader for Snapshot {
         self.view.horizon()
     }
 
+    fn snapshot_at(&self, position: Position) -> Result<Snapshot> {
+        self.view.check(position, self.position).map(|()| Self::new(self.view.clone(), position))
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Version>> {
         self.view.live(key, self.position, None)
     }

@@ -76,8 +76,15 @@ impl Binder<'_> {
         if let Some(constant) = expr.as_const()
             && !to.element().unwrap_or(to).is_oid()
         {
-            match cast.apply(constant.clone(), &Context::default()) {
-                Ok(value) if cast.dependence_for(constant) == Dependence::Immutable => {
+            let is_instant = matches!(to.element().unwrap_or(to), Type::TimestampTz(_));
+            let (settings, known) = match self.views.last().and_then(|view| view.zone.clone()) {
+                Some(zone) if is_instant => {
+                    (Context { zone, ..Context::default() }, Dependence::Settings)
+                }
+                _ => (Context::default(), Dependence::Immutable),
+            };
+            match cast.apply(constant.clone(), &settings) {
+                Ok(value) if cast.dependence_for(constant) <= known => {
                     return Ok(Expr::constant(value));
                 }
                 Err(error) if from == Type::Unknown => return Err(error),

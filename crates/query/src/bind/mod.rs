@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Table, View};
 use daybook_format::Space;
-use daybook_value::{Coercion, Result, SqlError, SqlState, Text, Type};
+use daybook_value::{Coercion, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
 use self::cte::Cte;
@@ -63,6 +63,8 @@ struct OpenView {
     /// `None` for one of the host's.
     id: Option<Space>,
     catalog: Option<Catalog>,
+    /// What its constants are read in. A reader's own zone must not move the rows that it shows.
+    zone: Option<TimeZone>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

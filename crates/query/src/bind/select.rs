@@ -20,6 +20,17 @@ struct Upper {
     distinct_on: Vec<Expr>,
 }
 
+impl Upper {
+    /// As in PostgreSQL, a sorted DISTINCT ON goes before the functions that it does not sort by.
+    fn picks_rows_before(&self, sets: &Generator) -> bool {
+        let made = sets.slots.iter().copied().collect();
+        let mut keys = self.order.iter().map(|key| &key.expr).chain(&self.distinct_on);
+        !(self.order.is_empty()
+            || self.distinct_on.is_empty()
+            || keys.any(|key| key.reads_any(&made)))
+    }
+}
+
 impl Binder<'_> {
     /// Gives the query before its sort, unless DISTINCT ON needed that, and the sort's keys.
     pub(super) fn select(
@@ -41,8 +52,16 @@ impl Binder<'_> {
             }
             let keys = binder.group_keys(&select.group_by, &mut columns)?;
             let mut upper = binder.upper(select, order_by, columns)?;
-            let node = binder.stack(Node::Join(join), keys, &mut upper)?;
-            binder.apply_distinct(node, upper, select.distinct.as_ref())
+            let (mut node, mut sets) = binder.stack(Node::Join(join), keys, &mut upper)?;
+            if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {
+                node = binder.expand(node, sets)?;
+            }
+            let (mut query, order) =
+                binder.apply_distinct(node, upper, select.distinct.as_ref())?;
+            if let Some(sets) = sets {
+                query.node = binder.expand(query.node, sets)?;
+            }
+            Ok((query, order))
         });
         Ok(bound?.0)
     }
@@ -73,13 +92,13 @@ impl Binder<'_> {
         Ok(Upper { columns, having, order, distinct_on })
     }
 
-    /// Puts grouping, HAVING, windows and set-returning functions on top of `node`.
+    /// Puts grouping, HAVING and windows on top of `node`. Also gives the set-returning functions.
     fn stack(
         &mut self,
         mut node: Node,
         keys: Option<Vec<Typed>>,
         upper: &mut Upper,
-    ) -> Result<Node> {
+    ) -> Result<(Node, Option<Generator>)> {
         let mut window_inputs = std::mem::take(&mut self.level().window_inputs);
         let mut sets = std::mem::take(&mut self.level().sets);
         if keys.is_some() || upper.having.is_some() || !self.level().aggregates.is_empty() {
@@ -101,14 +120,11 @@ impl Binder<'_> {
         for window in windows {
             node = Node::Window { input: Box::new(node), window };
         }
-        if !sets.is_empty() {
+        let sets = (!sets.is_empty()).then(|| {
             let (slots, functions, args): (Vec<_>, Vec<_>, Vec<_>) = sets.into_iter().collect();
-            node = self.expand(
-                node,
-                Generator { source: Source::Functions(functions), args: args.concat(), slots },
-            )?;
-        }
-        Ok(node)
+            Generator { source: Source::Functions(functions), args: args.concat(), slots }
+        });
+        Ok((node, sets))
     }
 
     pub(super) fn filter(&mut self, node: Node, condition: Expr) -> Result<Node> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, Table, spaces};
 use daybook_format::Space;
-use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, Type};
+use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, TimeZone, Type};
 use sqlparser::ast;
 
 use super::call::is_builtin_schema;
@@ -65,8 +65,9 @@ impl Binder<'_> {
                 return self.aliased_scan(&table, &name, Versions::Live, alias);
             }
             Some(Relation::View(view)) => {
-                let open =
-                    OpenView { id: Some(view.id), catalog: Some(self.catalog().seen_by(&view)) };
+                let zone = TimeZone::parse(if view.zone.is_empty() { "UTC" } else { &view.zone })?;
+                let catalog = Some(self.catalog().seen_by(&view));
+                let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
                 let mut query = self.view(open, &view.sql)?;
                 self.has_fence |= super::fence::put_up(&mut query.node, false);
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
@@ -78,7 +79,9 @@ impl Binder<'_> {
                 self.extensions.view(schema, &name),
                 self.extensions.table(schema, &name, None),
             ) {
-                (Some(sql), _) => self.view(OpenView { id: None, catalog: None }, sql)?,
+                (Some(sql), _) => {
+                    self.view(OpenView { id: None, catalog: None, zone: None }, sql)?
+                }
                 (None, Some(table)) => self.virtual_table(&name, table, &[])?,
                 (None, None) => return Err(no_relation(schema, &name)),
             },

@@ -5,7 +5,8 @@ use daybook_store::VersionRef;
 use daybook_value::{Result, Text, Value, cell, key};
 
 use super::Row;
-use crate::tree::Scan;
+use super::past::Past;
+use crate::tree::{Scan, Versions};
 use crate::{Env, Slots};
 
 /// A copy of a version, kept after its cursor has moved or may move.
@@ -15,7 +16,7 @@ pub(super) struct Held {
     /// The key, then the value.
     bytes: Vec<u8>,
     position: Position,
-    op: Op,
+    pub op: Op,
     pub until: Option<Position>,
 }
 
@@ -74,6 +75,8 @@ pub(crate) struct Decoder {
     key: bool,
     /// Whether any of the flags above is set.
     has_hidden: bool,
+    /// Whether a column that it reads has a default that old versions must not show.
+    hides_defaults: bool,
 }
 
 impl Decoder {
@@ -100,6 +103,9 @@ impl Decoder {
             until: wants(slots.until()),
             op: wants(slots.op()),
             key: wants(slots.key()),
+            hides_defaults: scan.versions != Versions::Live
+                && (table.columns.iter().enumerate())
+                    .any(|(place, column)| column.missing.is_some() && wants(slots.column(place))),
             has_hidden: slots.all().skip(table.columns.len()).any(wants),
         }
     }
@@ -144,6 +150,9 @@ impl Decoder {
                     key::skip(&mut parts, ty)?;
                 }
             }
+        }
+        if self.hides_defaults {
+            Past::hide_later_columns(scan, version, row, env)?;
         }
         if self.has_hidden { self.read_hidden(scan, version, until, row, env) } else { Ok(()) }
     }

@@ -10,7 +10,9 @@ mod group;
 mod join;
 mod merge;
 mod parallel;
+mod past;
 mod records;
+mod regroup;
 mod scan;
 mod simple;
 mod sort;
@@ -25,6 +27,7 @@ use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
 pub use parallel::map as map_in_parallel;
+pub(crate) use past::PastCache;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;

@@ -3,12 +3,14 @@
 use daybook_catalog::Index;
 use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Version, VersionRef};
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, Value};
 
 use super::decode::{Decoder, Held};
+use super::past::Ends;
+use super::regroup::Regrouping;
 use super::{Flow, Out, Row, Stream};
 use crate::expr::{all_true, slots_of};
-use crate::plan::{Path, Tail};
+use crate::plan::{AskedSpan, Path, Tail};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr, Slot, Slots};
 
@@ -29,6 +31,7 @@ pub(crate) struct ScanPlan {
     /// Whether later steps decode more of each version.
     holds: bool,
     wants_until: bool,
+    asked: AskedSpan,
 }
 
 impl ScanPlan {
@@ -53,7 +56,19 @@ impl ScanPlan {
         stages.push((Decoder::new(&scan, &(wanted - &read)), Vec::new()));
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
         let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
-        Self { scan, path, filter, is_point, stages, holds: false, wants_until }
+        let asked = AskedSpan::of(&scan, &filter);
+        Self { scan, path, filter, is_point, stages, holds: false, wants_until, asked }
+    }
+
+    /// Refuses a question about the past that has no true answer. Every plan asks this before it
+    /// reads anything, so that the refusal does not depend on which scans come to be run.
+    pub fn check_question(&self, env: &Env) -> Result<()> {
+        match &self.scan.versions {
+            Versions::Diff(ends) if ends.iter().all(|end| end.as_const().is_some()) => {
+                Ends::of(&self.scan, ends, &[], env).map(drop)
+            }
+            _ => self.asked.check(&self.scan, env),
+        }
     }
 
     /// Leaves `later` out of what is `wanted`, and keeps each version for later steps to decode.
@@ -153,6 +168,18 @@ impl ScanPlan {
             };
         }
         let ranges = self.path.ranges(row, env)?;
+        if let (Some(places), Versions::Diff(ends)) =
+            (self.scan.regrouped_by(), &self.scan.versions)
+        {
+            let ends = Ends::of(&self.scan, ends, row, env)?;
+            let mut regrouping = Regrouping::new(&self.scan.table, places, &ends);
+            for range in &ranges {
+                regrouping.add(self.cursor(range, row, env)?, env)?;
+            }
+            return regrouping
+                .changes()
+                .try_for_each(|it| self.offer(&it.get(), None, row, env, out));
+        }
         match &self.path.index {
             Some(index) => self
                 .row_keys(index, &ranges, row, env)?
@@ -169,7 +196,7 @@ impl ScanPlan {
         row: &mut Row,
         env: &'a Env,
     ) -> Result<Stream<'a>> {
-        if parts == 1 || self.path.is_unique {
+        if parts == 1 || self.path.is_unique || self.scan.regrouped_by().is_some() {
             return Ok(Stream::new(1, move |_, row, out| self.run(row, env, out)));
         }
         let mut ranges = self.path.ranges(row, env)?;
@@ -251,9 +278,8 @@ impl ScanPlan {
             }
             Versions::History => env.reader.history(range)?,
             Versions::Diff(ends) => {
-                let (from, to) = (position(&ends[0], row, env)?, position(&ends[1], row, env)?);
+                let Ends { from, to, table } = Ends::of(&self.scan, ends, row, env)?;
                 let mut diff = env.reader.diff_of_rows(range, from, to)?;
-                let table = self.scan.table.clone();
                 diff.compare_rows_by(Box::new(move |key, old, new| {
                     table.is_same_row(key, old, new)
                 }));
@@ -348,15 +374,5 @@ impl Keys {
 
     fn iter(&self) -> impl Iterator<Item = &[u8]> {
         self.ends.iter().map(|&span| self.key(span))
-    }
-}
-
-fn position(expr: &Expr, row: &[Value], env: &Env) -> Result<Position> {
-    match expr.eval(row, env)? {
-        Value::Int(number @ 0..) => Ok(Position::new(number as u64)),
-        Value::Null => {
-            Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a position of diff() is NULL"))
-        }
-        _ => Err(SqlError::invalid_parameter("a position is a whole number, from 0")),
     }
 }

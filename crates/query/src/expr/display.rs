@@ -65,7 +65,7 @@ impl Expr {
                     show(array)
                 )
             }
-            Self::In { input, set } => format!("({} IN ({}))", show(input), literals(set)),
+            Self::In { input, set, .. } => format!("({} IN ({}))", show(input), literals(set)),
             Self::Subquery { query, operands } => match query.kind {
                 SubqueryKind::Scalar => "(subquery)".to_owned(),
                 SubqueryKind::Exists => "EXISTS (subquery)".to_owned(),

@@ -77,7 +77,7 @@ impl Expr {
             Self::Not(input) => Ok(input.truth(row, env)?.map(|truth| !truth)),
             Self::IsNull(input) => Ok(Some(input.value(row, env)?.is_null())),
             Self::Same(left, right) => Ok(Some(left.value(row, env)? == right.value(row, env)?)),
-            Self::In { input, set } => Ok(is_in(&*input.value(row, env)?, set)),
+            Self::In { input, set, .. } => Ok(is_in(&*input.value(row, env)?, set)),
             Self::Quantified { test, all, input, array } => {
                 quantify(test, *all, &*input.value(row, env)?, &*array.value(row, env)?, env)
             }

@@ -39,7 +39,7 @@ impl Expr {
         {
             let set = sorted_set(items.to_vec());
             let input = Box::new(std::mem::replace(&mut **input, Self::NULL));
-            *self = Self::In { input, set }.negated_if(*all);
+            *self = Self::In { input, set, is_written: true }.negated_if(*all);
         }
     }
 }

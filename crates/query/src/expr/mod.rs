@@ -73,6 +73,8 @@ pub enum Expr {
     In {
         input: Box<Expr>,
         set: Arc<[Value]>,
+        /// False if the planner made the set from a subquery's rows, as another plan might not.
+        is_written: bool,
     },
     /// `operands` are the left side of `IN` or `ANY`.
     Subquery {

@@ -228,7 +228,10 @@ impl Planner<'_> {
 
 /// The slots that put a member's rows in their order.
 fn identity(relation: &Relation) -> Vec<Slot> {
-    let Node::Scan(scan) = &relation.node else { return vec![relation.ordinal] };
+    let scan = match &relation.node {
+        Node::Scan(scan) if scan.regrouped_by().is_none() => scan,
+        _ => return vec![relation.ordinal],
+    };
     let mut slots: Vec<_> = scan.table.key.iter().map(|&place| scan.slots.column(place)).collect();
     slots.extend(scan.table.key.is_empty().then(|| scan.slots.key()));
     slots.extend((scan.versions == Versions::History).then(|| scan.slots.position()));

@@ -4,6 +4,7 @@
 
 mod defer;
 mod explain;
+mod horizon;
 mod join;
 mod join_order;
 mod path;
@@ -15,6 +16,7 @@ mod unnest;
 use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
+pub(crate) use horizon::AskedSpan;
 pub(crate) use path::{Path, Tail};
 pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};

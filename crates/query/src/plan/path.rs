@@ -201,7 +201,7 @@ impl Path {
 /// An array that has the value of `slot` in every row that passes the condition.
 fn list_on(slot: Slot, condition: &Expr, own: &Slots) -> Option<Expr> {
     match condition {
-        Expr::In { input, set } if input.as_slot() == Some(slot) => {
+        Expr::In { input, set, .. } if input.as_slot() == Some(slot) => {
             Some(Expr::Const(Constant(Value::Array(set.clone()))))
         }
         Expr::Quantified { test: Test::Compare(Comparison::Eq), all: false, input, array } => {

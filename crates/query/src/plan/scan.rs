@@ -72,7 +72,11 @@ impl Planner<'_> {
             }
         }
         let (cost, versions, path) = best.expect("the table's own key is always a path");
-        Ok(scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost))
+        let step = scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost);
+        if let Some((env, scan)) = self.env.zip(step.as_scan()) {
+            scan.check_question(env)?;
+        }
+        Ok(step)
     }
 
     /// Roughly how many versions the whole table has.

@@ -213,7 +213,7 @@ impl Step {
     }
 
     /// The step that the rows come from, through steps that have one input.
-    fn source(&self) -> &Op {
+    pub fn source(&self) -> &Op {
         match &self.op {
             Op::Filter { input, .. }
             | Op::Compute { input, .. }

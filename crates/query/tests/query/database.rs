@@ -61,6 +61,7 @@ impl Database {
                         id,
                         name,
                         sql,
+                        zone: String::new(),
                         columns: Vec::new(),
                         sources,
                         was_replaced: false,

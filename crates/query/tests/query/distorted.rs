@@ -38,6 +38,10 @@ impl Reader for Distorted {
         self.snapshot.horizon()
     }
 
+    fn snapshot_at(&self, position: Position) -> Result<Snapshot> {
+        self.snapshot.snapshot_at(position)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Version>> {
         self.snapshot.get(key)
     }

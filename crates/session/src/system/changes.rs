@@ -2,12 +2,18 @@
 //!
 //! The log gives the changes in order, and the store gives the rows that they replaced. Each row
 //! is read with the schema of its own day.
+//!
+//! A change of schema can change what a name shows without writing a row. The feed then gives the
+//! changes that the two states imply, so that a copy kept from it stays true.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, Table};
 use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
-use daybook_store::{Reader, Snapshot};
+use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Function, Json, Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
@@ -42,22 +48,11 @@ fn changes(
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
     let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
-    let role = system.job.caller.role;
-    let is_shown = |space: Space| {
-        space >= daybook_catalog::spaces::FIRST_USER
-            && only.is_none_or(|only| only == space)
-            && system.today.allows(role, space, Privileges::SELECT)
-    };
+    let (feed, view) = (Feed { system, only }, system.snapshot.view());
     system.for_each_entry(after, bounds.of(0), |entry, _, _| {
-        for write in entry.body.writes() {
-            if Space::of(write.key).is_some_and(is_shown)
-                && let Some(row) = change(system, entry, write)?
-                && !emit(&row)?
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let position = entry.header.position;
+        let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);
+        Step { feed: &feed, entry, before, after: feed.state(after)? }.give(emit)
     })
 }
 
@@ -76,50 +71,206 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
     }
 }
 
-fn named_table(system: &System<'_>, name: &Value) -> Result<Space> {
+/// The table of that name at the position read, if the role may read it.
+pub(super) fn named_table(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
     let name = name.as_str().unwrap_or_default();
     let catalog = system.job.shared().catalogs.of(system.snapshot)?;
     let table = catalog.table(name).ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
     })?;
     system.today.check(system.job.caller.role, table.id, name, Privileges::SELECT)?;
-    Ok(table.id)
+    Ok(Arc::clone(table))
 }
 
-/// `None` for a write that is not to a table's rows.
-fn change(system: &System<'_>, entry: &Entry<'_>, write: Write<'_>) -> Result<Option<[Value; 8]>> {
-    let (position, view) = (entry.header.position, system.snapshot.view());
-    let (before, catalogs) = (view.at(position.previous())?, &system.job.shared().catalogs);
-    let (old_catalog, new_catalog) = (catalogs.of(&before)?, catalogs.of(&view.at(position)?)?);
-    let table_in = |catalog: &Catalog| catalog.table_by_id(Space::of(write.key)?).cloned();
-    let (old_table, new_table) = (table_in(&old_catalog), table_in(&new_catalog));
-    let Some(table) = new_table.as_ref().or(old_table.as_ref()) else { return Ok(None) };
-    // The entry's own copy of a deleted row is in the schema that its transaction had by then.
-    let old = match old_table.as_ref().filter(|_| write.op != Op::Insert) {
-        Some(table) => before.get(write.key)?.map(|old| (table, old.value)),
-        None => None,
-    };
-    let old =
-        old.map(|(table, value)| row_document(system, table, write.key, &value)).transpose()?;
-    let (op, new) = match (write.op, &new_table) {
-        (Op::Delete, _) => ("delete", None),
-        // The same entry dropped the table, so no position has this row.
-        (_, None) => return Ok(None),
-        (op, Some(table)) => {
-            let new = row_document(system, table, write.key, write.value)?;
-            (if op == Op::Insert { "insert" } else { "update" }, Some(new))
+struct Feed<'a> {
+    system: &'a System<'a>,
+    only: Option<Arc<Table>>,
+}
+
+/// One side of an entry.
+struct State {
+    snapshot: Snapshot,
+    catalog: Arc<Catalog>,
+    /// What a feed of one table follows here: the table that has the name, or else the one that
+    /// will have it.
+    followed: Option<Space>,
+}
+
+impl Feed<'_> {
+    fn may_read(&self, table: Space) -> bool {
+        self.system.today.allows(self.system.job.caller.role, table, Privileges::SELECT)
+    }
+
+    fn state(&self, snapshot: Snapshot) -> Result<State> {
+        let catalog = self.system.job.shared().catalogs.of(&snapshot)?;
+        let followed = self.only.as_ref().map(|only| {
+            let table = catalog.table(&only.name).unwrap_or(only);
+            let role = self.system.job.caller.role;
+            let allowed = self.system.today.check(role, table.id, &table.name, Privileges::SELECT);
+            allowed.map(|()| table.id).map_err(|error| {
+                let position = snapshot.position();
+                error.with_detail(format!("At position {position}, another table had that name."))
+            })
+        });
+        Ok(State { followed: followed.transpose()?, snapshot, catalog })
+    }
+
+    fn shown<'s>(&self, state: &'s State, id: Space) -> Option<&'s Arc<Table>> {
+        let is_shown = || state.followed.map_or_else(|| self.may_read(id), |only| only == id);
+        state.catalog.table_by_id(id).filter(|_| is_shown())
+    }
+}
+
+/// One entry's changes. Its methods say whether the reader wants more.
+struct Step<'a> {
+    feed: &'a Feed<'a>,
+    entry: &'a Entry<'a>,
+    before: State,
+    after: State,
+}
+
+impl Step<'_> {
+    fn give(&self, emit: &mut Emit<'_>) -> Result<bool> {
+        let mut tables = BTreeSet::new();
+        if self.before.catalog.version() != self.after.catalog.version() {
+            // All that leave go first, since another table may take a name in the same entry.
+            for old in self.before.catalog.tables().filter_map(|it| self.sides(it.id)[0]) {
+                if self.kept(old.id).is_none()
+                    && !self.each_row(&self.before, old, |row| {
+                        self.emit(old, Some((old, row)), None, emit)
+                    })?
+                {
+                    return Ok(false);
+                }
+            }
+            tables.extend(self.after.catalog.tables().map(|table| table.id));
         }
-    };
-    Ok(Some([
-        position_value(position),
-        entry.header.time.into(),
-        text_or_null(entry.body.label.actor),
-        text_or_null(entry.body.label.reason),
-        Value::text(&table.name),
-        op.into(),
-        old.into(),
-        new.into(),
-    ]))
+        let writes: Vec<_> = self.entry.body.writes().collect();
+        tables.extend(writes.iter().filter_map(|write| Space::of(write.key)));
+        for new in tables.into_iter().filter_map(|id| self.sides(id)[1]) {
+            let own = writes.iter().filter(|write| Space::of(write.key) == Some(new.id));
+            let goes_on = match self.kept(new.id) {
+                Some(old) => self.changed_rows(old, new, own, emit)?,
+                None => self.each_row(&self.after, new, |row| {
+                    self.emit(new, None, Some((new, row)), emit)
+                })?,
+            };
+            if !goes_on {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn sides(&self, id: Space) -> [Option<&Arc<Table>>; 2] {
+        [&self.before, &self.after].map(|state| self.feed.shown(state, id))
+    }
+
+    /// A table's earlier definition, if the feed shows it as the same table on both sides.
+    /// In a feed of all tables, only the name says which one a row is in.
+    fn kept(&self, id: Space) -> Option<&Arc<Table>> {
+        let [Some(old), Some(new)] = self.sides(id) else { return None };
+        (self.feed.only.is_some() || old.name == new.name).then_some(old)
+    }
+
+    fn each_row(
+        &self,
+        state: &State,
+        table: &Table,
+        mut visit: impl FnMut(VersionRef<'_>) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut rows = state.snapshot.scan(&table.id.range())?;
+        while let Some(row) = rows.next()? {
+            self.feed.system.check()?;
+            if !visit(row)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The rows that the entry wrote, and those that gained or lost a value with a column.
+    fn changed_rows<'w>(
+        &self,
+        old: &Table,
+        new: &Table,
+        writes: impl Iterator<Item = &'w Write<'w>>,
+        emit: &mut Emit<'_>,
+    ) -> Result<bool> {
+        let is_in = |table: &Table, cell| table.place_of_cell(cell).is_some();
+        let dropped: Vec<_> = old.columns.iter().map(|column| !is_in(new, column.cell)).collect();
+        let gains = new.columns.iter().any(|it| it.missing.is_some() && !is_in(old, it.cell));
+        let mut writes = writes.peekable();
+        if gains || dropped.contains(&true) {
+            let goes_on = self.each_row(&self.before, old, |row| {
+                let mut is_written = false;
+                while let Some(write) = writes.next_if(|write| write.key <= row.key) {
+                    is_written = write.key == row.key;
+                    if !self.written_row(old, new, write, emit)? {
+                        return Ok(false);
+                    }
+                }
+                let mut lost = Vec::new();
+                old.decode(row.key, row.value, Some(&dropped), &mut lost)?;
+                if is_written || !gains && lost.iter().all(Value::is_null) {
+                    return Ok(true);
+                }
+                self.emit(new, Some((old, row)), Some((new, row)), emit)
+            })?;
+            if !goes_on {
+                return Ok(false);
+            }
+        }
+        for write in writes {
+            if !self.written_row(old, new, write, emit)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn written_row(
+        &self,
+        old: &Table,
+        new: &Table,
+        write: &Write<'_>,
+        emit: &mut Emit<'_>,
+    ) -> Result<bool> {
+        let (Write { op, key, value }, position) = (*write, self.entry.header.position);
+        let row = VersionRef { key, position, op, value };
+        // The entry's own copy of a deleted row is in the schema that its transaction had by then.
+        let replaced = if op == Op::Insert { None } else { self.before.snapshot.get(key)? };
+        let replaced = replaced.as_ref().map(|it| (old, VersionRef { value: &it.value, ..row }));
+        self.emit(new, replaced, (op != Op::Delete).then_some((new, row)), emit)
+    }
+
+    fn emit(
+        &self,
+        table: &Table,
+        old: Option<(&Table, VersionRef<'_>)>,
+        new: Option<(&Table, VersionRef<'_>)>,
+        emit: &mut Emit<'_>,
+    ) -> Result<bool> {
+        let op = match (&old, &new) {
+            (_, None) => "delete",
+            (None, _) => "insert",
+            _ => "update",
+        };
+        let [old, new] = [old, new].map(|side| {
+            side.map(|(table, row)| row_document(self.feed.system, table, row.key, row.value))
+        });
+        let Entry { header, body } = self.entry;
+        emit(&[
+            position_value(header.position),
+            header.time.into(),
+            text_or_null(body.label.actor),
+            text_or_null(body.label.reason),
+            Value::text(&table.name),
+            op.into(),
+            old.transpose()?.into(),
+            new.transpose()?.into(),
+        ])
+    }
 }
 
 fn row_document(system: &System<'_>, table: &Table, key: &[u8], value: &[u8]) -> Result<Json> {

@@ -6,6 +6,7 @@ mod evidence;
 mod functions;
 mod log;
 mod reads;
+mod schema_changes;
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,6 +43,7 @@ static TABLES: &[SystemTable] = &[
     reads::READS,
     changes::OF_ALL,
     changes::OF_ONE,
+    schema_changes::SCHEMA_CHANGES,
     evidence::CHECKPOINT_ROW,
     evidence::CHECKPOINT_ROW_OF_SIZE,
     evidence::INCLUSION_PROOF,

@@ -233,6 +233,7 @@ impl Work {
             self.settle().await?;
         }
         let run = self.current();
+        run.txn.raise_horizon(today.view().horizon())?;
         run.today =
             (schema_changed > run.position()).then(|| shared.catalogs.of(&today)).transpose()?;
         Ok(())

@@ -4,6 +4,7 @@ mod chains;
 mod concurrency;
 mod copy;
 mod limits;
+mod past;
 mod read_log;
 mod retries;
 mod stories;

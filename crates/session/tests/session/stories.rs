@@ -56,4 +56,6 @@ macro_rules! stories {
     )*};
 }
 
-stories!(changes, conflicts, positions, privileges, requests, savepoints, settings, statements);
+stories!(
+    changes, conflicts, past, positions, privileges, requests, savepoints, settings, statements
+);

@@ -61,6 +61,7 @@ impl Editor<'_, '_> {
             id,
             name: name.clone(),
             sql,
+            zone: self.zone(),
             columns,
             sources,
             was_replaced,

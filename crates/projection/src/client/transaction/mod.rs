@@ -11,7 +11,7 @@ use daybook_format::{
     Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Space, Step,
     Write,
 };
-use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, Version, View};
+use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View};
 use parking_lot::Mutex;
 
 use super::guessing::Guessing;
@@ -33,6 +33,8 @@ const WRITE_FRAME_BYTES: usize = 8;
 #[derive(Debug)]
 pub struct Transaction {
     snapshot: Snapshot,
+    /// The newest that is known. It may have passed the snapshot.
+    horizon: Position,
     reads: Mutex<ReadSet>,
     writes: Writes,
     guessing: Option<Box<Mutex<Guessing>>>,
@@ -58,7 +60,26 @@ pub struct Savepoint(Writes);
 
 impl Transaction {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { snapshot, reads: Mutex::default(), writes: Writes::default(), guessing: None }
+        let (horizon, writes) = (snapshot.horizon(), Writes::default());
+        Self { snapshot, horizon, reads: Mutex::default(), writes, guessing: None }
+    }
+
+    /// From now on, its reads of the past leave out or refuse what expires at `horizon`.
+    pub fn raise_horizon(&mut self, horizon: Position) -> Result<()> {
+        if horizon > self.horizon {
+            let position = self.position();
+            self.snapshot =
+                self.snapshot.view().with_horizon(horizon.min(position))?.at(position)?;
+            self.horizon = horizon;
+        }
+        Ok(())
+    }
+
+    fn check_retained(&self, requested: Position) -> Result<()> {
+        if requested < self.horizon {
+            return Err(StoreError::BeforeHorizon { requested, horizon: self.horizon });
+        }
+        Ok(())
     }
 
     /// Reads from this are not recorded. It is for the catalog, which every transaction
@@ -272,6 +293,11 @@ impl Reader for Transaction {
         self.snapshot.horizon()
     }
 
+    fn snapshot_at(&self, position: Position) -> Result<Snapshot> {
+        self.check_retained(position)?;
+        self.snapshot.snapshot_at(position)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Version>> {
         self.read_key(key, ReadKind::Whole)
     }
@@ -293,11 +319,13 @@ impl Reader for Transaction {
         self.record(range);
         // What history shows also depends on the horizon.
         self.reads.lock().add_key(daybook_format::key::HORIZON, ReadKind::Whole);
+        self.check_retained(self.position())?;
         self.snapshot.history(range)
     }
 
     /// Not recorded: no later entry can change it.
     fn diff(&self, range: &KeyRange, from: Position, to: Position) -> Result<Box<dyn Cursor>> {
+        self.check_retained(from)?;
         self.snapshot.diff(range, from, to)
     }
 

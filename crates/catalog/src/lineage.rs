@@ -1,0 +1,80 @@
+//! What a table, and its name, have been.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use daybook_format::{KeyRange, Op, Position, Space};
+use daybook_store::Reader;
+use daybook_value::Result;
+
+use crate::record::{RELATION, decode};
+use crate::{Relation, Table, spaces};
+
+/// A table's definitions, oldest first: the one in force at the horizon, and every later one.
+#[derive(Clone, Debug, Default)]
+pub struct Lineage(Vec<(Position, Arc<Table>)>);
+
+fn relations_prefix() -> Vec<u8> {
+    [&spaces::CATALOG.prefix()[..], &[RELATION]].concat()
+}
+
+impl Lineage {
+    /// Empty for a table that has no committed definition.
+    pub fn read(reader: &dyn Reader, table: Space) -> Result<Self> {
+        let key = [&relations_prefix()[..], &table.prefix()].concat();
+        let (mut records, mut definitions) = (reader.history(&KeyRange::single(&key))?, Vec::new());
+        while let Some(record) = records.next()? {
+            if record.op != Op::Delete
+                && let Relation::Table(table) = decode(record.value)?
+            {
+                definitions.push((record.position, table));
+            }
+        }
+        Ok(Self(definitions))
+    }
+
+    /// Each with the entry that made it.
+    pub fn definitions(&self) -> &[(Position, Arc<Table>)] {
+        &self.0
+    }
+
+    /// `None` before the table was created.
+    pub fn at(&self, position: Position) -> Option<&Arc<Table>> {
+        self.0.iter().rfind(|(since, _)| *since <= position).map(|(_, table)| table)
+    }
+
+    /// The entry of the first definition that passes `test`, or [`Position::UNCOMMITTED`].
+    pub fn first(&self, test: impl Fn(&Table) -> bool) -> Position {
+        self.0.iter().find(|(_, table)| test(table)).map_or(Position::UNCOMMITTED, |found| found.0)
+    }
+}
+
+/// The retained positions at which a relation other than `table` had its name.
+pub fn namesakes(reader: &dyn Reader, table: &Table) -> Result<Vec<Range<Position>>> {
+    let quoted = serde_json::to_string(&table.name).expect("a name always encodes");
+    let mut records = reader.history(&KeyRange::prefixed(&relations_prefix()))?;
+    let (mut spans, mut holder) = (Vec::<Range<Position>>::new(), Vec::new());
+    while let Some(record) = records.next()? {
+        if let Some(span) = spans.last_mut().filter(|_| holder == record.key) {
+            span.end = record.position;
+        }
+        holder.clear();
+        // Most records need not be decoded.
+        let may_have_name = str::from_utf8(record.value).map_or(true, |it| it.contains(&quoted));
+        if record.op != Op::Delete && may_have_name {
+            let relation: Relation = decode(record.value)?;
+            if relation.name() == table.name && relation.id() != table.id {
+                spans.push(record.position..Position::UNCOMMITTED);
+                holder.extend_from_slice(record.key);
+            }
+        }
+    }
+    Ok(spans)
+}
+
+impl Table {
+    /// The place of the column that has this cell. A column keeps its cell for life.
+    pub fn place_of_cell(&self, cell: u16) -> Option<usize> {
+        self.columns.binary_search_by_key(&cell, |column| column.cell).ok()
+    }
+}

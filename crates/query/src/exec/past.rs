@@ -1,0 +1,166 @@
+//! What a table's changes of schema mean for `history()` and `diff()`.
+//!
+//! Both give rows in the columns of the position read. They must still agree with what `AS OF`
+//! shows in the columns of its own day.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use daybook_catalog::{Column, Lineage, Table, namesakes};
+use daybook_format::{Op, Position, row};
+use daybook_store::{Snapshot, StoreError, VersionRef};
+use daybook_value::{Result, SqlError, SqlState, Value};
+
+use crate::tree::{Scan, Versions};
+use crate::{Env, Expr};
+
+/// Threads read it for every row, so it takes no lock.
+#[derive(Default)]
+pub(crate) struct PastCache(OnceLock<Box<boxcar::Vec<Past>>>);
+
+pub(crate) struct Past {
+    /// As the statement sees it: a view may know it by other names.
+    table: Arc<Table>,
+    pub lineage: Lineage,
+    /// The columns that were added with a default, by place, and the entries that added them.
+    /// Any other column reads as NULL in an earlier row by itself.
+    defaulted: Vec<(usize, Position)>,
+    namesakes: OnceLock<Result<Vec<Range<Position>>>>,
+}
+
+/// What is read through this is no part of a transaction's reads.
+fn committed(env: &Env) -> Result<Snapshot> {
+    Ok(env.reader.snapshot_at(env.reader.position())?)
+}
+
+impl Past {
+    pub fn of<'e>(table: &Arc<Table>, env: &'e Env) -> Result<&'e Self> {
+        let all = env.pasts.0.get_or_init(Box::default);
+        if let Some((_, past)) = all.iter().find(|(_, past)| Arc::ptr_eq(&past.table, table)) {
+            return Ok(past);
+        }
+        let lineage = Lineage::read(&committed(env)?, table.id)?;
+        let added = |column: &Column| lineage.first(|then| has(then, column));
+        let columns = table.columns.iter().enumerate();
+        let defaulted = columns.filter(|(_, column)| column.missing.is_some());
+        let defaulted = defaulted.map(|(place, column)| (place, added(column))).collect();
+        let (table, namesakes) = (Arc::clone(table), OnceLock::new());
+        Ok(&all[all.push(Self { table, lineage, defaulted, namesakes })])
+    }
+
+    /// Empties the slots of the columns that did not exist when the row was as `version` shows it.
+    pub(super) fn hide_later_columns(
+        scan: &Scan,
+        version: &VersionRef,
+        values: &mut [Value],
+        env: &Env,
+    ) -> Result<()> {
+        for &(place, added) in &Self::of(&scan.table, env)?.defaulted {
+            let is_later = match &scan.versions {
+                Versions::Live => false,
+                Versions::Diff(ends) => position(&ends[1], values, env)? < added,
+                Versions::History if version.op == Op::Delete => version.position <= added,
+                // Below the horizon `added` is only a bound, but a row has the cells of its day.
+                Versions::History => {
+                    let cell = usize::from(scan.table.columns[place].cell);
+                    version.position < added && row::cells(version.value).nth(cell).is_none()
+                }
+            };
+            if is_later {
+                values[scan.slots.column(place).0] = Value::Null;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a diff whose rows, in the columns read, could not tell the two states apart.
+    fn check_diff(&self, from: Position, to: Position, env: &Env) -> Result<()> {
+        let name = &self.table.name;
+        let refuse = |reason: String, change: Position| {
+            let message = format!("diff('{name}', {from}, {to}) has no true answer here: {reason}");
+            let hint = if change > to {
+                format!("Add AS OF POSITION {to} after the call.")
+            } else {
+                let before = change.previous();
+                format!(
+                    "Take one diff up to {before}, AS OF POSITION {before}, and another from {change}."
+                )
+            };
+            Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint))
+        };
+        let first_after = |end: Position, test: &dyn Fn(&Table) -> bool| {
+            let later = self.lineage.definitions().iter().filter(|(since, _)| *since > end);
+            { later }.find(|(_, table)| test(table)).map_or(Position::UNCOMMITTED, |found| found.0)
+        };
+        for end in [to, from] {
+            let then = self.lineage.at(end);
+            if then.is_none_or(|then| then.name != *name) {
+                let spans = self.namesakes.get_or_init(|| namesakes(&committed(env)?, &self.table));
+                let spans = spans.as_ref().map_err(Clone::clone)?;
+                if let Some(span) = spans.iter().find(|span| span.contains(&end)) {
+                    let reason = format!("at position {end}, that was another table's name");
+                    return refuse(reason, span.end);
+                }
+            }
+            for column in then.iter().flat_map(|then| &then.columns) {
+                let is_other = |table: &Table| {
+                    table.place(&column.name).is_some_and(|p| table.columns[p].cell != column.cell)
+                };
+                if is_other(&self.table) {
+                    let reason =
+                        format!("column \"{}\" is not the one of position {end}", column.name);
+                    return refuse(reason, first_after(end, &is_other));
+                }
+            }
+        }
+        let (Some(old), Some(new)) = (self.lineage.at(from), self.lineage.at(to)) else {
+            return Ok(());
+        };
+        if let Some(gone) = old.columns.iter().find(|column| !has(new, column)) {
+            let change = first_after(from, &|table| !has(table, gone));
+            return refuse(format!("column \"{}\" was dropped at {change}", gone.name), change);
+        }
+        if let Some(added) = new.columns.iter().find(|c| c.missing.is_some() && !has(old, c)) {
+            let change = first_after(from, &|table| has(table, added));
+            let reason = format!("every row got a value for column \"{}\" at {change}", added.name);
+            return refuse(reason, change);
+        }
+        Ok(())
+    }
+}
+
+fn has(table: &Table, column: &Column) -> bool {
+    table.place_of_cell(column.cell).is_some()
+}
+
+/// The two states that a diff compares.
+pub(super) struct Ends {
+    pub from: Position,
+    pub to: Position,
+    /// The table at `to`. A column that has been dropped since still tells rows apart.
+    pub table: Arc<Table>,
+}
+
+impl Ends {
+    pub fn of(scan: &Scan, ends: &[Expr; 2], row: &[Value], env: &Env) -> Result<Self> {
+        let (from, to) = (position(&ends[0], row, env)?, position(&ends[1], row, env)?);
+        env.reader.snapshot_at(from)?;
+        env.reader.snapshot_at(to)?;
+        if from > to {
+            return Err(StoreError::Backward { from, to }.into());
+        }
+        let past = Past::of(&scan.table, env)?;
+        past.check_diff(from, to, env)?;
+        Ok(Self { from, to, table: Arc::clone(past.lineage.at(to).unwrap_or(&scan.table)) })
+    }
+}
+
+fn position(expr: &Expr, row: &[Value], env: &Env) -> Result<Position> {
+    match expr.eval(row, env)? {
+        Value::Int(number @ 0..) => Ok(Position::new(number as u64)),
+        Value::Null => {
+            Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "a position of diff() is NULL"))
+        }
+        _ => Err(SqlError::invalid_parameter("a position is a whole number, from 0")),
+    }
+}
