@@ -96,3 +96,9 @@ the same reading found about privileges.
 | `diff()` gave an update for a row whose values had not changed | It compared stored bytes, and a row written after a column is added, dropped or converted has others | It compares values when the shapes differ |
 | The feed showed a deleted row's integer 300 as 3158067 | A delete carries the row in the schema that its transaction has by then, here text. The feed read it with the schema before the entry | Old rows come from the store |
 | The feed failed for good at one position, and called the store damaged | One entry converted a column, updated a row and dropped the table, so no position had a schema for that row | No position has the row either, so it is left out |
+
+## Records of reads
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| A power cut lost the last 0.2 s of records | The spool was a mapped file that was never synced | It was documented, so no test asked. The spool also went round the `Disk` trait, so no simulated disk could cut its power. It now goes through it |

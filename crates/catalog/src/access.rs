@@ -63,10 +63,12 @@ impl Role {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadLogMode {
     Off,
-    /// Soon after the answer.
-    #[default]
+    /// Written before the answer, and committed soon after it.
     Batched,
-    /// Before the answer.
+    /// Synced before the answer, and committed soon after it.
+    #[default]
+    Synced,
+    /// Committed before the answer.
     Strict,
 }
 
@@ -74,10 +76,18 @@ impl ReadLogMode {
     pub const SETTING: &str = "daybook.read_log";
 
     pub fn parse(name: &str) -> Result<Self, SqlError> {
-        let modes = [("off", Self::Off), ("batched", Self::Batched), ("strict", Self::Strict)];
+        let modes = [
+            ("off", Self::Off),
+            ("batched", Self::Batched),
+            ("synced", Self::Synced),
+            ("strict", Self::Strict),
+        ];
         let found = modes.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
         found.map(|(_, mode)| mode).ok_or_else(|| {
-            SqlError::invalid_parameter(format!("{} must be batched, strict or off", Self::SETTING))
+            SqlError::invalid_parameter(format!(
+                "{} must be strict, synced, batched or off",
+                Self::SETTING
+            ))
         })
     }
 }

@@ -95,14 +95,8 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
         Peer::Projection(id) => {
             let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
             let threads = options.threads.unwrap_or_else(cores);
-            let (projection, driver) = ProjectionHandle::start(
-                id,
-                &membership,
-                (disk, &options.data),
-                threads,
-                &network,
-                events,
-            )?;
+            let (projection, driver) =
+                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
             (Role::Projection(projection), driver)
         }
         Peer::Operator => unreachable!("the roster does not list the operator"),

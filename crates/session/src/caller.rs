@@ -15,6 +15,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
+use crate::witness::Unsent;
 use crate::{Engine, errors};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,7 @@ pub(crate) struct Caller {
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
     canceled: Notify,
+    pub unsent: Unsent,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
 }
@@ -134,6 +136,7 @@ impl Engine {
                     waits: WaitBudget::default(),
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
+                    unsent: Unsent::default(),
                     long_work: Arc::default(),
                 })))));
             }

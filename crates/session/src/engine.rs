@@ -1,10 +1,10 @@
 //! What all the sessions of one projection share.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
+use daybook_disk::Disk;
 use daybook_format::Timestamp;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
@@ -43,8 +43,9 @@ pub struct Options {
     pub name: String,
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
-    /// Where the read log keeps what has not committed, in case the process is killed.
-    pub folder: Option<PathBuf>,
+    /// Where the read log keeps what has not committed, in case the process ends or the power
+    /// fails. Without it, nothing is kept and no answer waits.
+    pub disk: Option<Arc<dyn Disk>>,
 }
 
 impl Default for Options {
@@ -59,7 +60,7 @@ impl Default for Options {
             receipt_key: None,
             name: String::new(),
             read_log_bytes: 64 << 20,
-            folder: None,
+            disk: None,
         }
     }
 }

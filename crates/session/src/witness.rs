@@ -1,34 +1,49 @@
 //! The one place that every login, read, commit and refusal passes, to be counted and recorded.
 //!
-//! A read whose record needs a wait, for room or for its commit, runs on a thread of its own and
-//! waits there before it starts. So no answer can leave ahead of its record, by any route.
+//! A read whose record needs a wait for room or for its commit runs on a thread of its own, and
+//! waits there before it starts. The wait for a sync comes later, in [`Session::wait_for_records`],
+//! which whoever passes a session's output on must call first.
 
 use std::borrow::Cow;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_format::Position;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
 
 use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::job::Job;
-use crate::read_log::{Kind, ReadLog, Record, Room, put_parameter};
+use crate::read_log::{Kind, Outlive, ReadLog, Record, Room, Ticket, put_parameter};
 use crate::statement::Action;
-use crate::{Call, syntax};
+use crate::{Call, Session, syntax};
 
 /// A read with a longer statement and parameters is refused, since it cannot be recorded whole.
 const MAX_READ_BYTES: usize = 32 << 20;
 /// Of a refused statement, and of its parameters, no more than this is kept.
 const MAX_REFUSED_BYTES: usize = 16 << 10;
 
+/// A reader that will not wait for other nodes at all must still wait for this one's disk.
+const LEAST_SYNC_WAIT: Duration = Duration::from_secs(1);
+
 pub(crate) enum Event {
     Login,
     FailedLogin,
     Commit { at: Position },
     RunAgain,
+}
+
+/// What a session has done since its output last left.
+#[derive(Default)]
+pub(crate) struct Unsent {
+    /// The ticket of the last record that must be safe first, or 0.
+    record: AtomicU64,
+    has_commit: AtomicBool,
 }
 
 /// A statement and its arguments.
@@ -93,17 +108,19 @@ impl Caller {
         let count = match event {
             Event::Login => {
                 tracing::debug!(role, ?peer, "login");
-                self.read_log().add(&self.record(Kind::Login));
+                self.add_record(&self.record(Kind::Login), ReadLogMode::Synced);
                 &counts.logins
             }
             Event::FailedLogin => {
                 tracing::warn!(role, ?peer, "failed login");
                 let sqlstate = SqlState::INVALID_PASSWORD.as_str();
-                self.read_log().add(&Record { sqlstate, ..self.record(Kind::FailedLogin) });
+                let record = Record { sqlstate, ..self.record(Kind::FailedLogin) };
+                self.read_log().add(&record, Outlive::Process);
                 &counts.failed_logins
             }
             Event::Commit { at } => {
                 tracing::trace!(role, %at, "commit");
+                self.unsent.has_commit.store(true, Relaxed);
                 &counts.commits
             }
             Event::RunAgain => &counts.reruns,
@@ -123,32 +140,65 @@ impl Caller {
         self.read_log().wait_for(Room::Reserve).await;
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
-        let ticket = self.read_log().add(&Record {
+        let record = Record {
             statement: &statement,
             parameters: &parameters,
             sqlstate: error.code.as_str(),
             ..self.record(Kind::Refusal)
-        });
+        };
         // Any other error may quote a row, so it is an answer too.
-        let is_strict = |today: &Catalog| self.read_log_mode(today) == ReadLogMode::Strict;
-        if is_transient(&error) || !self.engine.0.local_catalog().is_ok_and(|c| is_strict(&c)) {
-            return error;
+        let mode = if is_transient(&error) { ReadLogMode::Off } else { self.local_read_log_mode() };
+        let read_log = self.read_log();
+        let recorded = match mode {
+            ReadLogMode::Off | ReadLogMode::Batched => {
+                read_log.add(&record, Outlive::Process);
+                Some(())
+            }
+            ReadLogMode::Synced => {
+                self.wait_until_safe(read_log.add(&record, Outlive::PowerCut)).await
+            }
+            ReadLogMode::Strict => {
+                let ticket = read_log.add(&record, Outlive::Process);
+                self.within_wait_limit(read_log.wait_for_commit(ticket)).await
+            }
+        };
+        recorded.map_or_else(|| not_recorded(self.waits.limit()), |()| error)
+    }
+
+    async fn wait_until_safe(&self, ticket: Ticket) -> Option<()> {
+        let least = Instant::now() + LEAST_SYNC_WAIT;
+        let mut safe = pin!(self.read_log().wait_until_safe(ticket));
+        match self.within_wait_limit(&mut safe).await {
+            None => timeout_at(least, safe).await.ok(),
+            done => done,
         }
-        let committed = self.within_wait_limit(self.read_log().wait_for_commit(ticket)).await;
-        committed.map_or_else(|| not_recorded(self.waits.limit()), |()| error)
     }
 
     /// Whether [`Job::witness_read`] would have to block.
     pub fn must_wait_to_read(&self, today: &Catalog) -> bool {
         match self.read_log_mode(today) {
             ReadLogMode::Off => false,
-            ReadLogMode::Batched => !self.read_log().has(Room::Usual),
+            ReadLogMode::Batched | ReadLogMode::Synced => !self.read_log().has(Room::Usual),
             ReadLogMode::Strict => true,
         }
     }
 
     fn read_log_mode(&self, today: &Catalog) -> ReadLogMode {
         today.role(self.role).map(Role::read_log_mode).unwrap_or_default()
+    }
+
+    fn local_read_log_mode(&self) -> ReadLogMode {
+        self.engine.0.local_catalog().map(|today| self.read_log_mode(&today)).unwrap_or_default()
+    }
+
+    /// Adds a record whose commit nobody waits for.
+    fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) {
+        if mode < ReadLogMode::Synced {
+            self.read_log().add(record, Outlive::Process);
+        } else {
+            let ticket = self.read_log().add(record, Outlive::PowerCut);
+            self.unsent.record.fetch_max(ticket.0, Relaxed);
+        }
     }
 
     fn read_log(&self) -> &ReadLog {
@@ -174,12 +224,33 @@ impl Caller {
     }
 }
 
+impl Session {
+    /// Returns once this session's records would outlive a power cut. No output may leave before.
+    /// After an error, none that was waiting may leave at all.
+    pub async fn wait_for_records(&self) -> Result<()> {
+        let caller = self.caller();
+        let record = caller.unsent.record.swap(0, Relaxed);
+        let has_commit = caller.unsent.has_commit.swap(false, Relaxed);
+        if record == 0 {
+            return Ok(());
+        }
+        let safe = Box::pin(caller.wait_until_safe(Ticket(record))).await;
+        safe.ok_or_else(|| match not_recorded(caller.waits.limit()) {
+            error if has_commit => {
+                SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, error.message.clone())
+                    .with_hint("A write was under way. Send it again only under its request id.")
+            }
+            error => error,
+        })
+    }
+}
+
 impl Job {
     /// Records a write whose count of rows is leaving with no version in the log to show for it.
     pub fn witness_count(&self, at: Option<Position>) {
         let (caller, Action::Planned(source)) = (&*self.caller, self.call.action()) else { return };
-        let mode = self.shared().local_catalog().map(|today| caller.read_log_mode(&today));
-        if source.copies_rows || !source.is_shared || mode == Ok(ReadLogMode::Off) {
+        let mode = caller.local_read_log_mode();
+        if source.copies_rows || !source.is_shared || mode == ReadLogMode::Off {
             return;
         }
         let parameters = &self.call.asking(source).parameters(&self.context());
@@ -187,7 +258,7 @@ impl Job {
         let record = Record { statement: &source.sql, parameters, position: at, ..read };
         // One that is too long to record whole keeps its statement.
         let fits = source.sql.len() + parameters.len() <= MAX_READ_BYTES;
-        caller.read_log().add(&if fits { record } else { Record { parameters: &[], ..record } });
+        caller.add_record(&if fits { record } else { Record { parameters: &[], ..record } }, mode);
     }
 
     /// Records a read. Unless `may_block`, the caller has just seen that no wait is needed.
@@ -217,14 +288,15 @@ impl Job {
             ..caller.record(Kind::Read)
         };
         if !may_block || !caller.must_wait_to_read(today) {
-            read_log.add(&record);
+            caller.add_record(&record, mode);
             return Ok(());
         }
         let recorded = async {
             read_log.wait_for(Room::Usual).await;
-            let ticket = read_log.add(&record);
             if mode == ReadLogMode::Strict {
-                read_log.wait_for_commit(ticket).await;
+                read_log.wait_for_commit(read_log.add(&record, Outlive::Process)).await;
+            } else {
+                caller.add_record(&record, mode);
             }
         };
         Handle::current().block_on(caller.unless_canceled(async {
@@ -237,6 +309,6 @@ impl Job {
 }
 
 fn not_recorded(limit: Duration) -> SqlError {
-    let message = format!("waited {limit:?} for the log to take the record of this statement");
+    let message = format!("waited {limit:?} for the record of this statement to be saved");
     SqlError::new(SqlState::WAIT_LIMIT, message).with_hint("Retry, or use another projection.")
 }

@@ -6,7 +6,6 @@
 
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -72,7 +71,7 @@ impl ProjectionHandle {
     pub fn start(
         id: ProjectionId,
         membership: &Arc<Membership>,
-        (disk, folder): (Arc<dyn Disk>, &Path),
+        disk: Arc<dyn Disk>,
         threads: NonZeroUsize,
         network: &Network,
         events: mpsc::Receiver<Event>,
@@ -89,7 +88,8 @@ impl ProjectionHandle {
         let waker = Arc::new(Waker::default());
         let projection = Projection::new(config, store, waker.clone());
 
-        let comparison = Comparison::start(&projection, disk, network, settings.compare_percent);
+        let comparison =
+            Comparison::start(&projection, disk.clone(), network, settings.compare_percent);
 
         let signing = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
         let receipt_key =
@@ -97,7 +97,7 @@ impl ProjectionHandle {
         let options = daybook_session::Options {
             receipt_key,
             name: membership.me().to_string(),
-            folder: Some(folder.into()),
+            disk: Some(disk),
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);

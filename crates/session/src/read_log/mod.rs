@@ -2,9 +2,10 @@
 //!
 //! Sessions add records to a queue of batches in memory, and one task commits the batches in
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
-//! Each batch has a copy in the spool, which the next process commits if this one is killed.
+//! Each batch has a copy in the spool, which the next process commits if this one ends first.
 
 mod batch;
+mod sheet;
 mod spool;
 
 use std::collections::VecDeque;
@@ -13,7 +14,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_format::{Label, Position, Timestamp};
+use daybook_format::{Label, Position};
 use daybook_lock::Mutex;
 use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
@@ -26,19 +27,26 @@ use zstd::bulk::Compressor;
 
 use self::batch::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer};
 pub use self::batch::{Kind, Record, Scratch, Stored, keys_during, put_parameter};
-use self::spool::{Sheet, Spool};
+use self::spool::Spool;
+pub use self::spool::Ticket;
 use crate::engine::{Options, wall_clock};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
 /// A batch of this size is sent without waiting.
 const BATCH_BYTES: usize = 256 << 10;
+/// A reader whose record is not synced in this time asks for its commit as well.
+const SYNC_PATIENCE: Duration = Duration::from_millis(2);
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Names a batch, and so the records up to its last. Batches count from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
+/// What a record must outlive before its answer leaves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outlive {
+    Process,
+    /// The caller then waits with [`ReadLog::wait_until_safe`].
+    PowerCut,
+}
 
 /// How full the queue may be for a record to be added.
 #[derive(Clone, Copy)]
@@ -51,13 +59,14 @@ pub enum Room {
 pub struct ReadLog {
     /// The projection's.
     name: String,
-    /// With a batch's ticket, names it for good.
+    /// With a batch's number, names it for good.
     process: u64,
     queue: Mutex<Queue>,
+    spool: Option<Arc<Spool>>,
     /// Of the batches in `queue` and the one being committed.
     waiting_bytes: AtomicUsize,
     limit_bytes: usize,
-    /// Invariant: every batch up to this one has committed.
+    /// Invariant: every record up to this one has committed.
     committed: watch::Sender<Ticket>,
     has_records: Notify,
     is_urgent: Notify,
@@ -68,41 +77,27 @@ struct Queue {
     /// Oldest first. Records are added to the last.
     batches: VecDeque<Batch>,
     newest: Ticket,
-    spool: Spool,
-    /// What earlier processes may not have committed.
-    inherited: Vec<Sheet>,
+    batches_made: u64,
+    /// What earlier processes may not have committed, each after its file's name.
+    inherited: Vec<(String, Vec<u8>)>,
 }
 
 struct Batch {
     packer: Packer,
-    /// Invariant: it holds the packer's opening, and then all its records.
-    copy: Option<Sheet>,
-}
-
-impl Batch {
-    fn push(&mut self, time: Timestamp, record: &Record<'_>) -> usize {
-        let added = self.packer.push(time, record);
-        copy_to(&mut self.copy, added);
-        added.len()
-    }
-}
-
-/// A copy that cannot grow stays on the disk as it is.
-fn copy_to(copy: &mut Option<Sheet>, bytes: &[u8]) {
-    if let Some(Err(error)) = copy.as_mut().map(|sheet| sheet.append(bytes)) {
-        tracing::warn!(%error, "a long record of a read is kept only in memory until it commits");
-        *copy = None;
-    }
+    /// They count from 1.
+    number: u64,
+    last: Ticket,
 }
 
 impl ReadLog {
     pub fn new(options: &Options) -> Self {
-        let (spool, inherited) = options.folder.as_deref().map(Spool::open).unwrap_or_default();
+        let inherited = options.disk.as_deref().map(sheet::inherited).unwrap_or_default();
         Self {
             name: options.name.clone(),
             process: rand::random(),
-            waiting_bytes: AtomicUsize::new(inherited.iter().map(|s| s.contents().len()).sum()),
-            queue: Mutex::new(Queue { spool, inherited, ..Queue::default() }),
+            waiting_bytes: AtomicUsize::new(inherited.iter().map(|(_, batch)| batch.len()).sum()),
+            queue: Mutex::new(Queue { inherited, ..Queue::default() }),
+            spool: options.disk.clone().map(|disk| Arc::new(Spool::start(disk))),
             limit_bytes: options.read_log_bytes,
             committed: watch::Sender::default(),
             has_records: Notify::new(),
@@ -118,22 +113,55 @@ impl ReadLog {
         self.waiting_bytes() < self.limit_bytes * room as usize
     }
 
-    pub fn add(&self, record: &Record<'_>) -> Ticket {
+    pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
+        let ticket = self.enqueue(record);
+        match (&self.spool, outlive) {
+            (Some(spool), Outlive::Process) => spool.write(),
+            (Some(spool), Outlive::PowerCut) => spool.start_sync(),
+            (None, _) => {}
+        }
+        ticket
+    }
+
+    fn enqueue(&self, record: &Record<'_>) -> Ticket {
         let mut queue = self.queue.lock();
-        let now = wall_clock();
+        let (now, previous) = (wall_clock(), queue.newest);
+        let copy = |batch, bytes: &[u8], ticket| {
+            self.spool.iter().for_each(|spool| spool.push(batch, bytes, ticket));
+        };
         let has_room = |last: &Batch| last.packer.covers(now) && last.packer.bytes() < BATCH_BYTES;
         if !queue.batches.back().is_some_and(has_room) {
-            queue.newest.0 += 1;
-            let name =
-                Name { projection: &self.name, process: self.process, sequence: queue.newest.0 };
-            let (packer, mut copy) = (Packer::new(now), queue.spool.take());
-            copy_to(&mut copy, &packer.opening(name));
-            queue.batches.push_back(Batch { packer, copy });
+            queue.batches_made += 1;
+            let (packer, number) = (Packer::new(now), queue.batches_made);
+            let name = Name { projection: &self.name, process: self.process, sequence: number };
+            copy(number, &packer.opening(name), previous);
+            queue.batches.push_back(Batch { packer, number, last: previous });
             if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
         }
+        let ticket = Ticket(previous.0 + 1);
         let batch = queue.batches.back_mut().expect("there is a batch to add to");
-        self.waiting_bytes.fetch_add(batch.push(now, record), Relaxed);
-        queue.newest
+        let added = batch.packer.push(now, record);
+        copy(batch.number, added, ticket);
+        self.waiting_bytes.fetch_add(added.len(), Relaxed);
+        batch.last = ticket;
+        queue.newest = ticket;
+        ticket
+    }
+
+    /// Returns once a record that was added to outlive a power cut is synced or committed.
+    pub async fn wait_until_safe(&self, ticket: Ticket) {
+        let Some(spool) = self.spool.as_ref().filter(|spool| !spool.is_safe(ticket)) else {
+            return;
+        };
+        let committed = async {
+            sleep(SYNC_PATIENCE).await;
+            self.wait_for_commit(ticket).await;
+        };
+        tokio::select! {
+            biased;
+            () = spool.wait_until_safe(ticket) => {}
+            () = committed => {}
+        }
     }
 
     pub async fn wait_for(&self, room: Room) {
@@ -161,15 +189,15 @@ impl ReadLog {
     /// Commits batches for ever. Run it once.
     pub async fn deliver(&self, projection: &Projection) {
         let inherited = std::mem::take(&mut self.queue.lock().inherited);
-        for sheet in inherited {
-            commit(projection, sheet.contents()).await;
-            self.waiting_bytes.fetch_sub(sheet.contents().len(), Relaxed);
+        for (name, batch) in inherited {
+            commit(projection, &batch).await;
+            self.waiting_bytes.fetch_sub(batch.len(), Relaxed);
             self.committed.send_modify(|_| {});
-            sheet.remove();
+            self.spool.iter().for_each(|spool| _ = spool.disk().remove(&name));
         }
         let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
-        for sequence in 1.. {
-            let Batch { packer, copy } = self.next_batch().await;
+        loop {
+            let Batch { packer, number: sequence, last } = self.next_batch().await;
             let (bytes, process) = (packer.bytes(), self.process);
             let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
             let finish = move || {
@@ -180,11 +208,11 @@ impl ReadLog {
             // That fails only when the process is ending, and the next one has the copy.
             let Ok(batch) = batch else { return };
             commit(projection, &batch).await;
-            let surplus = copy.and_then(|sheet| self.queue.lock().spool.give_back(sheet));
             self.waiting_bytes.fetch_sub(bytes, Relaxed);
-            self.committed.send_replace(Ticket(sequence));
-            if let Some(sheet) = surplus {
-                spawn_blocking(move || sheet.remove());
+            self.committed.send_replace(last);
+            if let Some(spool) = self.spool.clone() {
+                spool.mark_safe(last);
+                spawn_blocking(move || spool.release(sequence));
             }
         }
     }

@@ -1,186 +1,192 @@
-//! A copy of each uncommitted batch in a mapped file, which outlives a killed process.
+//! Keeps uncommitted records on the projection's disk, in syncs that readers share.
 //!
-//! Adding a record costs no system call, and nothing is synced, so a machine that loses power
-//! loses the copies too. `docs/read-log.md` specifies the bytes.
+//! One thread writes all that has gathered and syncs it, again and again. A record is *safe*
+//! once it is synced here or committed in the log, whichever comes first. So a slow, full or
+//! failing disk costs readers a commit, and no more.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, mpsc};
 
-use memmap2::MmapMut;
+use daybook_disk::{Disk, File};
+use daybook_lock::Mutex;
+use tokio::sync::watch;
 
-const PREFIX: &str = "read-log-";
-/// The length and checksum of what follows.
-const SEAL_BYTES: usize = 8;
-/// Holds a full batch, unless its last record is long.
-const USUAL_BYTES: usize = super::BATCH_BYTES + (16 << 10);
+use super::sheet::Sheet;
+
 /// One batch is being filled while another commits.
 const SPARES: usize = 2;
 
-#[derive(Default)]
+/// Names a record, and so all before it. Records count from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
 pub struct Spool {
-    /// `None` keeps no copies.
-    folder: Option<PathBuf>,
-    spares: Vec<Sheet>,
-    is_failing: bool,
+    shared: Arc<Shared>,
+    /// The syncing thread ends when this is dropped.
+    wake: mpsc::SyncSender<()>,
 }
 
-/// One file, holding one batch or nothing.
-pub struct Sheet {
-    path: PathBuf,
-    file: File,
-    map: MmapMut,
-    length: usize,
-    checksum: crc32fast::Hasher,
+struct Shared {
+    disk: Arc<dyn Disk>,
+    unwritten: Mutex<Unwritten>,
+    /// Taken before `unwritten`, and never held during a sync.
+    sheets: Mutex<Sheets>,
+    /// Invariant: every record up to this one is synced or committed.
+    safe: watch::Sender<Ticket>,
+}
+
+#[derive(Default)]
+struct Unwritten {
+    /// Each after its batch's number, oldest first.
+    chunks: VecDeque<(u64, Vec<u8>)>,
+    last: Ticket,
+}
+
+#[derive(Default)]
+struct Sheets {
+    /// By batch.
+    in_use: BTreeMap<u64, Sheet>,
+    spares: Vec<Sheet>,
+    unsynced: BTreeMap<u64, Arc<dyn File>>,
+    has_unsynced_names: bool,
+    written: Ticket,
+    /// Batches up to this one are in the log.
+    committed: u64,
+    /// The last batch that the disk failed to keep. No sync makes anything safe until it commits.
+    failed: u64,
 }
 
 impl Spool {
-    /// Also returns what earlier processes left. The caller must have the folder to itself.
-    pub fn open(folder: &Path) -> (Self, Vec<Sheet>) {
-        let mut left = Vec::new();
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            if !entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
-                continue;
-            }
-            match Sheet::open(entry.path()) {
-                Ok(sheet) if sheet.length > 0 => left.push(sheet),
-                Ok(empty) => empty.remove(),
-                Err(error) => {
-                    tracing::error!(%error, file = ?entry.file_name(), "records of reads are lost");
-                    _ = fs::remove_file(entry.path());
-                }
-            }
-        }
-        (Self { folder: Some(folder.into()), ..Self::default() }, left)
+    pub fn start(disk: Arc<dyn Disk>) -> Self {
+        let (unwritten, sheets, safe) = Default::default();
+        let shared = Arc::new(Shared { disk, unwritten, sheets, safe });
+        let (wake, woken) = mpsc::sync_channel(1);
+        let syncer = Arc::clone(&shared);
+        std::thread::Builder::new()
+            .name("db-read-log".into())
+            .spawn(move || woken.iter().for_each(|()| syncer.sync()))
+            .expect("a starting process can have one more thread");
+        Self { shared, wake }
     }
 
-    /// An empty sheet, unless the disk is full or failing.
-    pub fn take(&mut self) -> Option<Sheet> {
-        let sheet = match self.spares.pop() {
-            Some(spare) => Ok(spare),
-            None => Sheet::create(self.folder.as_ref()?),
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.shared.disk
+    }
+
+    /// Queues the next bytes of a batch, which end with the record `ticket`.
+    pub fn push(&self, batch: u64, bytes: &[u8], ticket: Ticket) {
+        let mut unwritten = self.shared.unwritten.lock();
+        match unwritten.chunks.back_mut() {
+            Some((last, chunk)) if *last == batch => chunk.extend_from_slice(bytes),
+            _ => unwritten.chunks.push_back((batch, bytes.to_vec())),
+        }
+        unwritten.last = ticket;
+    }
+
+    /// Makes what is queued outlive the process, though not the machine's power.
+    pub fn write(&self) {
+        self.shared.write(&mut self.shared.sheets.lock());
+    }
+
+    /// Asks for a sync of all that is queued, and does not wait for it.
+    pub fn start_sync(&self) {
+        // If the channel is full, a sync has yet to begin.
+        _ = self.wake.try_send(());
+    }
+
+    pub fn is_safe(&self, ticket: Ticket) -> bool {
+        *self.shared.safe.borrow() >= ticket
+    }
+
+    pub async fn wait_until_safe(&self, ticket: Ticket) {
+        _ = self.shared.safe.subscribe().wait_for(|safe| *safe >= ticket).await;
+    }
+
+    /// The records up to `last` are in the log.
+    pub fn mark_safe(&self, last: Ticket) {
+        self.shared.mark_safe(last);
+    }
+
+    /// Frees a committed batch's file. It may wait for the disk.
+    pub fn release(&self, batch: u64) {
+        let mut sheets = self.shared.sheets.lock();
+        sheets.committed = sheets.committed.max(batch);
+        sheets.unsynced.remove(&batch);
+        let has_failed = batch <= sheets.failed;
+        if let Some(mut sheet) = sheets.in_use.remove(&batch) {
+            if !has_failed && sheets.spares.len() < SPARES && sheet.clear() {
+                return sheets.spares.push(sheet);
+            }
+            drop(sheets);
+            // One that stays behind is sent again by the next process, and found to have committed.
+            _ = self.shared.disk.remove(&sheet.name);
+        }
+        if has_failed {
+            self.start_sync();
+        }
+    }
+}
+
+impl Shared {
+    fn write(&self, sheets: &mut Sheets) {
+        let (chunks, last) = {
+            let mut unwritten = self.unwritten.lock();
+            (std::mem::take(&mut unwritten.chunks), unwritten.last)
         };
-        if let (Err(error), false) = (&sheet, self.is_failing) {
-            tracing::warn!(%error, "records of reads are kept only in memory until they commit");
+        for (batch, chunk) in chunks {
+            if batch > sheets.committed.max(sheets.failed)
+                && let Err(error) = sheets.append(&*self.disk, batch, &chunk)
+            {
+                sheets.fail(batch, &error);
+            }
         }
-        self.is_failing = sheet.is_err();
-        sheet.ok()
+        sheets.written = last;
     }
 
-    /// Takes back the sheet of a batch that has committed. Returns it if it is one too many,
-    /// for the caller to remove once it holds no lock.
-    #[must_use]
-    pub fn give_back(&mut self, mut sheet: Sheet) -> Option<Sheet> {
-        (sheet.length, sheet.checksum) = Default::default();
-        sheet.seal();
-        if self.spares.len() == SPARES || sheet.map.len() != USUAL_BYTES {
-            return Some(sheet);
+    fn sync(&self) {
+        let mut sheets = self.sheets.lock();
+        self.write(&mut sheets);
+        let (files, written) = (std::mem::take(&mut sheets.unsynced), sheets.written);
+        let has_new_names = std::mem::take(&mut sheets.has_unsynced_names);
+        drop(sheets);
+        let mut synced = files.values().try_for_each(|file| file.sync());
+        if has_new_names {
+            synced = synced.and_then(|()| self.disk.sync());
         }
-        self.spares.push(sheet);
-        None
+        let mut sheets = self.sheets.lock();
+        if let Err(error) = synced {
+            // A failed sync is never tried again, so no file of that time is trusted.
+            let newest = sheets.in_use.keys().next_back().copied().unwrap_or(sheets.committed);
+            sheets.fail(newest, &error);
+            sheets.spares.drain(..).for_each(|spare| _ = self.disk.remove(&spare.name));
+        } else if sheets.failed <= sheets.committed {
+            drop(sheets);
+            self.mark_safe(written);
+        }
+    }
+
+    fn mark_safe(&self, ticket: Ticket) {
+        self.safe.send_if_modified(|safe| std::mem::replace(safe, ticket.max(*safe)) < ticket);
     }
 }
 
-impl Sheet {
-    fn create(folder: &Path) -> io::Result<Self> {
-        let path = folder.join(format!("{PREFIX}{:016x}", rand::random::<u64>()));
-        let file =
-            File::options().read(true).append(true).create_new(true).mode(0o600).open(&path)?;
-        let map = map_at_least(&file, USUAL_BYTES).inspect_err(|_| _ = fs::remove_file(&path))?;
-        Ok(Self { path, file, map, length: 0, checksum: Default::default() })
-    }
-
-    fn open(path: PathBuf) -> io::Result<Self> {
-        let file = File::options().read(true).append(true).open(&path)?;
-        let map = map_at_least(&file, SEAL_BYTES)?;
-        let seal = u64::from_le_bytes(*map.first_chunk().expect("it is at least that long"));
-        let (length, mut checksum) = (seal as u32 as usize, crc32fast::Hasher::new());
-        checksum.update(map[SEAL_BYTES..].get(..length).ok_or(io::ErrorKind::UnexpectedEof)?);
-        let sheet = Self { path, file, map, length, checksum };
-        (sheet.seal_value() == seal).then_some(sheet).ok_or(io::ErrorKind::InvalidData.into())
-    }
-
-    pub fn contents(&self) -> &[u8] {
-        &self.map[SEAL_BYTES..][..self.length]
-    }
-
-    /// A process killed at any instruction leaves all of `bytes` or none. So does an error.
-    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let (start, end) = (SEAL_BYTES + self.length, SEAL_BYTES + self.length + bytes.len());
-        if end > self.map.len() {
-            self.map = map_at_least(&self.file, end)?;
+impl Sheets {
+    fn append(&mut self, disk: &dyn Disk, batch: u64, chunk: &[u8]) -> io::Result<()> {
+        if !self.in_use.contains_key(&batch) {
+            self.has_unsynced_names |= self.spares.is_empty();
+            let sheet = self.spares.pop().map_or_else(|| Sheet::create(disk), Ok)?;
+            self.in_use.insert(batch, sheet);
         }
-        self.map[start..end].copy_from_slice(bytes);
-        self.length += bytes.len();
-        self.checksum.update(bytes);
-        self.seal();
-        Ok(())
+        let sheet = self.in_use.get_mut(&batch).expect("it was just put there");
+        self.unsynced.insert(batch, Arc::clone(&sheet.file));
+        sheet.append(chunk)
     }
 
-    pub fn remove(self) {
-        // One that stays behind is sent again by the next process, and found to have committed.
-        _ = fs::remove_file(self.path);
-    }
-
-    fn seal_value(&self) -> u64 {
-        u64::from(self.checksum.clone().finalize()) << 32 | self.length as u64
-    }
-
-    fn seal(&mut self) {
-        let seal = self.seal_value().to_le();
-        // SAFETY: the map starts on a page, has at least eight bytes, and is borrowed exclusively.
-        unsafe { AtomicU64::from_ptr(self.map.as_mut_ptr().cast()) }.store(seal, Ordering::Release);
-    }
-}
-
-/// Lengthens the file with real zeros: a store into a hole on a full disk would kill the process.
-fn map_at_least(mut file: &File, bytes: usize) -> io::Result<MmapMut> {
-    let missing = (bytes as u64).saturating_sub(file.metadata()?.len());
-    io::copy(&mut io::repeat(0).take(missing), &mut file)?;
-    // SAFETY: the process holds its folder's lock, and only this value changes the file.
-    unsafe { MmapMut::map_mut(file) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn left_in(folder: &Path) -> Vec<Vec<u8>> {
-        let mut left: Vec<_> =
-            Spool::open(folder).1.iter().map(|s| s.contents().to_vec()).collect();
-        left.sort();
-        left
-    }
-
-    #[test]
-    fn what_was_not_given_back_is_found_again_at_any_size() {
-        let folder = tempfile::tempdir().unwrap();
-        let mut spool = Spool::open(folder.path()).0;
-        let [mut done, mut long] = [(); 2].map(|()| spool.take().unwrap());
-        done.append(b"committed long ago").unwrap();
-        assert!(spool.give_back(done).is_none());
-        spool.take().unwrap().append(b"short").unwrap();
-        long.append(b"x").unwrap();
-        long.append(&[b'x'; USUAL_BYTES]).unwrap();
-        drop((spool, long));
-        assert_eq!(left_in(folder.path()), [b"short".to_vec(), vec![b'x'; USUAL_BYTES + 1]]);
-    }
-
-    #[test]
-    fn a_damaged_file_gives_nothing_and_is_removed() {
-        let damages: [fn(&mut Vec<u8>); 4] =
-            [|file| file[9] ^= 1, |file| file[3] = 9, |file| file.truncate(10), Vec::clear];
-        for damage in damages {
-            let folder = tempfile::tempdir().unwrap();
-            let mut sheet = Spool::open(folder.path()).0.take().unwrap();
-            sheet.append(b"a batch").unwrap();
-            let (path, mut bytes) = (sheet.path.clone(), sheet.map.to_vec());
-            drop(sheet);
-            damage(&mut bytes);
-            fs::write(&path, bytes).unwrap();
-            assert!(left_in(folder.path()).is_empty() && !path.exists());
+    fn fail(&mut self, batch: u64, error: &io::Error) {
+        if self.failed == 0 || self.failed + 1 < batch {
+            tracing::warn!(%error, "the disk cannot keep records of reads, so they wait for the log");
         }
+        self.failed = self.failed.max(batch);
     }
 }

@@ -56,10 +56,12 @@ impl Session {
             let message = "only a query can be run here";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        match self.execute(call, Then::Sync).await? {
-            Reply::Streaming(rows) => Ok(*rows),
-            Reply::Done(outcome) => Ok(outcome.into()),
-            _ => Ok(self.release_last().await?.into()),
-        }
+        let rows = match self.execute(call, Then::Sync).await? {
+            Reply::Streaming(rows) => *rows,
+            Reply::Done(outcome) => outcome.into(),
+            _ => self.release_last().await?.into(),
+        };
+        self.wait_for_records().await?;
+        Ok(rows)
     }
 }

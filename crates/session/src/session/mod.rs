@@ -356,7 +356,7 @@ impl Session {
         *self.began.get_or_insert_with(|| wall_clock().into())
     }
 
-    fn caller(&self) -> &Arc<Caller> {
+    pub(crate) fn caller(&self) -> &Arc<Caller> {
         &self.seat.0
     }
 

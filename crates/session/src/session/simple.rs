@@ -61,6 +61,7 @@ impl Session {
         }
         self.sync().await?;
         self.release().await?;
+        self.wait_for_records().await?;
         let mut released = self.take_released();
         Ok(outcomes.into_iter().filter_map(|outcome| outcome.or_else(|| released.next())).collect())
     }

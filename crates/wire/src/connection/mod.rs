@@ -86,6 +86,7 @@ impl Connection {
                 Fault::Statement(error) => Box::pin(self.recover(error, &mut input)).await,
                 Fault::Fatal(error) => {
                     self.held.discard(&mut self.out);
+                    let error = self.wait_for_records().await.err().unwrap_or(error);
                     // The connection ends whether or not the client hears why.
                     _ = self.out.error(Severity::Fatal, &error).send(&mut self.stream).await;
                     _ = self.stream.shutdown().await;
@@ -138,8 +139,14 @@ impl Connection {
             Box::pin(self.session.release()).await?;
             self.place_released();
         }
+        self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         Ok(self.out.send(&mut self.stream).await?)
+    }
+
+    /// Drops the output if the records of the reads in it cannot be saved.
+    async fn wait_for_records(&mut self) -> Result<(), SqlError> {
+        self.session.wait_for_records().await.inspect_err(|_| self.out.truncate(0))
     }
 
     async fn receive(&mut self, input: &mut Input) -> Result<(), Fault> {

@@ -5,6 +5,7 @@ mod copy;
 mod fuzz;
 mod login;
 mod pipelines;
+mod read_log;
 
 use std::net::SocketAddr;
 
@@ -24,21 +25,25 @@ struct Cluster {
     certificate: CertificateDer<'static>,
     server: Server,
     engine: Engine,
-    _running: Standalone,
+    running: Standalone,
 }
 
 impl Cluster {
     async fn start() -> Self {
+        Self::with(Options::default()).await
+    }
+
+    async fn with(options: Options) -> Self {
         let running = Standalone::start(&genesis("admin", "secret", &ClusterKey::new(KEY)), 1);
         let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let certificate = identity.cert.der().clone();
         let tls = Tls::new(vec![certificate.clone()], identity.signing_key.into()).unwrap();
-        let engine = Engine::new(running.projection(0), KEY, Options::default());
+        let engine = Engine::new(running.projection(0), KEY, options);
         let server = Server::new(tls, engine.clone());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(server.clone().serve(listener));
-        Self { address, certificate, server, engine, _running: running }
+        Self { address, certificate, server, engine, running }
     }
 
     async fn client(&self) -> Client {

@@ -1,0 +1,85 @@
+//! No answer leaves ahead of its record. Without housekeeping nothing commits the records, as
+//! when the log is away.
+
+use std::sync::Arc;
+
+use daybook_disk::SimDisk;
+use daybook_session::{Engine, Options};
+
+use crate::client::Client;
+use crate::{Cluster, KEY};
+
+fn on(disk: &SimDisk) -> Options {
+    Options { disk: Some(Arc::new(disk.clone())), ..Options::default() }
+}
+
+async fn start(disk: &SimDisk) -> (Cluster, Client) {
+    let cluster = Cluster::with(on(disk)).await;
+    let mut client = cluster.client().await;
+    client.script("CREATE TABLE t (k TEXT PRIMARY KEY); INSERT INTO t VALUES ('a')").answer().await;
+    (cluster, client)
+}
+
+/// How many records name `word`, once a new process has started on what a power cut leaves.
+async fn records_after_power_cut(cluster: &Cluster, disk: &SimDisk, word: &str) -> String {
+    let engine = Engine::new(cluster.running.projection(0), KEY, on(&disk.copy_synced(0)));
+    let housekeeping = tokio::spawn(engine.clone().housekeep());
+    let mut session = engine.begin_login("admin", None).await.unwrap().accept(&[]).unwrap();
+    engine.flush_read_log().await;
+    housekeeping.abort();
+    let count = "SELECT count(*) > 0 FROM daybook.reads WHERE statement LIKE '%' || $1 || '%'";
+    let found = session.query_with(count, &[Some(word)]).await.unwrap();
+    found.table.unwrap().text_rows().flatten().flatten().collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_right_after_an_answer_loses_no_record() {
+    for script in [
+        "SELECT k AS seen FROM t WHERE k = 'a'",
+        "SELECT count(*) AS seen FROM t, generate_series(1, 1000)",
+        "BEGIN; SELECT k AS seen FROM t",
+        "BEGIN; DECLARE c CURSOR FOR SELECT k AS seen FROM t; FETCH 1 c",
+        "UPDATE t SET k = k RETURNING k AS seen",
+        "DELETE FROM t seen WHERE k = 'absent'",
+        "UPDATE t seen SET k = k::int",
+    ] {
+        let disk = SimDisk::new(0);
+        let (cluster, mut client) = start(&disk).await;
+        client.script(script).answer().await;
+        assert_eq!(records_after_power_cut(&cluster, &disk, "seen").await, "t", "{script}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batched_roles_record_outlives_the_process_only() {
+    for (keeps_power, found) in [(true, "t"), (false, "f")] {
+        let disk = SimDisk::new(0);
+        let (cluster, mut admin) = start(&disk).await;
+        admin.script("CREATE ROLE ann LOGIN PASSWORD 'p'").answer().await;
+        admin.script("ALTER ROLE ann SET daybook.read_log = batched").answer().await;
+        let mut ann = Client::connect(&cluster, false).await;
+        ann.log_in("ann", "p", None).await;
+        assert!(ann.script("SELECT 1 AS seen").answer().await.contains("[1]"));
+        let left = if keeps_power { disk.copy(0) } else { disk };
+        assert_eq!(records_after_power_cut(&cluster, &left, "seen").await, found);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn when_a_sync_fails_only_the_commit_lets_an_answer_leave() {
+    let disk = SimDisk::new(0);
+    let (cluster, mut reader) = start(&disk).await;
+    let (mut writer, mut patient) = (cluster.client().await, cluster.client().await);
+    writer.script("SET daybook.wait_limit = '2s'").answer().await;
+    reader.script("SET daybook.wait_limit = '2s'").answer().await;
+    patient.script("SET daybook.wait_limit = '1min'").answer().await;
+    disk.fail_next_sync();
+    assert_eq!(reader.script("SELECT * FROM t").answer().await, "error YD003");
+    writer.script("INSERT INTO t VALUES ('b') RETURNING k");
+    assert_eq!(writer.answer().await, "error 40003");
+
+    tokio::spawn(cluster.engine.clone().housekeep());
+    for _ in 0..3 {
+        assert!(patient.script("SELECT count(*) FROM t").answer().await.contains("[2]"));
+    }
+}
