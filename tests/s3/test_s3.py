@@ -1,16 +1,20 @@
 """`backup`, `verify` and `restore` against SeaweedFS. Every address here is on loopback."""
 
+import base64
+import hashlib
 import json
 import os
 import random
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 
 import psycopg
 import pytest
@@ -86,6 +90,7 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Server]:
                 time.sleep(0.1)
             started = Server(folder, base)
             started.shell("s3.bucket.create -name records")
+            started.shell("s3.bucket.create -name locked -withLock")
             yield started
         finally:
             weed.kill()
@@ -141,3 +146,71 @@ def test_wrong_settings_are_refused(server: Server) -> None:
     server.refuse("set AWS_SECRET_ACCESS_KEY", *verify, AWS_SECRET_ACCESS_KEY="")
     server.refuse("set AWS_ACCESS_KEY_ID", *verify, AWS_ACCESS_KEY_ID="")
     server.refuse("must start with https://", *verify, AWS_ALLOW_HTTP="")
+
+
+Reply = Callable[[BaseHTTPRequestHandler], None]
+
+
+@contextmanager
+def mock(reply: Reply) -> Iterator[str]:
+    """An HTTP server on loopback, and its URL."""
+    methods = {f"do_{method}": reply for method in ("GET", "PUT")}
+    handler = type("Handler", (BaseHTTPRequestHandler,), methods)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as listening:
+        Thread(target=listening.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{listening.server_port}"
+        finally:
+            listening.shutdown()
+
+
+def answer(request: BaseHTTPRequestHandler, status: int, body: bytes = b"", **more: str) -> None:
+    request.send_response(status)
+    for name, value in ({"Content-Length": str(len(body))} | more).items():
+        request.send_header(name, value)
+    request.end_headers()
+    request.wfile.write(body)
+
+
+def test_a_redirect_is_not_followed(server: Server) -> None:
+    reached: list[str] = []
+
+    def note(request: BaseHTTPRequestHandler) -> None:
+        reached.append(request.path)
+        answer(request, 404)
+
+    with (
+        mock(note) as elsewhere,
+        mock(lambda request: answer(request, 307, Location=elsewhere + request.path)) as endpoint,
+    ):
+        settings = {"AWS_ENDPOINT_URL": endpoint, "AWS_SESSION_TOKEN": "token"}
+        done = server.daybook("verify", "--data", "s3://records/moved", **settings)
+    assert not reached
+    assert done.returncode == 1 and "307" in done.stderr, done.stderr
+
+
+def test_writes_suit_object_lock(server: Server, tmp_path: Path) -> None:
+    checksums: list[tuple[str | None, str]] = []
+
+    def empty_bucket(request: BaseHTTPRequestHandler) -> None:
+        if request.command == "PUT":
+            body = request.rfile.read(int(request.headers["Content-Length"]))
+            digest = base64.b64encode(hashlib.sha256(body).digest()).decode()
+            checksums.append((request.headers["x-amz-checksum-sha256"], digest))
+            answer(request, 403)
+        elif "list-type" in request.path:
+            answer(request, 200, b"<ListBucketResult></ListBucketResult>")
+        else:
+            answer(request, 404)
+
+    old, url = tmp_path / "old", "s3://locked/pharmacy"
+    backup = ("backup", "--config", old, "--to", url)
+    with running(old) as db:
+        with mock(empty_bucket) as endpoint:
+            server.refuse("403", *backup, AWS_ENDPOINT_URL=endpoint)
+        db.execute("CREATE TABLE scans (image BYTEA)")
+        for _ in range(2):
+            add_rows(db, 5, 100)
+            server.succeed(*backup)
+    assert checksums and all(sent == due for sent, due in checksums), checksums
+    server.succeed("verify", "--data", old / "log1", "--log", url)

@@ -15,6 +15,7 @@ mod part;
 mod place;
 mod read;
 mod restore;
+mod s3;
 mod write;
 
 pub use error::{BackupError, Damage};

@@ -3,23 +3,17 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
-use std::time::Duration;
 
 use bytes::Bytes;
 use daybook_disk::RealDisk;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 
 use crate::file::{HEAD, part_after};
-use crate::{BackupError, Damage};
+use crate::{BackupError, Damage, s3};
 
-/// Long enough for the largest part on a slow line.
-const REQUEST_LIMIT: Duration = Duration::from_secs(600);
-const RETRIES: usize = 6;
 /// Above any file that a backup writes.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -34,7 +28,10 @@ pub(crate) fn runtime() -> Result<Runtime, BackupError> {
     built.map_err(failed("start", "a runtime"))
 }
 
-fn failed<E: ToString>(action: &'static str, what: impl ToString) -> impl FnOnce(E) -> BackupError {
+pub(crate) fn failed<E: ToString>(
+    action: &'static str,
+    what: impl ToString,
+) -> impl FnOnce(E) -> BackupError {
     move |cause| BackupError::Storage { action, what: what.to_string(), cause: cause.to_string() }
 }
 
@@ -54,7 +51,7 @@ impl Place {
     pub fn open(place: &Path) -> Result<Self, BackupError> {
         let name = place.display().to_string();
         let store = match url_of(place) {
-            Some(url) => open_s3(url)?,
+            Some(url) => s3::open(url)?,
             None if !place.is_dir() => return Err(BackupError::NoBackup(name)),
             None => {
                 let folder = LocalFileSystem::new_with_prefix(place);
@@ -116,46 +113,4 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.name)
     }
-}
-
-/// The builder always gets a key, and never the whole environment. Left without a key it would
-/// ask the instance-metadata address for one.
-fn open_s3(url: &str) -> Result<Box<dyn ObjectStore>, BackupError> {
-    let bad = || BackupError::BadPlace(url.into());
-    let path = url.strip_prefix("s3://").ok_or_else(bad)?;
-    let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
-    if bucket.is_empty() || !bucket.chars().all(is_plain) {
-        return Err(bad());
-    }
-    let prefix = Key::parse(prefix).map_err(|_| bad())?;
-
-    let setting = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let needed = |name| setting(name).ok_or(BackupError::NoCredentials(name));
-    let allow_http = setting("AWS_ALLOW_HTTP").is_some_and(|value| value == "true");
-    let options = ClientOptions::new().with_allow_http(allow_http).with_timeout(REQUEST_LIMIT);
-    let mut builder = AmazonS3Builder::new()
-        .with_bucket_name(bucket)
-        .with_access_key_id(needed("AWS_ACCESS_KEY_ID")?)
-        .with_secret_access_key(needed("AWS_SECRET_ACCESS_KEY")?)
-        .with_client_options(options)
-        .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() });
-    if let Some(token) = setting("AWS_SESSION_TOKEN") {
-        builder = builder.with_token(token);
-    }
-    if let Some(region) = ["AWS_REGION", "AWS_DEFAULT_REGION"].into_iter().find_map(setting) {
-        builder = builder.with_region(region);
-    }
-    let endpoints = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
-    if let Some(endpoint) = endpoints.into_iter().find_map(setting) {
-        if !(endpoint.starts_with("https://") || allow_http && endpoint.starts_with("http://")) {
-            return Err(BackupError::PlainHttp(endpoint));
-        }
-        reqwest::Url::parse(&endpoint).map_err(failed("use the endpoint", &endpoint))?;
-        builder = builder.with_endpoint(endpoint);
-    }
-    // It fails only if there already is one.
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-    let _installed = rustls::crypto::ring::default_provider().install_default();
-    Ok(Box::new(PrefixStore::new(builder.build().map_err(failed("open", url))?, prefix)))
 }

@@ -3,6 +3,7 @@
 //! What they sign is a C2SP note with one line for each field, so a verifier can say which field
 //! was changed. `docs/evidence.md` gives the format.
 
+mod corrections;
 mod question;
 mod reproduce;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::ReplayError;
+pub use corrections::Correction;
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
 
 const VERSION: u32 = 1;
@@ -47,6 +49,13 @@ pub enum ReceiptError {
 
     #[error("its statement fails on the replayed log: {0}")]
     Statement(#[from] SqlError),
+
+    #[error(
+        "{cause}. If an earlier release made it, that may be why: answers of its kind have been \
+         corrected since.{}",
+        corrections.iter().map(|it| format!("\n  {it}")).collect::<String>()
+    )]
+    MaybeCorrected { cause: Box<Self>, corrections: Vec<&'static Correction> },
 
     #[error(transparent)]
     Replay(#[from] ReplayError),

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::CatalogCache;
+use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
 use daybook_format::{Header, Timestamp};
 use daybook_proof::{Checkpoint, Walk};
 use daybook_query::{Context, ReadPoint};
-use daybook_store::View;
+use daybook_store::{Snapshot, View};
 
-use super::ReceiptError::Refuted;
-use super::{Receipt, ReceiptError, require};
+use super::ReceiptError::{Refuted, Statement};
+use super::{Receipt, ReceiptError, corrections, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 impl Receipt {
@@ -24,8 +24,20 @@ impl Receipt {
         require(self.is_position_asked(log, &view)?, Refuted("position"))?;
 
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
-        let prepared =
-            self.question().prepare(&snapshot, &*CatalogCache::default().of(&snapshot)?)?;
+        let catalog = CatalogCache::default().of(&snapshot)?;
+        self.answer_again(&snapshot, &catalog).map_err(|cause| {
+            let corrections = corrections::touching(&self.statement, &catalog);
+            match cause {
+                Refuted("answer") | Statement(_) if !corrections.is_empty() => {
+                    ReceiptError::MaybeCorrected { cause: Box::new(cause), corrections }
+                }
+                cause => cause,
+            }
+        })
+    }
+
+    fn answer_again(&self, snapshot: &Snapshot, catalog: &Catalog) -> Result<(), ReceiptError> {
+        let prepared = self.question().prepare(snapshot, catalog)?;
         require(prepared.time() == self.time, Refuted("time"))?;
         require(
             prepared.answer(&Context::new(&prepared.settings))? == self.answer,
