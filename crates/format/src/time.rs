@@ -30,6 +30,15 @@ impl Add<Duration> for Time {
 )]
 pub struct Timestamp(pub i64);
 
+impl Timestamp {
+    pub const MILLISECOND: i64 = 1000;
+
+    /// The first whole millisecond that is not before it.
+    pub fn whole_millisecond(self) -> Self {
+        Self(self.0.saturating_add(self.0.wrapping_neg().rem_euclid(Self::MILLISECOND)))
+    }
+}
+
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {

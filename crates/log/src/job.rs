@@ -1,6 +1,8 @@
 //! Blocking disk work, which the driver runs beside the replica.
 
-use daybook_format::{LogId, Position, Tip};
+use std::time::Duration;
+
+use daybook_format::{LogId, Position, Timestamp, Tip};
 
 use crate::storage::sealed::Packed;
 use crate::storage::{
@@ -54,6 +56,22 @@ impl Job {
             Work::Read(_) | Work::Lend(_) | Work::Check(_) => Lane::Read,
             Work::Chore(_) | Work::Refill(_) => Lane::Background,
         }
+    }
+
+    /// Runs it, and then rests until `clock` has reached the time of the last entry written.
+    ///
+    /// Entries' times are rounded up. Without the rest, a client could hear that its write had
+    /// committed, read its own clock, and not find the write `AS OF` that time. A clock that is
+    /// further behind than rounding explains is not waited for.
+    pub fn run_and_rest(self, clock: impl Fn() -> Timestamp) -> Done {
+        let time = if let Work::Write(job) = &*self.0 { job.time } else { None };
+        let done = self.run();
+        if let Some(early @ 1..Timestamp::MILLISECOND) =
+            time.map(|it| it.0.saturating_sub(clock().0))
+        {
+            std::thread::sleep(Duration::from_micros(early as u64));
+        }
+        done
     }
 
     pub fn run(self) -> Done {

@@ -137,7 +137,7 @@ impl LogBuilder {
         let header = Header {
             position: self.summary.tip.position.next(),
             term: Term(self.summary.term.0 + 1),
-            time: genesis.time.max(self.summary.time),
+            time: genesis.time.max(self.summary.time).whole_millisecond(),
             kind: Kind::Genesis { cluster: genesis.cluster, roster },
         };
         let mut entry = Vec::new();

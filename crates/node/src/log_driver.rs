@@ -164,7 +164,7 @@ fn workers(
         let (queue, results) = (queue.clone(), results.clone());
         spawn_worker(name, priority, move || {
             for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
-                _ = results.send(Local::Input(Input::Done(job.run())));
+                _ = results.send(Local::Input(Input::Done(job.run_and_rest(|| clock::now().wall))));
             }
         });
     }

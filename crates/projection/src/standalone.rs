@@ -137,7 +137,9 @@ impl Cluster {
         self.replica.step(now, self.to_log.drain(..), &mut effects).expect("the log steps");
         for effect in effects {
             match effect {
-                log::Effect::Run(job) => self.to_log.push(log::Input::Done(job.run())),
+                log::Effect::Run(job) => {
+                    self.to_log.push(log::Input::Done(job.run_and_rest(|| self.clock.both().wall)))
+                }
                 log::Effect::SendPeer { .. } => unreachable!("a lone replica has no peers"),
                 log::Effect::SendClient { to, message } => {
                     let input = Input::FromLog(LogId(0), message);

@@ -12,3 +12,4 @@ mod monitoring;
 mod questions;
 mod read_log;
 mod stored;
+mod times;

@@ -20,6 +20,9 @@ use crate::serve::{Desk, Pen};
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING_ASKS: usize = 1 << 16;
 
+/// Each batch costs dozens of packets and wake-ups across the cluster, however small it is.
+const BATCH_GAP: Duration = Duration::from_millis(1);
+
 #[derive(Debug)]
 pub struct Leader {
     /// This term's first entry. No earlier one commits by being counted.
@@ -32,6 +35,7 @@ pub struct Leader {
     /// Whether `round` has been sent, so that an answer to it may predate what happens now.
     is_round_sent: bool,
     heartbeat_at: Time,
+    closed_at: Time,
     followers: Vec<Progress>,
     /// Asks for a fresh commit point, each with the round that must be answered first.
     asks: VecDeque<(u64, ClientId, u64)>,
@@ -72,6 +76,7 @@ impl Leader {
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
+            closed_at: Time::default(),
             followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
             borrowing_ask: core.rng.random(),
@@ -104,8 +109,9 @@ impl Leader {
         self.round
     }
 
+    /// A whole millisecond, which every driver can hand back unchanged. See [`crate::Job::run_and_rest`].
     fn time(&self, core: &Core) -> Timestamp {
-        self.clock.read(core.now).max(core.storage.last_time)
+        self.clock.read(core.now).max(core.storage.last_time).whole_millisecond()
     }
 
     /// Names every replica: as it has answered in this term, or else as it was named before.
@@ -196,8 +202,8 @@ impl Leader {
 
     /// Commits, answers and sends. Returns whether to go on leading.
     pub fn advance(&mut self, core: &mut Core, is_retiring: bool) -> bool {
-        core.storage.tail.close();
         self.advance_commit(core);
+        self.close_batch_if_due(core);
         core.confirm_if_ready(core.held());
         self.desk.announce_commits(core);
         self.answer_asks(core);
@@ -216,6 +222,18 @@ impl Leader {
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let live = reports.filter(|report| now.since(report.heard_at) < patience);
         self.handover.advance(core, live, is_retiring) && self.is_in_touch(core)
+    }
+
+    /// The draft goes out when the last batch has committed, or else in the first step that
+    /// comes long enough after that batch. So a lone write never waits, and no timer is needed.
+    fn close_batch_if_due(&mut self, core: &mut Core) {
+        let commit = core.storage.commit();
+        let tail = &mut core.storage.tail;
+        let is_due = commit >= tail.closed() || core.now.time.since(self.closed_at) >= BATCH_GAP;
+        if is_due && tail.draft_bytes() > 0 {
+            tail.close();
+            self.closed_at = core.now.time;
+        }
     }
 
     fn advance_commit(&mut self, core: &mut Core) {

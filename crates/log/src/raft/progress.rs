@@ -106,7 +106,7 @@ impl Progress {
 
     /// Sends what the window has room for, or else the notice alone if it is news.
     pub fn send(&mut self, core: &mut Core, notice: Notice) {
-        let (reader, last) = (Reader::Follower(self.id), core.storage.last().position);
+        let (reader, last) = (Reader::Follower(self.id), core.storage.tail.closed());
         let is_stalled = self.report.is_some_and(|report| report.stalled);
         let room_bytes = if is_stalled { 0 } else { core.config.sizes.follower_window_bytes };
         while self.send_pieces(core, notice)
@@ -114,7 +114,10 @@ impl Progress {
         {
             self.pieces = Some(Pieces { stretch, sent_bytes: 0, answered_bytes: 0 });
         }
-        if self.told != notice {
+        // A new commit point alone can wait for the batch that is about to go.
+        let can_wait = core.storage.tail.draft_bytes() > 0
+            && self.told == Notice { commit: self.told.commit, ..notice };
+        if self.told != notice && !can_wait {
             // Naming how far the sending has got lets the follower notice that something was lost.
             let tip = self.window.sent_tip(core).unwrap_or(Tip::ORIGIN);
             let (stretch, offset) = match &self.pieces {

@@ -18,6 +18,9 @@ pub const SPARE: &str = "spare";
 /// How many messages' worth of bytes one step handles.
 const STEP_MESSAGES: usize = 4;
 
+/// Frames that average a block divided by this, compressed, are sealed as they are.
+const COPIED_SHARE: usize = 8;
+
 #[derive(Debug)]
 pub enum Chore {
     Seal(Box<Sealing>),
@@ -124,6 +127,15 @@ impl Sealing {
             if copied_bytes >= STEP_MESSAGES * self.sizes.message_bytes {
                 self.draft = Some(draft);
                 return Ok(ChoreDone::Unfinished(Chore::Seal(self)));
+            }
+            let least_bytes = self.sizes.block_bytes / COPIED_SHARE;
+            if let Some(blocks) = self.source.ready_blocks(&*self.disk, draft.last(), least_bytes) {
+                for block in blocks {
+                    copied_bytes += block.bytes.len();
+                    // The segment's last block, which comes the other way, gives its ending.
+                    draft.add_packed(&block, Default::default())?;
+                }
+                continue;
             }
             match self.source.read(&*self.disk, draft.last(), self.source.last, 1) {
                 Ok(block) => {

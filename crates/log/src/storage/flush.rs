@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Time, Tip};
+use daybook_format::{Header, Time, Tip};
 use rand::Rng;
 
 use super::Storage;
@@ -22,7 +22,6 @@ impl Storage {
     /// Ends a step: starts whatever jobs are due, and frees memory.
     /// `is_stopping` records the commit point without waiting to be idle.
     pub fn start_jobs(&mut self, now: Time, vote: Vote, is_stopping: bool, out: &mut Outbox) {
-        self.tail.close();
         let rested = now.since(self.written_at);
         if !self.is_writing && (!self.is_full || rested >= self.config.timing.retry) {
             self.start_write(vote, is_stopping || self.is_full || rested >= IDLE, out);
@@ -56,6 +55,8 @@ impl Storage {
             self.is_full = false;
             return;
         }
+        let last = entries.last().and_then(|last| self.tail.entry(last.after.position));
+        let time = last.and_then(|entry| Header::decode(entry).ok()).map(|(it, _)| it.time);
         let frames = (!entries.is_empty()).then(|| (self.place(&entries), entries));
         let disk = self.catalog.disk.clone();
         self.is_writing = true;
@@ -65,17 +66,18 @@ impl Storage {
             frames,
             term: vote.term,
             commit: self.commit,
+            time,
         }));
     }
 
     /// What the next write takes, in stretches of about a block.
     fn unwritten(&self) -> Vec<Stretch> {
-        let (sizes, last) = (&self.config.sizes, self.last().position);
+        let (sizes, last) = (&self.config.sizes, self.tail.closed());
         let (mut entries, mut after, mut bytes) = (Vec::new(), self.durable.position, 0);
         while after < last && bytes < sizes.segment_bytes / 8 {
             let stretch = self
                 .tail
-                .read(after, last, sizes.block_bytes)
+                .next(after, last, sizes.block_bytes + sizes.block_bytes / 2)
                 .expect("unwritten entries are in memory");
             (after, bytes) = (stretch.after.position, bytes + stretch.entries.len_bytes());
             entries.push(stretch);

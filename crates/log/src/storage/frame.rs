@@ -3,14 +3,23 @@
 //! The checksum is seeded with the file's salt and the frame's offset, so bytes left from a
 //! recycled file's earlier life, or written to the wrong place, never pass for a frame.
 
+use std::borrow::Cow;
+
 use daybook_format::codec::{DecodeError, Decoder};
+use daybook_format::packable::decompress;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Batch, Hash, Position, Term, Tip};
+use daybook_format::{Batch, Hash, MAX_BODY_BYTES, Position, Term, Tip};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::record::VERSION;
+/// The payload is as its file has always had it: plain if open, and compressed if sealed.
+pub const FIRST_VERSION: u8 = 1;
+/// In an open segment, the payload is compressed.
+pub const PACKED_VERSION: u8 = 2;
 
 pub const HEADER_BYTES: usize = 125;
+
+/// More than any frame holds, so that a bad length cannot cause a huge allocation.
+const MAX_PLAIN_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// The salt and the checksum, which the checksum does not cover.
 const UNCHECKED_BYTES: usize = 16;
@@ -70,12 +79,34 @@ impl<'a> Slice<'a> {
 
 /// Appends the frame that belongs at `offset` in a file with this salt.
 pub fn encode(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, entries: Slice<'_>) {
+    encode_as(FIRST_VERSION, out, salt, offset, stamp, entries);
+}
+
+/// The same for an open segment, which takes the batch compressed if that is worth it.
+pub fn encode_open(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, stretch: &Stretch) {
+    let plain = Slice::of(stretch);
+    match stretch.entries.packed() {
+        Some(bytes) => {
+            encode_as(PACKED_VERSION, out, salt, offset, stamp, Slice { bytes, ..plain })
+        }
+        None => encode(out, salt, offset, stamp, plain),
+    }
+}
+
+fn encode_as(
+    version: u8,
+    out: &mut Vec<u8>,
+    salt: u64,
+    offset: u64,
+    stamp: Stamp,
+    entries: Slice<'_>,
+) {
     let start = out.len();
     let length = u32::try_from(entries.bytes.len()).expect("a frame holds less than 4 GiB");
     out.extend_from_slice(&salt.to_le_bytes());
     out.extend_from_slice(&[0; 8]);
     out.extend_from_slice(&length.to_le_bytes());
-    out.push(VERSION);
+    out.push(version);
     for word in [stamp.synced_bytes, stamp.term.0, stamp.commit.get()] {
         out.extend_from_slice(&word.to_le_bytes());
     }
@@ -107,6 +138,14 @@ pub fn find_all(bytes: &[u8], salt: u64, offset: u64) -> impl Iterator<Item = Fr
 impl<'a> Frame<'a> {
     pub fn end(&self) -> u64 {
         self.offset + (HEADER_BYTES + self.entries.bytes.len()) as u64
+    }
+
+    /// The batch's bytes, or `None` if they do not decompress.
+    pub fn plain(&self, is_sealed: bool) -> Option<Cow<'a, [u8]>> {
+        if is_sealed || self.version == PACKED_VERSION {
+            return decompress(self.entries.bytes, MAX_PLAIN_BYTES).map(Cow::Owned);
+        }
+        Some(Cow::Borrowed(self.entries.bytes))
     }
 
     fn decode(bytes: &'a [u8], salt: u64, offset: u64) -> Result<Self, DecodeError> {

@@ -206,6 +206,9 @@ impl Storage {
     pub fn append(&mut self, header: &Header, encoded: &[u8], body: &[u8]) {
         assert_eq!(header.position, self.last().position.next());
         assert!(header.time >= self.last_time, "time went backward at {}", header.position);
+        if self.tail.draft_bytes() + body.len() > self.config.sizes.block_bytes {
+            self.tail.close();
+        }
         self.tail.push(encoded, body);
         self.roster.record(header.position, &header.kind);
         (self.last_term, self.last_time) = (header.term, header.time);
@@ -230,7 +233,7 @@ impl Storage {
             self.truncate(kept)?;
         }
         let skipped_bytes: usize = old.iter().map(|&(size, _)| size).sum();
-        self.tail.extend(stretch.entries.bytes().slice(skipped_bytes..), new);
+        self.tail.extend(stretch.entries.slice(skipped_bytes..stretch.entries.len_bytes()), new);
         for (position, kind) in parsed.namings.iter().filter(|(position, _)| *position > kept) {
             self.roster.record(*position, kind);
         }
@@ -264,7 +267,9 @@ impl Storage {
             return Some(Stretch::default());
         }
         if after >= self.tail.base() {
-            return Some(self.tail.read(after, last, max_bytes).expect("the entries exist"));
+            let is_live = matches!(reader, Reader::Follower(_) | Reader::Feed(_));
+            let read = if is_live { Tail::next } else { Tail::read };
+            return Some(read(&self.tail, after, last, max_bytes).expect("the entries exist"));
         }
         let last = last.min(self.commit).min(self.durable.position);
         out.run(Work::Read(self.catalog.job(reader, after, last, max_bytes)));

@@ -19,7 +19,6 @@ use super::frame::{self, Frame, Slice};
 use super::sealed::{self, Summary};
 use super::segment::{Segment, open_if_present, read_span};
 use super::vote::{self, Vote};
-use crate::record::VERSION;
 use crate::roster::Roster;
 use crate::{LogError, Sizes};
 
@@ -99,7 +98,7 @@ impl Scan {
         let bytes = read_span(&*file, &name, 0..size)?;
         let mut written = None;
         for frame in frame::find_all(&bytes, segment.salt(), 0) {
-            if frame.version != VERSION {
+            if ![frame::FIRST_VERSION, frame::PACKED_VERSION].contains(&frame.version) {
                 return Err(LogError::UnknownVersion { file: name, version: frame.version });
             }
             let end = segment.used_bytes();
@@ -119,7 +118,8 @@ impl Scan {
 
     /// Returns the positions taken, or `None` if the frame does not continue the log.
     fn take_frame(&mut self, frame: &Frame<'_>, limit: Position) -> Option<Range<Position>> {
-        let entries = frame.entries.split(limit).ok()?.0;
+        let bytes = &frame.plain(false)?;
+        let entries = Slice { bytes, ..frame.entries }.split(limit).ok()?.0;
         let before = entries.before;
         if before.position > limit || (before.position <= self.last.position && before != self.last)
         {

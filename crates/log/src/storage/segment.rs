@@ -3,13 +3,15 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use daybook_disk::{Disk, File};
+use daybook_format::packable::compress;
 use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Position, Tip};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{self, Slice};
-use super::sealed;
+use super::frame::{self, Frame, Slice};
+use super::sealed::{self, Packed};
 use crate::LogError;
 
 /// The system's code for a sector that cannot be read.
@@ -146,7 +148,7 @@ impl Segment {
             let bytes = read_span(&*file, &name, span.clone())?;
             let frames = frame::find_all(&bytes, self.salt(), span.start);
             for frame in frames.filter(|frame| frame.entries.after.position >= wanted) {
-                if self.join(&mut joiner, frame.entries).is_none() || joiner.is_complete() {
+                if self.join(&mut joiner, frame).is_none() || joiner.is_complete() {
                     break 'spans;
                 }
             }
@@ -158,11 +160,38 @@ impl Segment {
         Ok(Stretch { before, entries: Batch::new(joiner.bytes.into()), after })
     }
 
-    fn join(&self, joiner: &mut Joiner, entries: Slice<'_>) -> Option<()> {
-        if !self.is_sealed() {
-            return joiner.add(entries);
+    fn join(&self, joiner: &mut Joiner, frame: Frame<'_>) -> Option<()> {
+        joiner.add(Slice { bytes: &frame.plain(self.is_sealed())?, ..frame.entries })
+    }
+
+    /// From an open segment, the next few frames after `after` as sealed blocks, if they are long
+    /// enough that compressing them together would gain little. Never the segment's last frame.
+    pub fn ready_blocks(
+        &self,
+        disk: &dyn Disk,
+        after: Position,
+        least_bytes: usize,
+    ) -> Option<Vec<Packed>> {
+        let (Layout::Open { index, salt }, name) = (&self.layout, self.name()) else { return None };
+        let span = index.spans_from(after.next()).next()?;
+        let bytes = Bytes::from(read_span(&*disk.open(&name).ok()?, &name, span.clone()).ok()?);
+        let frames: Vec<_> = frame::find_all(&bytes, *salt, span.start).collect();
+        if frames.len() > bytes.len() / least_bytes {
+            return None;
         }
-        joiner.add(Slice { bytes: &sealed::decompress(entries.bytes)?, ..entries })
+        let (mut blocks, mut reached) = (Vec::new(), after);
+        for frame in frames {
+            let Slice { before, bytes: payload, after } = frame.entries;
+            if before.position != reached || after.position >= self.last {
+                return None;
+            }
+            if std::mem::replace(&mut reached, after.position) < reached {
+                let is_packed = frame.version == frame::PACKED_VERSION;
+                let bytes = if is_packed { bytes.slice_ref(payload) } else { compress(payload) };
+                blocks.push(Packed { before, bytes, after });
+            }
+        }
+        Some(blocks).filter(|blocks| !blocks.is_empty())
     }
 }
 

@@ -21,10 +21,23 @@ pub struct Tail {
     base_offset: u64,
     /// One for each entry.
     marks: VecDeque<Mark>,
-    /// Shared buffers, each of whole entries, with their offsets.
-    chunks: VecDeque<(u64, Bytes)>,
-    /// Entries after the last chunk, which the leader added in this step.
+    /// The batches as the leader made them.
+    chunks: VecDeque<Chunk>,
+    /// Entries after the last chunk, which the leader has not yet sent or written.
     draft: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Chunk {
+    offset: u64,
+    entries: Batch,
+    last: Position,
+}
+
+impl Chunk {
+    fn end(&self) -> u64 {
+        self.offset + self.entries.len_bytes() as u64
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +59,15 @@ impl Tail {
     pub fn last(&self) -> Tip {
         let position = self.base().plus(self.marks.len() as u64);
         self.marks.back().map_or(self.base, |mark| Tip { position, hash: mark.hash })
+    }
+
+    /// The last entry that is not in the draft.
+    pub fn closed(&self) -> Position {
+        self.chunks.back().map_or(self.base(), |chunk| chunk.last)
+    }
+
+    pub fn draft_bytes(&self) -> usize {
+        self.draft.len()
     }
 
     fn mark(&self, position: Position) -> Option<Mark> {
@@ -78,18 +100,19 @@ impl Tail {
         let bytes = match start.checked_sub(self.draft_offset()) {
             Some(offset) => &self.draft[offset as usize..],
             None => {
-                let (offset, chunk) = &self.chunks[self.chunk_at(start)];
-                &chunk[(start - offset) as usize..]
+                let chunk = &self.chunks[self.chunk_at(start)];
+                &chunk.entries.bytes()[(start - chunk.offset) as usize..]
             }
         };
         Decoder(bytes).bytes().ok()
     }
 
+    /// The number of the chunk that holds `offset`. The draft comes after the last.
     fn chunk_at(&self, offset: u64) -> usize {
-        self.chunks.partition_point(|&(start, _)| start <= offset) - 1
+        self.chunks.partition_point(|chunk| chunk.end() <= offset)
     }
 
-    /// Adds one entry. [`Tail::close`] must come before it is read as part of a stretch.
+    /// Adds one entry to the draft.
     pub fn push(&mut self, header: &[u8], body: &[u8]) {
         let (offset, length) = (self.draft_offset(), header.len() + body.len());
         put_varint(&mut self.draft, length as u64);
@@ -99,27 +122,29 @@ impl Tail {
         self.marks.push_back(Mark { end: offset + self.draft.len() as u64, hash });
     }
 
-    /// Turns the pushed entries into a chunk.
+    /// Turns the draft into a chunk.
     pub fn close(&mut self) {
         let offset = self.draft_offset();
-        if self.draft.len() > KEPT_DRAFT_BYTES {
-            self.chunks
-                .push_back((offset, std::mem::take(&mut self.draft).into_boxed_slice().into()));
-        } else if !self.draft.is_empty() {
-            self.chunks.push_back((offset, Bytes::copy_from_slice(&self.draft)));
-            self.draft.clear();
-        }
+        let bytes = match self.draft.len() {
+            0 => return,
+            1..=KEPT_DRAFT_BYTES => Bytes::copy_from_slice(&self.draft),
+            _ => std::mem::take(&mut self.draft).into_boxed_slice().into(),
+        };
+        self.draft.clear();
+        let (entries, last) = (Batch::new(bytes), self.last().position);
+        self.chunks.push_back(Chunk { offset, entries, last });
     }
 
-    /// Adds a batch. `entries` has each one's size in it, and its chain hash.
-    pub fn extend(&mut self, batch: Bytes, entries: &[(usize, Hash)]) {
+    /// Adds a batch. `sizes` has each entry's size in it, and its chain hash.
+    pub fn extend(&mut self, entries: Batch, sizes: &[(usize, Hash)]) {
         self.close();
-        let mut end = self.end();
-        self.chunks.push_back((end, batch));
-        for &(size, hash) in entries {
+        let offset = self.end();
+        let mut end = offset;
+        for &(size, hash) in sizes {
             end += size as u64;
             self.marks.push_back(Mark { end, hash });
         }
+        self.chunks.push_back(Chunk { offset, entries, last: self.last().position });
     }
 
     /// Drops the entries after `last`, which must be here.
@@ -127,24 +152,20 @@ impl Tail {
         self.close();
         self.marks.truncate(last.since(self.base()) as usize);
         let end = self.end();
-        while self.chunks.pop_back_if(|(start, _)| *start >= end).is_some() {}
-        if let Some((start, chunk)) = self.chunks.back_mut() {
-            chunk.truncate((end - *start) as usize);
+        while self.chunks.pop_back_if(|chunk| chunk.offset >= end).is_some() {}
+        if let Some(chunk) = self.chunks.back_mut().filter(|chunk| chunk.last > last) {
+            chunk.entries = chunk.entries.slice(0..(end - chunk.offset) as usize);
+            chunk.last = last;
         }
     }
 
     /// Drops old chunks until it fits in `budget_bytes`, but keeps the entries from `keep` on.
     pub fn evict(&mut self, keep: Position, budget_bytes: usize) {
-        let Some(keep) = self.mark(keep) else { return };
         while self.bytes_after(self.base()) + self.marks.len() * OVERHEAD_BYTES > budget_bytes {
-            let end = |(start, chunk): &(u64, Bytes)| start + chunk.len() as u64;
-            let Some(chunk) = self.chunks.pop_front_if(|chunk| end(chunk) < keep.end) else {
-                return;
-            };
-            while let Some(mark) = self.marks.pop_front_if(|mark| mark.end <= end(&chunk)) {
-                self.base = Tip { position: self.base().next(), hash: mark.hash };
-                self.base_offset = mark.end;
-            }
+            let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.last < keep) else { return };
+            let base = self.tip_at(chunk.last).expect("a chunk's entries have marks");
+            self.marks.drain(..chunk.last.since(self.base()) as usize);
+            (self.base, self.base_offset) = (base, chunk.end());
         }
     }
 
@@ -158,28 +179,41 @@ impl Tail {
             last = self.base().plus(fit as u64).max(after.next());
             end = self.mark(last)?.end;
         }
-        let entries = Batch::new(self.bytes(start..end));
+        let entries = self.batch(start..end);
         Some(Stretch { before: self.tip_at(after)?, entries, after: self.tip_at(last)? })
     }
 
+    /// As [`Tail::read`], but a batch that is worth compressing comes alone, so that it is
+    /// compressed only once. Shorter ones are joined.
+    pub fn next(&self, after: Position, last: Position, max_bytes: usize) -> Option<Stretch> {
+        let start = self.mark(after)?.end;
+        let chunks = self.chunks.range(self.chunk_at(start)..);
+        let mut reached = after;
+        for chunk in chunks.take_while(|chunk| chunk.offset < start + max_bytes as u64) {
+            if chunk.entries.is_packable() {
+                let end = if reached == after { chunk.last } else { reached };
+                return self.read(after, last.min(end), max_bytes);
+            }
+            reached = chunk.last;
+        }
+        self.read(after, last, max_bytes)
+    }
+
     /// Shares a chunk if the range lies in one, and copies otherwise.
-    fn bytes(&self, range: Range<u64>) -> Bytes {
-        if range.is_empty() {
-            return Bytes::new();
-        }
-        assert!(range.end <= self.draft_offset(), "entries were read before they were closed");
+    fn batch(&self, range: Range<u64>) -> Batch {
         let length = (range.end - range.start) as usize;
-        let first = self.chunk_at(range.start);
-        let (offset, chunk) = &self.chunks[first];
-        let skip = (range.start - offset) as usize;
-        if skip + length <= chunk.len() {
-            return chunk.slice(skip..skip + length);
+        let chunks = self.chunks.range(self.chunk_at(range.start)..);
+        if let Some(chunk) = chunks.clone().next().filter(|chunk| range.end <= chunk.end()) {
+            let skip = (range.start - chunk.offset) as usize;
+            return chunk.entries.slice(skip..skip + length);
         }
+        let parts = chunks.map(|chunk| (chunk.offset, &chunk.entries.bytes()[..]));
+        let parts = parts.chain([(self.draft_offset(), &self.draft[..])]);
         let mut joined = Vec::with_capacity(length);
-        joined.extend_from_slice(&chunk[skip..]);
-        for (_, chunk) in self.chunks.range(first + 1..).take_while(|(at, _)| *at < range.end) {
-            joined.extend_from_slice(&chunk[..chunk.len().min(length - joined.len())]);
+        for (offset, bytes) in parts.take_while(|&(offset, _)| offset < range.end) {
+            let rest = &bytes[range.start.saturating_sub(offset) as usize..];
+            joined.extend_from_slice(&rest[..rest.len().min(length - joined.len())]);
         }
-        joined.into()
+        Batch::new(joined.into())
     }
 }

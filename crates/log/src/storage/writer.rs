@@ -8,11 +8,11 @@ use std::sync::Arc;
 use daybook_disk::{Disk, File};
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Position, Term};
+use daybook_format::{ClusterId, Position, Term, Timestamp};
 
 use super::catalog::Catalog;
 use super::chore::SPARE;
-use super::frame::{self, HEADER_BYTES, Slice, Stamp};
+use super::frame::{self, HEADER_BYTES, Stamp};
 use super::segment::{Segment, remove_if_present, sync_folder};
 use super::vote::{self, Vote};
 use crate::{LogError, Sizes};
@@ -89,7 +89,8 @@ impl Placement {
         for entries in &done.synced {
             let segment = catalog.open.back_mut().expect("frames go to an open segment");
             let start = segment.used_bytes();
-            let frame = start..start + frame_bytes(std::slice::from_ref(entries)) as u64;
+            let payload = entries.entries.packed().unwrap_or(entries.entries.bytes());
+            let frame = start..start + (HEADER_BYTES + payload.len()) as u64;
             segment.add_frame(
                 entries.before.position..entries.after.position,
                 frame,
@@ -99,6 +100,7 @@ impl Placement {
     }
 }
 
+/// About the most that they take. Only the job may spend the time to compress them.
 fn frame_bytes(entries: &[Stretch]) -> usize {
     entries.iter().map(|stretch| HEADER_BYTES + stretch.entries.len_bytes()).sum()
 }
@@ -118,6 +120,8 @@ pub struct WriteJob {
     pub frames: Option<(Target, Vec<Stretch>)>,
     pub term: Term,
     pub commit: Position,
+    /// The time of the last entry.
+    pub time: Option<Timestamp>,
 }
 
 #[derive(Debug, Default)]
@@ -161,7 +165,7 @@ impl WriteJob {
             done.commit = self.commit.min(stretch.after.position);
             let stamp = Stamp { synced_bytes: offset, term: self.term, commit: done.commit };
             let at = offset + bytes.len() as u64;
-            frame::encode(&mut bytes, salt, at, stamp, Slice::of(stretch));
+            frame::encode_open(&mut bytes, salt, at, stamp, stretch);
         }
         file.write_at(offset, &bytes).map_err(LogError::io("write", &name))?;
         file.sync().map_err(LogError::sync(&name))?;
