@@ -16,6 +16,15 @@ impl PeerMessage {
         matches!(self.0, Message::Blocks { .. })
     }
 
+    /// The entries that sending it compresses, unless that has been done.
+    pub fn entries(&self) -> Option<&Batch> {
+        match &self.0 {
+            Message::Raft { says: Says::Append(append), .. } => Some(&append.piece),
+            Message::Fetched { found: Found::Entries(stretch), .. } => Some(&stretch.entries),
+            _ => None,
+        }
+    }
+
     /// The size of the entries that it carries, or that it carries a piece of.
     pub(crate) fn work_bytes(&self) -> usize {
         match &self.0 {

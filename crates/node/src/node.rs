@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
 use daybook_format::protocol::{Answer, Query};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep};
 
 use crate::log_driver::LogHandle;
@@ -70,10 +70,9 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
     outcome
 }
 
-/// A log replica's sockets and core share one thread, so no message waits for another to wake.
 fn runtime(options: &Options) -> std::io::Result<Runtime> {
     match options.name.is_log() {
-        true => Builder::new_current_thread().enable_all().build(),
+        true => crate::log_driver::runtime(),
         false => client_threads::runtime(),
     }
 }

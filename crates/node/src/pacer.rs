@@ -22,11 +22,6 @@ impl Pacer {
         Self::new(Duration::from_micros(500), Duration::from_millis(1))
     }
 
-    /// For the leader's appends.
-    pub fn for_appends() -> Self {
-        Self::new(Duration::from_micros(200), Duration::from_millis(2))
-    }
-
     fn new(step: Duration, longest: Duration) -> Self {
         Self { step, longest, due: Instant::now() }
     }

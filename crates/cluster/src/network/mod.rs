@@ -4,8 +4,7 @@
 //! arrive in order. One that is sent with no connection, or into a full queue, is dropped: the
 //! cores above expect that, and are told when a connection comes or goes.
 //!
-//! There are only tasks here, no threads, so on a single-threaded runtime a message goes from the
-//! socket to the core and its answer back to a socket without waking another thread.
+//! There are only tasks here, no threads. Any thread may send.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -77,7 +77,7 @@ impl Storage {
         while after < last && bytes < sizes.segment_bytes / 8 {
             let stretch = self
                 .tail
-                .next(after, last, sizes.block_bytes + sizes.block_bytes / 2)
+                .next(after, last, sizes.block_bytes)
                 .expect("unwritten entries are in memory");
             (after, bytes) = (stretch.after.position, bytes + stretch.entries.len_bytes());
             entries.push(stretch);

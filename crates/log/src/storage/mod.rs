@@ -206,7 +206,7 @@ impl Storage {
     pub fn append(&mut self, header: &Header, encoded: &[u8], body: &[u8]) {
         assert_eq!(header.position, self.last().position.next());
         assert!(header.time >= self.last_time, "time went backward at {}", header.position);
-        if self.tail.draft_bytes() + body.len() > self.config.sizes.block_bytes {
+        if self.tail.draft_bytes() + encoded.len() + body.len() >= self.config.sizes.message_bytes {
             self.tail.close();
         }
         self.tail.push(encoded, body);

@@ -183,8 +183,8 @@ impl Tail {
         Some(Stretch { before: self.tip_at(after)?, entries, after: self.tip_at(last)? })
     }
 
-    /// As [`Tail::read`], but a batch that is worth compressing comes alone, so that it is
-    /// compressed only once. Shorter ones are joined.
+    /// As [`Tail::read`], but a batch that is worth compressing comes whole and alone, so that
+    /// it is compressed only once. Shorter ones are joined.
     pub fn next(&self, after: Position, last: Position, max_bytes: usize) -> Option<Stretch> {
         let start = self.mark(after)?.end;
         let chunks = self.chunks.range(self.chunk_at(start)..);
@@ -192,7 +192,7 @@ impl Tail {
         for chunk in chunks.take_while(|chunk| chunk.offset < start + max_bytes as u64) {
             if chunk.entries.is_packable() {
                 let end = if reached == after { chunk.last } else { reached };
-                return self.read(after, last.min(end), max_bytes);
+                return self.read(after, last.min(end), max_bytes.max(chunk.entries.len_bytes()));
             }
             reached = chunk.last;
         }

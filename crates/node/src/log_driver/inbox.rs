@@ -1,0 +1,103 @@
+//! The way in to the core, from any thread.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
+
+use daybook_cluster::{Event, Peer, frame};
+use daybook_format::protocol::{Answer, Query, ToLog};
+use daybook_lock::Mutex;
+use daybook_log::{ClientId, Effect, Input};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::orderer::Orderer;
+
+/// With this many messages waiting for the core, sockets are no longer read.
+const WAITING_MESSAGES: usize = 512;
+/// A longer message is never handled by a thread that sockets are waiting for.
+const INLINE_BYTES: usize = 16 << 10;
+
+/// Each job and each operator's connection has at most one out.
+pub(super) enum Arrival {
+    Input(Input),
+    Query(Query, oneshot::Sender<Answer>),
+    /// One of the tree's answers.
+    Effect(Effect),
+}
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    waiting: Mutex<Vec<Arrival>>,
+    emptied: Notify,
+    /// Whether the core has little to do. Waking its thread would then cost more than the work.
+    pub is_quiet: AtomicBool,
+    pub orderer: OnceLock<Mutex<Orderer>>,
+    pub thread: OnceLock<Thread>,
+}
+
+impl Inbox {
+    /// Leaves it for the core's own thread.
+    pub fn leave(&self, arrival: Arrival) {
+        self.waiting.lock().push(arrival);
+        self.wake();
+    }
+
+    /// The same, but a quiet core is stepped on this thread.
+    pub fn deliver(&self, arrival: Arrival) {
+        self.waiting.lock().push(arrival);
+        self.step_or_wake(self.is_quiet.load(Relaxed));
+    }
+
+    fn step_or_wake(&self, may_step: bool) {
+        let orderer = self.orderer.get().filter(|_| may_step).and_then(Mutex::try_lock);
+        if !orderer.is_some_and(|mut orderer| orderer.step_if_brief(self)) {
+            self.wake();
+        }
+    }
+
+    fn wake(&self) {
+        self.thread.get().into_iter().for_each(Thread::unpark);
+    }
+
+    /// Swaps what is waiting for an empty list.
+    pub fn take(&self, into: &mut Vec<Arrival>) {
+        std::mem::swap(&mut *self.waiting.lock(), into);
+        if into.len() >= WAITING_MESSAGES {
+            self.emptied.notify_one();
+        }
+    }
+
+    /// Decodes and decompresses what the network brings, and prepares its proposals.
+    pub async fn receive(self: Arc<Self>, mut events: mpsc::Receiver<Event>) {
+        let (mut arrived, mut arrivals) = (Vec::new(), Vec::new());
+        while events.recv_many(&mut arrived, WAITING_MESSAGES).await > 0 {
+            let bytes: usize = arrived.iter().map(Event::bytes).sum();
+            arrivals.extend(arrived.drain(..).filter_map(decode).map(Arrival::Input));
+            self.waiting.lock().append(&mut arrivals);
+            self.step_or_wake(bytes < INLINE_BYTES && self.is_quiet.load(Relaxed));
+            while self.waiting.lock().len() >= WAITING_MESSAGES {
+                self.emptied.notified().await;
+            }
+        }
+    }
+}
+
+/// The sender's certificate decides what its bytes can mean, so a projection cannot vote.
+fn decode(event: Event) -> Option<Input> {
+    let (from, input) = match event {
+        Event::Message { from: sender @ Peer::Log(from), message } => {
+            (sender, frame::decode(&message).map(|message| Input::Peer { from, message }))
+        }
+        Event::Message { from: sender @ Peer::Projection(id), message } => {
+            let from = ClientId(id.0.into());
+            (sender, frame::decode(&message).map(|message| Input::Client { from, message }))
+        }
+        Event::Busy(Peer::Log(peer), limit) => return Some(Input::PeerBusy(peer, limit)),
+        Event::Disconnected(Peer::Log(peer)) => return Some(Input::PeerDisconnected(peer)),
+        _ => return None,
+    };
+    if let Ok(Input::Client { message: ToLog::Propose { proposals, .. }, .. }) = &input {
+        proposals.prepare();
+    }
+    input.inspect_err(|error| tracing::warn!(%from, %error, "dropped a bad message")).ok()
+}

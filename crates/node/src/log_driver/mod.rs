@@ -1,0 +1,149 @@
+//! Drives a log replica.
+//!
+//! The core only orders. The runtime's threads read, write and encrypt, and decode for it
+//! (`inbox`). Others compress what it sends (`sender`). Each of its disk lanes has threads of its
+//! own, so a sync runs beside the sends and never behind a read. While there is little to do,
+//! the thread that has an input does all of this itself, and wakes nobody.
+
+mod inbox;
+mod orderer;
+mod sender;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_cluster::{Event, KeyFile, Membership, Network};
+use daybook_disk::Disk;
+use daybook_format::LogId;
+use daybook_format::protocol::{Answer, Query};
+use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
+use daybook_proof::{Name, NoteKey};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::marker::MarkerPlace;
+use crate::node::{Condition, Driver};
+use crate::prover::{Prover, TreeGauges};
+use crate::remote_log::RemoteLog;
+use crate::report::{LogReport, NodeState, RoleReport};
+use crate::{NodeError, clock};
+use inbox::{Arrival, Inbox};
+use orderer::Orderer;
+
+const SOCKET_THREADS: usize = 2;
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
+const QUERY_LIMIT: Duration = Duration::from_secs(5);
+
+/// The threads for a log replica's sockets.
+pub(crate) fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(SOCKET_THREADS)
+        .thread_name("links")
+        .enable_all()
+        .build()
+}
+
+async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
+    let (reply, answer) = oneshot::channel();
+    inbox.leave(Arrival::Query(query, reply));
+    timeout(QUERY_LIMIT, answer).await.ok()?.ok()
+}
+
+pub(crate) struct LogHandle {
+    inbox: Arc<Inbox>,
+    keeps_marker: bool,
+    pub tree: Arc<TreeGauges>,
+}
+
+impl LogHandle {
+    pub fn start(
+        id: LogId,
+        membership: &Membership,
+        disk: Arc<dyn Disk>,
+        marker: MarkerPlace,
+        network: &Network,
+        events: mpsc::Receiver<Event>,
+    ) -> Result<(Self, Driver), NodeError> {
+        let replicas = membership.roster().logs().count();
+        let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
+        let config = Config { salt_key: rand::random(), ..config };
+        let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
+        let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::<Inbox>::default());
+        let prover = start_prover(membership, disk, &inbox)?;
+        let tree = prover.gauges.clone();
+        let failed = Orderer::start(replica, prover, network, &inbox);
+        tokio::spawn(inbox.clone().receive(events));
+        let driver =
+            async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
+        Ok((Self { inbox, keeps_marker: marker.lasting, tree }, tokio::spawn(driver)))
+    }
+
+    /// Waits for the step in progress.
+    fn inspect<T>(&self, look: impl FnOnce(&Replica) -> T) -> T {
+        let orderer = self.inbox.orderer.get().expect("it has started");
+        match orderer.try_lock() {
+            Some(orderer) => look(&orderer.replica),
+            None => tokio::task::block_in_place(|| look(&orderer.lock().replica)),
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.inspect(Replica::status)
+    }
+
+    pub fn condition(&self) -> Condition {
+        let status = self.status();
+        let serving = status.confirmed && status.role != Role::Mending;
+        // `status` works out the rest from all the replicas' reports.
+        let own =
+            |trouble: &&Trouble| matches!(trouble, Trouble::DiskFull | Trouble::Damaged { .. });
+        Condition {
+            state: if serving { NodeState::Serving } else { NodeState::Recovering },
+            problem: status.troubles.iter().find(own).map(Trouble::to_string),
+            role: RoleReport::Log(LogReport {
+                leader: status.role == Role::Leader,
+                commit_position: Some(status.commit.get()),
+                last_position: Some(status.last.get()),
+                term: Some(status.term.0),
+                confirmed: status.confirmed,
+                keeps_marker: self.keeps_marker,
+                tree: Some(self.tree.status()),
+            }),
+        }
+    }
+
+    pub async fn query(&self, query: Query) -> Option<Answer> {
+        ask(self.inbox.clone(), query).await
+    }
+
+    pub fn hand_over_to(&self, heir: LogId) {
+        self.inbox.leave(Arrival::Input(Input::HandOverTo(heir)));
+    }
+
+    /// Passes the leadership on, if this replica has it and another can take it.
+    pub async fn hand_over(&self) {
+        self.inbox.leave(Arrival::Input(Input::HandOver));
+        let deadline = Instant::now() + HAND_OVER_LIMIT;
+        while !self.inspect(Replica::can_stop) && Instant::now() < deadline {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // The last messages are written when their connections' tasks next run.
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+fn start_prover(
+    membership: &Membership,
+    disk: Arc<dyn Disk>,
+    inbox: &Arc<Inbox>,
+) -> Result<Prover, NodeError> {
+    let secret = membership.home().secret(membership.me(), KeyFile::Checkpoint)?;
+    let key = NoteKey::new(Name::of_log(membership.cluster()), secret.expose());
+    let (asks, replies) = (inbox.clone(), inbox.clone());
+    let log = RemoteLog::new(move |query| ask(asks.clone(), query));
+    let replicas = membership.roster().logs().count();
+    Ok(Prover::start(disk, (key, replicas), log, move |effect| {
+        replies.leave(Arrival::Effect(effect))
+    }))
+}

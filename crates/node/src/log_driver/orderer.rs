@@ -1,0 +1,241 @@
+//! Stepping the core, and handing out what it asks for.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use daybook_cluster::Network;
+use daybook_format::ProjectionId;
+use daybook_format::protocol::{Answer, FromLog, ToLog};
+use daybook_lock::Mutex;
+use daybook_log::{ClientId, Effect, Input, Job, Lane, LogError, Replica, Role, Status, TICK};
+use tokio::sync::oneshot;
+
+use super::inbox::{Arrival, Inbox};
+use super::sender::{Letter, Sender};
+use crate::clock;
+use crate::process::{Priority, spawn_worker};
+use crate::prover::Prover;
+
+/// Projections are clients under their own numbers, which are all below this.
+const OPERATOR: ClientId = ClientId(1 << 32);
+const READ_THREADS: usize = 4;
+/// The core is quiet while its steps take less of each tick than this.
+const QUIET: Duration = Duration::from_micros(1500);
+/// A step with an input this long is left to the core's own thread.
+const BRIEF_BYTES: usize = 64 << 10;
+
+pub(super) struct Orderer {
+    pub replica: Replica,
+    network: Network,
+    sender: Sender,
+    prover: Prover,
+    writes: mpsc::Sender<Job>,
+    reads: mpsc::Sender<Job>,
+    chores: mpsc::Sender<Job>,
+    queries: BTreeMap<u64, oneshot::Sender<Answer>>,
+    last_ask: u64,
+    failure: Option<oneshot::Sender<LogError>>,
+    told: Option<Status>,
+    /// The time spent in steps since the last tick.
+    busy: Duration,
+    arrivals: Vec<Arrival>,
+    inputs: Vec<Input>,
+    effects: Vec<Effect>,
+    /// Until then, a large entry may still be on its way through this replica.
+    large_until: Instant,
+    /// Whether a message has gone, or a tick has passed, since the last excuse. Hearing a peer's
+    /// excuse is no reason to send one: the replicas would echo each other without a pause.
+    owes_excuse: bool,
+}
+
+impl Orderer {
+    /// Starts the core's thread and those of its jobs. The result completes if the core fails.
+    pub fn start(
+        replica: Replica,
+        prover: Prover,
+        network: &Network,
+        inbox: &Arc<Inbox>,
+    ) -> oneshot::Receiver<LogError> {
+        let (failure, failed) = oneshot::channel();
+        let orderer = Self {
+            replica,
+            network: network.clone(),
+            sender: Sender::start(network),
+            prover,
+            writes: workers("write", 1, Priority::Normal, inbox, Inbox::deliver),
+            reads: workers("read", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
+            chores: workers("seal", 1, Priority::Background, inbox, Inbox::leave),
+            queries: BTreeMap::new(),
+            last_ask: 0,
+            failure: Some(failure),
+            told: None,
+            busy: Duration::ZERO,
+            arrivals: Vec::new(),
+            inputs: Vec::new(),
+            effects: Vec::new(),
+            large_until: Instant::now(),
+            owes_excuse: false,
+        };
+        assert!(inbox.orderer.set(Mutex::new(orderer)).is_ok(), "an inbox has one core");
+        let inbox = inbox.clone();
+        spawn_worker("order", Priority::Normal, move || run(&inbox));
+        failed
+    }
+
+    /// Steps, unless something long is waiting. Returns whether it did.
+    pub fn step_if_brief(&mut self, inbox: &Inbox) -> bool {
+        self.collect(inbox);
+        let is_brief = self.inputs.iter().all(|input| input.work_bytes() < BRIEF_BYTES);
+        if is_brief {
+            self.step();
+        }
+        is_brief
+    }
+
+    fn collect(&mut self, inbox: &Inbox) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        inbox.take(&mut arrivals);
+        arrivals.drain(..).for_each(|arrival| self.admit(arrival));
+        self.arrivals = arrivals;
+    }
+
+    fn admit(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Input(Input::Client { from, message: ToLog::Query { ask, query } })
+                if self.prover.take(from, ask, &query) => {}
+            Arrival::Input(input) => self.inputs.push(input),
+            Arrival::Query(query, reply) => {
+                self.last_ask += 1;
+                self.queries.retain(|_, reply| !reply.is_closed());
+                self.queries.insert(self.last_ask, reply);
+                let message = ToLog::Query { ask: self.last_ask, query };
+                self.admit(Arrival::Input(Input::Client { from: OPERATOR, message }));
+            }
+            Arrival::Effect(effect) => self.perform(effect),
+        }
+    }
+
+    /// Steps the core and performs the effects, announcing any work on a large entry first.
+    fn step(&mut self) {
+        let started = Instant::now();
+        let largest = self.inputs.iter().map(Input::work_bytes).max().unwrap_or(0);
+        let mut was_busy = self.announce_work(largest);
+        self.inputs.extend(was_busy.then_some(Input::WasBusy));
+        let mut effects = std::mem::take(&mut self.effects);
+        if let Err(error) = self.replica.step(clock::now(), self.inputs.drain(..), &mut effects) {
+            self.failure.take().map(|failure| failure.send(error));
+            return;
+        }
+        for effect in effects.drain(..) {
+            was_busy |= self.announce_work(effect.work_bytes());
+            self.perform(effect);
+        }
+        self.effects = effects;
+        self.inputs.extend(was_busy.then_some(Input::WasBusy));
+        // Each message ends the last excuse, and writing, freeing and feeding the entry all take
+        // time that nothing here announces.
+        if std::mem::take(&mut self.owes_excuse)
+            && let Some(left) = self.large_until.checked_duration_since(Instant::now())
+        {
+            self.network.announce_silence(left);
+        }
+        self.busy += started.elapsed();
+    }
+
+    fn announce_work(&mut self, bytes: usize) -> bool {
+        let Some(limit) = Network::time_for_work(bytes) else { return false };
+        self.large_until = self.large_until.max(Instant::now() + limit);
+        self.owes_excuse = true;
+        self.network.announce_silence(limit);
+        true
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        self.owes_excuse |= !matches!(effect, Effect::Run(_));
+        match effect {
+            Effect::SendPeer { to, message } => self.sender.send(Letter::Peer(to, message)),
+            Effect::SendClient { to: OPERATOR, message } => {
+                if let FromLog::Answer { ask, answer } = message
+                    && let Some(reply) = self.queries.remove(&ask)
+                {
+                    _ = reply.send(answer);
+                }
+            }
+            Effect::SendClient { to, message } => {
+                let to = ProjectionId(to.0.try_into().expect("only projections are other clients"));
+                self.sender.send(Letter::Projection(to, message));
+            }
+            Effect::Run(job) => {
+                let workers = match job.lane() {
+                    Lane::Write => &self.writes,
+                    Lane::Read => &self.reads,
+                    Lane::Background => &self.chores,
+                };
+                workers.send(job).expect("workers run until the process ends");
+            }
+        }
+    }
+
+    /// Logs a change of standing, once.
+    fn tell_changes(&mut self) {
+        let (now, told) = (self.replica.status(), self.told.as_ref());
+        self.prover.heard(&now);
+        let standing = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
+        if told.map(standing) != Some(standing(&now)) {
+            let leader = now.leader.map_or("none".into(), |leader| leader.to_string());
+            let (term, confirmed, commit) = (now.term.0, now.confirmed, now.commit.get());
+            tracing::info!(term, %leader, confirmed, commit, "standing");
+        }
+        for trouble in &now.troubles {
+            if told.is_none_or(|told| !told.troubles.contains(trouble)) {
+                tracing::warn!("{trouble}");
+            }
+        }
+        self.told = Some(now);
+    }
+}
+
+/// The core's own thread: it steps when it is woken, and on each tick.
+fn run(inbox: &Inbox) {
+    inbox.thread.get_or_init(thread::current);
+    let orderer = inbox.orderer.get().expect("it is set first");
+    let mut tick = Instant::now();
+    loop {
+        let mut orderer = orderer.lock();
+        if Instant::now() >= tick {
+            tick = Instant::now() + TICK;
+            inbox.is_quiet.store(std::mem::take(&mut orderer.busy) < QUIET, Relaxed);
+            orderer.owes_excuse = true;
+            orderer.tell_changes();
+        }
+        orderer.collect(inbox);
+        orderer.step();
+        drop(orderer);
+        thread::park_timeout(tick.saturating_duration_since(Instant::now()));
+    }
+}
+
+/// Starts threads that run jobs and `give` the results to the core.
+fn workers(
+    name: &str,
+    threads: usize,
+    priority: Priority,
+    inbox: &Arc<Inbox>,
+    give: fn(&Inbox, Arrival),
+) -> mpsc::Sender<Job> {
+    let (jobs, queue) = mpsc::channel::<Job>();
+    let queue = Arc::new(Mutex::new(queue));
+    for _ in 0..threads {
+        let (queue, inbox) = (queue.clone(), inbox.clone());
+        spawn_worker(name, priority, move || {
+            for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
+                let done = job.run_and_rest(|| clock::now().wall);
+                give(&inbox, Arrival::Input(Input::Done(done)));
+            }
+        });
+    }
+    jobs
+}
