@@ -20,7 +20,7 @@ async fn a_time_finds_its_version_and_a_clients_clock_falls_between_its_writes()
         client.execute(&update, &[&n]).await.unwrap();
         times.push((SystemTime::now(), n));
     }
-    for version in client.query("SELECT _time, n FROM history(t)", &[]).await.unwrap() {
+    for version in client.query("SELECT _time, n FROM history('t')", &[]).await.unwrap() {
         times.push((in_milliseconds(version.get(0)), version.get(1)));
     }
     assert_eq!(times.len(), 401);
