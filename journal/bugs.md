@@ -102,3 +102,9 @@ the same reading found about privileges.
 | What happened | Cause | Why the tests missed it |
 |---|---|---|
 | A power cut lost the last 0.2 s of records | The spool was a mapped file that was never synced | It was documented, so no test asked. The spool also went round the `Disk` trait, so no simulated disk could cut its power. It now goes through it |
+
+## Times that a driver cuts short
+
+| What happened | Cause | Why the tests missed it | Fix |
+|---|---|---|---|
+| With node-postgres, `AS OF TIME` of a version's own `_time` gave the version before | JavaScript keeps milliseconds, and entries had microseconds | Every test handed times back as text, or through a driver with microseconds | Whole milliseconds: [entry-times.md](entry-times.md) |
