@@ -85,6 +85,14 @@ Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wron
 | `42704` for a transaction that had committed | Errors after the commit were sorted by SQLSTATE class | Builds were tested alone, never after another statement or beside a `DROP`. The build now says whether it was undone |
 | A refusal came after twice the wait limit | Each layer started its own budget from the setting | The simulator checks the limit below SQL, where there is one budget |
 
+## Locks and turns
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| A panic in `format` or `std`, under the desk's lock, did not stop the process | The hook judged by the panic's file. It now also asks whether the thread holds a shared lock | No test had a node panic. One now does, in a child process |
+| One long `INSERT ... SELECT` stopped every writer of the table | A turn lasted twice its run's time, whatever that was | Statements take no time in the simulator, and the SQL tests' tables were small. They now sleep |
+| At a round trip of 50 ms, a reader of a busy row never committed | A turn lasted 100 ms, and needs 2.5 round trips | The simulator passes any refusal that comes after the wait limit, and its links were fast |
+
 ## Schema changes in the past
 
 Found by a random script of writes and `ALTER TABLE`s, some in one transaction, that compared `diff()` and the feed with

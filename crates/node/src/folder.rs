@@ -40,7 +40,7 @@ pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>
 
 /// Lookups and writes read the store on the threads that serve connections. Before one waits for
 /// the disk, another thread takes over its other connections.
-fn step_aside(wait: &mut dyn FnMut()) {
+pub(crate) fn step_aside(wait: &mut dyn FnMut()) {
     match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
         Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(wait),
         _ => wait(),

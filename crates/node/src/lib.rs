@@ -19,7 +19,6 @@ pub mod marker;
 mod metrics;
 mod naps;
 mod node;
-mod pacer;
 pub mod process;
 mod projection_driver;
 mod prover;

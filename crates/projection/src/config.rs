@@ -69,4 +69,9 @@ pub trait Host: Send + Sync {
     /// A client has left work: call [`crate::Projection::flush`] soon. Must not block, and
     /// must not call the projection itself.
     fn wake(&self);
+
+    /// Runs work that may take long, without holding up the thread's other clients.
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        work();
+    }
 }

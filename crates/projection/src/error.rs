@@ -58,6 +58,13 @@ pub enum CommitError {
     )]
     Conflict { conflicts: u32 },
 
+    /// SQLSTATE `YD003`. Nothing was written.
+    #[error(
+        "others keep changing rows that this transaction read, and it runs too long \
+         ({run_time:.1?}) to make them wait"
+    )]
+    Outrun { run_time: Duration },
+
     /// SQLSTATE `40003`.
     #[error(
         "the write may or may not have committed; it is safe to send again only under the same \

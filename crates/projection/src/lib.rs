@@ -21,7 +21,7 @@ mod source;
 pub mod standalone;
 mod status;
 
-pub use client::{Ack, Attempts, Finish, ReadAt, Savepoint, Transaction};
+pub use client::{Ack, Attempts, Finish, LastWrite, ReadAt, Savepoint, Transaction};
 pub use config::{Config, FeedFrom, Host, TICK};
 pub use driver::{Effect, Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};

@@ -38,7 +38,7 @@ mod view;
 pub use error::{Result, StoreError};
 pub use folder::FileId;
 pub use options::Options;
-pub use reader::{Cursor, Getter, Reader, SameRow, Stamp, Version, VersionRef};
+pub use reader::{Cursor, Getter, Reader, SameRow, Stamp, Version, VersionRef, Watch};
 pub use snapshot::Snapshot;
 pub use state_digest::StateDigest;
 pub use store::{Progress, Stats, Store};

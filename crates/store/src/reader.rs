@@ -1,5 +1,7 @@
 //! What the layers above read through.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use daybook_format::{KeyRange, Op, Position, Timestamp};
 
@@ -53,6 +55,13 @@ pub trait Cursor: Send {
 /// Takes a key, and two of its values.
 pub type SameRow = dyn Fn(&[u8], &[u8], &[u8]) -> bool + Send;
 
+/// What a scan's caller made of its rows.
+pub trait Watch: Send + Sync {
+    /// Whether anything that the caller did or showed could have been different, had a key's live
+    /// row been the second of `rows` and not the first. `later` is a state that has the second.
+    fn notices(&self, key: &[u8], rows: [Option<&Version>; 2], later: &Snapshot) -> bool;
+}
+
 /// See [`Reader::getter`].
 pub type Getter<'a> = dyn FnMut(&[u8]) -> Result<Option<Version>> + 'a;
 
@@ -79,6 +88,15 @@ pub trait Reader: Send + Sync {
     /// The retained versions, in key then position order: the row that was live at the horizon,
     /// and every version after the horizon up to the position read, deletes too.
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>>;
+
+    /// [`Reader::scan`], for a caller that can say which changes to the rows would matter to it.
+    fn scan_watched(
+        &self,
+        range: &KeyRange,
+        _watch: &dyn Fn() -> Arc<dyn Watch>,
+    ) -> Result<Box<dyn Cursor>> {
+        self.scan(range)
+    }
 
     /// [`Reader::scan`], which may leave out the rows last written up to `after`.
     fn scan_after(&self, range: &KeyRange, _after: Position) -> Result<Box<dyn Cursor>> {

@@ -147,18 +147,36 @@ impl View {
         after: Position,
         range: &KeyRange,
     ) -> Result<Option<Position>> {
-        if let Some(key) = range.as_single() {
-            return self.written_since(after, key);
+        match range.as_single() {
+            Some(key) => self.written_since(after, key),
+            None => self.find_write_since(after, range, |_| Ok(true)),
         }
+    }
+
+    /// The same, among the keys that `matters` accepts. It may be asked about a key twice. In the
+    /// tail, the time taken follows the writes since `after`, and not the size of the range.
+    pub fn find_write_since(
+        &self,
+        after: Position,
+        range: &KeyRange,
+        mut matters: impl FnMut(&[u8]) -> Result<bool>,
+    ) -> Result<Option<Position>> {
         self.check(after, Position::UNCOMMITTED)?;
         let window = Window { after, through: self.head.tip.position };
         for segment in self.parts.segments.iter().rev() {
-            if let Some(id) = segment.ids(window).rfind(|&id| range.contains(segment.key(id))) {
-                return Ok(Some(segment.position(id)));
+            for id in segment.ids(window).rev() {
+                if range.contains(segment.key(id)) && matters(segment.key(id))? {
+                    return Ok(Some(segment.position(id)));
+                }
             }
         }
         let mut changes = Latest::new(self.run_sources(range, window)?, end_of(range), window);
-        Ok(changes.next(Deletes::Keep)?.map(|source| source.position()))
+        while let Some(source) = changes.next(Deletes::Keep)? {
+            if matters(source.key())? {
+                return Ok(Some(source.position()));
+            }
+        }
+        Ok(None)
     }
 
     /// Starts a digest of what `horizon` retains up to `position`.

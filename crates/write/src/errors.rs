@@ -19,6 +19,12 @@ pub fn commit_error(error: CommitError) -> SqlError {
         CommitError::NotWritten(error) => return read_error(error),
         CommitError::TooLarge(error) => return too_large(error),
         CommitError::Conflict { .. } => SqlState::WAIT_LIMIT,
+        CommitError::Outrun { .. } => {
+            return SqlError::new(SqlState::WAIT_LIMIT, error.to_string()).with_hint(
+                "Nothing was written. Read the busy tables AS OF a position, or change fewer rows \
+                 in each transaction. A table's owner can make its writers wait, with LOCK TABLE.",
+            );
+        }
         CommitError::Unknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
     SqlError::new(code, error.to_string())

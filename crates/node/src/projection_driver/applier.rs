@@ -5,7 +5,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use daybook_cluster::Network;
+use bytes::Bytes;
+use daybook_cluster::{Event, Network, Peer};
+use daybook_format::LogId;
 use daybook_projection::{Host, Input, Projection};
 use tokio::sync::mpsc;
 
@@ -13,11 +15,18 @@ use crate::process::{Priority, spawn_worker};
 
 /// About 50 µs of work.
 const LONG_STRETCH_BYTES: usize = 24 << 10;
+/// The same, compressed.
+const LONG_MESSAGE_BYTES: usize = LONG_STRETCH_BYTES / 2;
 /// The feed's window bounds their bytes.
 const QUEUED_INPUTS: usize = 4096;
 
+enum Work {
+    Decoded(Input),
+    Encoded(LogId, Bytes),
+}
+
 pub(super) struct Applier {
-    inputs: mpsc::Sender<Input>,
+    inputs: mpsc::Sender<Work>,
     unfinished: Arc<AtomicUsize>,
 }
 
@@ -29,9 +38,13 @@ impl Applier {
         let unfinished = Arc::clone(&applier.unfinished);
         spawn_worker("apply", Priority::Normal, move || {
             let mut effects = Vec::new();
-            while let Some(input) = queue.blocking_recv() {
+            while let Some(work) = queue.blocking_recv() {
+                let input = match work {
+                    Work::Decoded(input) => Some(input),
+                    Work::Encoded(from, message) => super::from_log(from, &message),
+                };
                 // Only the driver flushes, so that proposals leave in order.
-                projection.handle(input, &mut effects);
+                input.into_iter().for_each(|input| projection.handle(input, &mut effects));
                 super::send(&network, &mut effects);
                 unfinished.fetch_sub(1, SeqCst);
                 host.wake();
@@ -48,8 +61,25 @@ impl Applier {
         if !is_taken {
             return Some(input);
         }
-        self.unfinished.fetch_add(1, SeqCst);
-        self.inputs.send(input).await.expect("the thread runs until the process ends");
+        self.take(Work::Decoded(input)).await;
         None
+    }
+
+    /// Takes a long message from the log before it is decoded, which includes decompressing it.
+    pub async fn offer_packed(&self, event: Event) -> Option<Event> {
+        match event {
+            Event::Message { from: Peer::Log(from), message }
+                if message.len() >= LONG_MESSAGE_BYTES =>
+            {
+                self.take(Work::Encoded(from, message)).await;
+                None
+            }
+            event => Some(event),
+        }
+    }
+
+    async fn take(&self, work: Work) {
+        self.unfinished.fetch_add(1, SeqCst);
+        self.inputs.send(work).await.expect("the thread runs until the process ends");
     }
 }

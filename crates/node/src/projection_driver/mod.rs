@@ -15,7 +15,7 @@ use daybook_cluster::{
 };
 use daybook_disk::Disk;
 use daybook_format::protocol::ToLog;
-use daybook_format::{ProjectionId, Time};
+use daybook_format::{LogId, ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
 };
@@ -30,7 +30,6 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::client_threads::ClientThreads;
 use crate::node::{Condition, Driver};
-use crate::pacer::Pacer;
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
@@ -64,6 +63,10 @@ impl Host for Waker {
 
     fn wake(&self) {
         self.0.notify_one();
+    }
+
+    fn step_aside(&self, work: &mut dyn FnMut()) {
+        crate::folder::step_aside(work);
     }
 }
 
@@ -241,22 +244,18 @@ impl ProjectionDriver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
         let mut told = State::Recovering;
-        let mut pacer = Pacer::for_proposals();
-        let (mut woken, mut proposed) = (false, 0);
+        let mut proposed = 0;
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
                     self.network.announce_work(event.bytes()).await;
-                    if let Some(input) = self.hear(event) {
+                    if let Some(event) = self.applier.offer_packed(event).await
+                        && let Some(input) = self.hear(event)
+                    {
                         self.step(input, &mut effects).await;
                     }
                 }
-                () = waker.0.notified(), if !woken => {
-                    woken = true;
-                    continue;
-                }
-                () = pacer.due(), if woken => {
-                    woken = false;
+                () = waker.0.notified() => {
                     // Clients that are ready to run go first, so that one write carries them all.
                     tokio::task::yield_now().await;
                     self.projection.flush(&mut effects);
@@ -266,9 +265,7 @@ impl ProjectionDriver {
                     self.review(&mut told, std::mem::take(&mut proposed));
                 }
             }
-            let batch = effects.iter().map(proposals).sum();
-            pacer.sent(batch);
-            proposed += batch;
+            proposed += effects.iter().map(proposals).sum::<usize>();
             send(&self.network, &mut effects);
         }
     }
@@ -282,9 +279,7 @@ impl ProjectionDriver {
     /// Passes on a message from another projection, and returns what is for the core.
     fn hear(&self, event: Event) -> Option<Input> {
         match event {
-            Event::Message { from: sender @ Peer::Log(from), message } => {
-                Some(Input::FromLog(from, decode(sender, &message)?))
-            }
+            Event::Message { from: Peer::Log(from), message } => from_log(from, &message),
             Event::Message { from: sender @ Peer::Projection(from), message } => {
                 match decode(sender, &message)? {
                     PeerMessage::Compare(message) => self.comparison.hear(from, &message),
@@ -311,6 +306,10 @@ impl ProjectionDriver {
             *told = status.state;
         }
     }
+}
+
+fn from_log(from: LogId, message: &[u8]) -> Option<Input> {
+    Some(Input::FromLog(from, decode(Peer::Log(from), message)?))
 }
 
 fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {

@@ -14,10 +14,14 @@ use crate::{Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transac
 
 /// After this many conflicts, a transaction asks the leader for a turn.
 const TURN_AFTER: u32 = 2;
-/// However long it takes to run, a transaction gets this many runs before it gives up.
+/// A transaction that can have a turn gets this many runs before it gives up, whatever its limit.
 const LEAST_RUNS: u32 = 4;
-/// How long to wait for an entry that the leader named, and that may never commit.
-const UNCOMMITTED_WAIT: Duration = Duration::from_millis(100);
+/// Other writers never wait for a run that is longer than this, unless it has locked their table.
+pub(super) const LONGEST_HELD_RUN: Duration = Duration::from_millis(100);
+/// A turn allows this long for each megabyte of its proposal to reach the leader.
+const SENDING_PER_MIB: Duration = Duration::from_millis(20);
+/// A run that has been brought up to date this often, and refused each time, is made again.
+const LAST_PASSES: u32 = 4;
 /// A rebasable transaction that has been held back this long asks for a gap between turns.
 const GAP_AFTER: Duration = Duration::from_millis(30);
 /// The least pause before a bulk proposal that was refused as busy is sent again.
@@ -46,7 +50,7 @@ pub enum Ack {
 
 /// The runs of one transaction. Make it after the transaction's first request has arrived.
 pub struct Attempts {
-    waits: Waits,
+    pub(super) waits: Waits,
     /// The next run must see this position.
     floor: Position,
     /// A position at or after a commit point that was asked for during this transaction.
@@ -147,7 +151,7 @@ impl Attempts {
             return Ok(Some(run.position()));
         }
         let view = self.fresh_view().await?;
-        Ok(run.holds_in(&view, run.position())?.then_some(view.tip().position))
+        self.advanced(run, &view, run.position())
     }
 
     /// Commits the run's writes or, if it has none, confirms its reads.
@@ -168,47 +172,54 @@ impl Attempts {
         let mut proposal = run.proposal(label)?;
         let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
         self.waits.left = self.waits.left.saturating_add(extra);
+        let sending = SENDING_PER_MIB * (proposal.body.len() >> 20) as u32;
         let is_bulk = proposal.body.len() >= BULK_BYTES;
         // Whoever changes the schema or the horizon expects to find it changed here. And the wait
         // for a large entry to be applied must not be left to the next statement's limit.
         let is_awaited = run.writes_cluster_keys() || !extra.is_zero();
         let ack = if is_awaited { Ack::OnApply } else { self.ack };
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
-        let (mut snapshot, mut held_back) = (proposal.snapshot, None);
+        let (mut snapshot, mut held_back, mut last_passes) = (proposal.snapshot, None, 0);
         loop {
             (proposal.snapshot, proposal.turn) = (snapshot, self.turn.take());
             let chained = self.chaining.hand_on(&self.waits, run);
-            let verdict = self.waits.reply(Duration::MAX, |desk, by| match chained {
+            let verdict = self.waits.verdict(|desk, by| match chained {
                 Some(chained) => desk.propose_chained(chained, proposal, ack, by),
                 None => desk.propose(proposal, ack, by),
             });
-            let newer = match verdict.await.unwrap_or(Verdict::Unknown) {
+            let holds_at = match verdict.await {
                 Verdict::Committed(position) => return Ok(Finish::Committed(position)),
                 Verdict::Unknown => return Err(CommitError::Unknown),
                 Verdict::Refused(Refusal::Malformed) => return Err(TooLarge.into()),
                 Verdict::Refused(Refusal::Conflict { with }) => {
-                    self.waits.try_applied(with, UNCOMMITTED_WAIT).await;
-                    return self.conflicted(run, run_time).await;
+                    self.waits.try_applied(with, self.waits.patience()).await;
+                    last_passes += 1;
+                    match run.coarse_reads().filter(|_| last_passes <= LAST_PASSES) {
+                        Some(reads) => {
+                            Box::pin(self.revalidate(run, snapshot, reads, sending)).await?
+                        }
+                        None => None,
+                    }
                 }
                 Verdict::Refused(Refusal::TooOld { oldest }) => {
                     reached("snapshot-too-old");
-                    self.waits.try_applied(oldest, UNCOMMITTED_WAIT).await
+                    match self.waits.try_applied(oldest, self.waits.patience()).await {
+                        Some(view) if planted("too-old-unchecked") => Some(view.tip().position),
+                        Some(view) => self.advanced(run, &view, snapshot)?,
+                        None => Some(snapshot),
+                    }
                 }
                 Verdict::Refused(Refusal::Busy) => {
                     self.wait_out_busy(run, &mut held_back, extra, is_bulk).await;
-                    None
+                    Some(snapshot)
                 }
-                Verdict::Lost => None,
+                Verdict::Lost => Some(snapshot),
+            };
+            let Some(position) = holds_at else {
+                return Box::pin(self.conflicted(run, run_time + sending)).await;
             };
             self.waits.go_on(Awaited::Leader)?;
-            if let Some(view) = newer.filter(|view| view.tip().position > snapshot) {
-                let holds = run.holds_in(&view, snapshot).map_err(ReadError::from)?;
-                if !holds && !planted("too-old-unchecked") {
-                    return self.conflicted(run, run_time).await;
-                }
-                snapshot = view.tip().position;
-            }
-            proposal = run.proposal(label)?;
+            (snapshot, proposal) = (snapshot.max(position), run.proposal(label)?);
         }
     }
 
@@ -228,7 +239,8 @@ impl Attempts {
             && matches!(run.holds_in(&view, run.position()), Ok(false))
         {
             drop(view);
-            if self.ask_turn(run, TurnKind::Gap, UNCOMMITTED_WAIT).await.is_some() {
+            let (reads, hold) = (run.all_reads(), self.waits.patience());
+            if self.ask_turn(TurnAsk { kind: TurnKind::Gap, reads, hold }).await.is_some() {
                 reached("gap-taken");
             }
             return;
@@ -250,30 +262,44 @@ impl Attempts {
         let now = self.waits.now();
         self.conflicts += 1;
         let trying_for = now.since(*self.first_conflict.get_or_insert(now));
-        let overdue = self.conflicts >= LEAST_RUNS && trying_for >= self.waits.limit;
-        if overdue || self.waits.left.is_zero() {
+        // The first run's time includes its client's, so only a later one can be called long.
+        let (is_long, locked) = (run_time > LONGEST_HELD_RUN, run.locked_reads());
+        let is_outrun = is_long && locked.is_none() && self.conflicts >= TURN_AFTER;
+        let is_late = trying_for >= self.waits.limit;
+        if is_outrun && (is_late || self.waits.left.is_zero()) {
+            return Err(CommitError::Outrun { run_time });
+        }
+        if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left.is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
-        let needs_turn = self.conflicts >= TURN_AFTER;
-        let is_chained = self.chaining.wait(&mut self.waits, run, needs_turn).await;
-        if !is_chained.map_err(ReadError::from)? && needs_turn {
-            let hold = run_time.saturating_mul(2) + UNCOMMITTED_WAIT;
-            if let Some(last) = self.ask_turn(run, TurnKind::Single, hold).await {
-                reached("turn-taken");
-                self.waits.try_applied(last, UNCOMMITTED_WAIT).await;
+        let reads = match locked {
+            Some(locked) if is_long => locked,
+            _ if is_outrun => return Ok(Finish::RunAgain),
+            _ => {
+                let needs_turn = self.conflicts >= TURN_AFTER;
+                let is_chained = self.chaining.wait(&mut self.waits, run, needs_turn).await;
+                if is_chained.map_err(ReadError::from)? || !needs_turn {
+                    return Ok(Finish::RunAgain);
+                }
+                run.all_reads()
             }
+        };
+        let hold = run_time.saturating_mul(2) + self.waits.patience();
+        if self.take_turn(TurnAsk { kind: TurnKind::Single, reads, hold }).await.is_some() {
+            reached("turn-taken");
         }
         Ok(Finish::RunAgain)
     }
 
+    /// A view with every entry before the turn, if that is granted and they commit in time.
+    pub(super) async fn take_turn(&mut self, ask: TurnAsk) -> Option<View> {
+        let last = self.ask_turn(ask).await?;
+        self.waits.try_applied(last, self.waits.patience()).await
+    }
+
     /// Returns the last entry before the turn, if that is granted in time.
-    async fn ask_turn(
-        &mut self,
-        run: &Transaction,
-        kind: TurnKind,
-        hold: Duration,
-    ) -> Option<Position> {
-        let (ask, turn) = (TurnAsk { kind, reads: run.all_reads(), hold }, &mut self.turn);
+    async fn ask_turn(&mut self, ask: TurnAsk) -> Option<Position> {
+        let turn = &mut self.turn;
         let granted = self.waits.reply(self.waits.for_turn(), |desk, by| {
             let (number, reply) = desk.ask_turn(ask, by);
             *turn = Some(number);
@@ -286,7 +312,7 @@ impl Attempts {
         last
     }
 
-    fn end_turn(&mut self) {
+    pub(super) fn end_turn(&mut self) {
         if let Some(turn) = self.turn.take() {
             self.waits.leave(|desk| desk.end_turn(turn));
         }

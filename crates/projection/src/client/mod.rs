@@ -4,12 +4,15 @@ mod attempts;
 mod chaining;
 mod evidence;
 mod guessing;
+mod last_write;
 mod overlay;
 mod read;
 mod read_set;
+mod revalidation;
 mod transaction;
 mod waits;
 
 pub use attempts::{Ack, Attempts, Finish};
+pub use last_write::LastWrite;
 pub use read::ReadAt;
 pub use transaction::{Savepoint, Transaction};

@@ -1,7 +1,13 @@
 //! What a transaction has looked at.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
 use daybook_format::{KeyHash, KeyRange, Position, Reads, Space};
-use daybook_store::{Reader, Result, View};
+use daybook_store::{Reader, Result, View, Watch};
+
+use crate::LastWrite;
 
 /// Past these counts, reads are widened to whole spaces. That can only add conflicts, and it
 /// bounds this memory, the proposal's size and the leader's work.
@@ -9,6 +15,8 @@ const MAX_KEYS: usize = 1 << 20;
 const MAX_RANGES: usize = 1 << 10;
 /// Past this many reads, the leader is sent the hash of a key that need only be live, not the key.
 const MAX_LIVE_KEYS: usize = 1 << 14;
+/// Past this many keys, it is quicker to look at what has been written than at what was read.
+const FEW_KEYS: usize = 1 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct ReadSet {
@@ -16,8 +24,23 @@ pub(super) struct ReadSet {
     bytes: Vec<u8>,
     keys: Vec<KeyRead>,
     ranges: Vec<KeyRange>,
+    watched: Vec<Watched>,
     /// Spaces that count as read in full.
     spaces: Vec<Space>,
+    /// By space, each key's hash and index in `keys`, in order. It is made when first needed.
+    sorted: BTreeMap<Option<Space>, Vec<(KeyHash, u32)>>,
+}
+
+/// A range within one space, where only the changes that its watch notices are conflicts.
+struct Watched {
+    range: KeyRange,
+    watch: Arc<dyn Watch>,
+}
+
+impl fmt::Debug for Watched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.range.fmt(f)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,13 +73,20 @@ impl ReadSet {
     }
 
     pub fn add_range(&mut self, range: &KeyRange) {
-        let space = Space::of(&range.start).filter(|space| range.end <= space.range().end);
+        let space = only_space(range);
         if let Some(key) = range.as_single() {
             self.add_key(key, ReadKind::Whole);
         } else if self.ranges.len() >= MAX_RANGES && space.is_some() {
             self.spaces_add(space);
         } else if self.ranges.last() != Some(range) {
             self.ranges.push(range.clone());
+        }
+    }
+
+    pub fn add_watched(&mut self, range: &KeyRange, watch: impl FnOnce() -> Arc<dyn Watch>) {
+        match self.watched.len() < MAX_RANGES && only_space(range).is_some() {
+            true => self.watched.push(Watched { range: range.clone(), watch: watch() }),
+            false => self.add_range(range),
         }
     }
 
@@ -83,8 +113,30 @@ impl ReadSet {
         reads.for_each(|read| read.kind = ReadKind::Whole);
     }
 
-    fn all_ranges(&self) -> impl Iterator<Item = KeyRange> {
+    fn plain_ranges(&self) -> impl Iterator<Item = KeyRange> {
         self.ranges.iter().cloned().chain(self.spaces.iter().map(|space| space.range()))
+    }
+
+    fn watched_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        self.watched.iter().map(|watched| watched.range.clone())
+    }
+
+    fn all_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        self.plain_ranges().chain(self.watched_ranges())
+    }
+
+    /// The reads for which the leader refuses writes that [`ReadSet::written_since`] passes over.
+    pub fn coarse(&self) -> Option<Reads> {
+        let late = MAX_LIVE_KEYS..self.keys.len();
+        let live = late.filter(|&index| self.keys[index].kind == ReadKind::Live);
+        let keys: Vec<_> = live.map(|index| KeyHash::of(self.key(index))).collect();
+        let ranges: Vec<_> = self.watched_ranges().collect();
+        (!keys.is_empty() || !ranges.is_empty()).then(|| Reads { keys, ranges, ..Reads::default() })
+    }
+
+    /// Whether [`ReadSet::written_since`] may take long.
+    pub fn is_large(&self) -> bool {
+        !self.watched.is_empty() || self.count() > FEW_KEYS
     }
 
     /// The reads to certify. `is_rebased` says whether a key's update still has its rebase.
@@ -103,7 +155,7 @@ impl ReadSet {
 
     /// How many keys and ranges were read.
     pub fn count(&self) -> usize {
-        self.keys.len() + self.ranges.len() + self.spaces.len()
+        self.keys.len() + self.ranges.len() + self.watched.len() + self.spaces.len()
     }
 
     /// The keys whose values were read.
@@ -116,21 +168,107 @@ impl ReadSet {
         self.all_ranges().any(|range| range.contains(key))
     }
 
-    /// Whether anything here has been changed after `after`.
-    pub fn written_since(&self, view: &View, after: Position) -> Result<bool> {
-        for index in 0..self.keys.len() {
-            let key = self.key(index);
-            if view.written_since(after, key)?.is_some()
-                && (self.keys[index].kind != ReadKind::Live || view.latest().get(key)?.is_none())
-            {
+    /// Whether anything here may have been changed by `write`, in a way that the leader would
+    /// refuse. `ignores_cells` says whether a key's update can be rebased onto any row.
+    pub fn may_depend_on(&self, write: &LastWrite, ignores_cells: impl Fn(&[u8]) -> bool) -> bool {
+        let mut keys =
+            self.keys.iter().enumerate().map(|(index, read)| (self.key(index), read.kind));
+        keys.any(|(key, kind)| match kind {
+            ReadKind::Live => false,
+            ReadKind::Rebased if ignores_cells(key) => false,
+            _ => write.may_have(key),
+        }) || self.all_ranges().any(|range| write.may_meet(&range))
+    }
+
+    /// Whether anything here has been changed after `after`, in a way that matters.
+    pub fn written_since(&mut self, view: &View, after: Position) -> Result<bool> {
+        if self.keys_written_since(view, after)? {
+            return Ok(true);
+        }
+        for range in self.plain_ranges() {
+            if view.range_written_since(after, &range)?.is_some() {
                 return Ok(true);
             }
         }
-        for range in self.all_ranges() {
-            if view.range_written_since(after, &range)?.is_some() {
+        self.noticed_since(view, after)
+    }
+
+    fn keys_written_since(&mut self, view: &View, after: Position) -> Result<bool> {
+        // A Live read is undone only by a write that leaves no row.
+        let undoes = |reads: &Self, index: usize| -> Result<bool> {
+            let is_live = reads.keys[index].kind == ReadKind::Live;
+            Ok(!is_live || view.latest().get(reads.key(index))?.is_none())
+        };
+        if self.keys.len() <= FEW_KEYS.max(view.tip().position.since(after) as usize) {
+            for index in 0..self.keys.len() {
+                if view.written_since(after, self.key(index))?.is_some() && undoes(self, index)? {
+                    return Ok(true);
+                }
+            }
+            return Ok(false);
+        }
+        self.sort_keys();
+        for (space, sorted) in &self.sorted {
+            let matters = |key: &[u8]| {
+                let hash = KeyHash::of(key);
+                let from = &sorted[sorted.partition_point(|&(other, _)| other < hash)..];
+                let same = from.iter().take_while(|&&(other, _)| other == hash);
+                for &(_, index) in same {
+                    if self.key(index as usize) == key && undoes(self, index as usize)? {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            };
+            let range = space.map_or_else(KeyRange::all, Space::range);
+            if view.find_write_since(after, &range, matters)?.is_some() {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+
+    fn sort_keys(&mut self) {
+        let done = self.sorted.values().map(Vec::len).sum();
+        for index in done..self.keys.len() {
+            let (space, hash) = (Space::of(self.key(index)), KeyHash::of(self.key(index)));
+            self.sorted.entry(space).or_default().push((hash, index as u32));
+        }
+        if done < self.keys.len() {
+            self.sorted.values_mut().for_each(|sorted| sorted.sort_unstable());
+        }
+    }
+
+    /// A parallel scan has many ranges, so each space's writes are gone through once for all.
+    fn noticed_since(&self, view: &View, after: Position) -> Result<bool> {
+        let mut by_space: BTreeMap<_, Vec<&Watched>> = BTreeMap::new();
+        for watched in &self.watched {
+            by_space.entry(Space::of(&watched.range.start)).or_default().push(watched);
+        }
+        for all in by_space.values() {
+            let (earlier, later) = (view.at(after)?, view.latest());
+            let noticed = |key: &[u8]| {
+                let mut watches = all.iter().filter(|it| it.range.contains(key)).peekable();
+                if watches.peek().is_none() {
+                    return Ok(false);
+                }
+                let (old, new) = (earlier.get(key)?, later.get(key)?);
+                Ok(watches.any(|it| it.watch.notices(key, [old.as_ref(), new.as_ref()], &later)))
+            };
+            let (starts, ends) =
+                (all.iter().map(|it| &it.range.start), all.iter().map(|it| &it.range.end));
+            let Some((start, end)) = starts.min().cloned().zip(ends.max().cloned()) else {
+                continue;
+            };
+            if view.find_write_since(after, &KeyRange { start, end }, noticed)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The space that holds all of `range`, if one does.
+fn only_space(range: &KeyRange) -> Option<Space> {
+    Space::of(&range.start).filter(|space| range.end <= space.range().end)
 }

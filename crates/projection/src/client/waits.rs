@@ -6,7 +6,7 @@ use daybook_format::probe::planted;
 use daybook_format::{Position, Time};
 use daybook_store::View;
 
-use crate::desk::{CommitPoint, Desk, Reply};
+use crate::desk::{CommitPoint, Desk, Reply, Verdict};
 use crate::{Awaited, Projection, ReadError};
 
 pub(super) struct Waits {
@@ -49,11 +49,34 @@ impl Waits {
         self.wait(reply, started).await
     }
 
+    /// Queues a proposal, given its deadline. The driver is not woken for one that is to wait for
+    /// its batch.
+    pub async fn verdict(
+        &mut self,
+        propose: impl FnOnce(&mut Desk, Time) -> Reply<Verdict>,
+    ) -> Verdict {
+        let (shared, started) = (&*self.projection.0, self.now());
+        let (reply, wake) = {
+            let mut desk = shared.desk.lock();
+            let reply = propose(&mut desk, started + self.left);
+            (reply, desk.has_proposals_due(started) && desk.needs_waking())
+        };
+        if wake {
+            shared.host.wake();
+        }
+        self.wait(reply, started).await.unwrap_or(Verdict::Unknown)
+    }
+
     /// Waits for the reply to a request that was made at `started`.
     pub async fn wait<T>(&mut self, reply: Reply<T>, started: Time) -> Option<T> {
         let reply = reply.await.ok();
         self.left = self.left.saturating_sub(self.now().since(started));
         reply
+    }
+
+    /// How long to wait for an entry that the leader has named, and that may never commit.
+    pub fn patience(&self) -> Duration {
+        self.projection.0.desk.lock().patience()
     }
 
     /// The longest to wait for a turn. Some of the limit is kept for the commit itself.

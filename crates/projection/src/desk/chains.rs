@@ -22,10 +22,8 @@ const MAX_RUNNING: Duration = Duration::from_millis(50);
 const MAX_BYTES: usize = 1 << 20;
 /// A member that has not proposed after this long is passed over.
 const MAX_MEMBER_TIME: Duration = Duration::from_millis(20);
-/// How long to wait for the last entry before the turn, which may never commit.
-const MAX_CATCH_UP: Duration = Duration::from_millis(100);
-/// What the leader allows: the three times above, and some for the network.
-const TURN_LENGTH: Duration = Duration::from_millis(200);
+/// What the leader allows besides the network's part: the two times above, and some to spare.
+const TURN_WORK: Duration = Duration::from_millis(100);
 /// An ask or its answer may have been lost.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// An empty chain stays this long, so that its clients' next transactions join it sooner.
@@ -98,6 +96,10 @@ pub(crate) struct Chains {
 }
 
 impl Chains {
+    pub fn is_empty(&self) -> bool {
+        self.by_row.is_empty()
+    }
+
     /// Queues a transaction behind the most others that it can. It starts a chain only if `may_start`.
     pub fn join(
         &mut self,
@@ -140,9 +142,11 @@ impl Chains {
     }
 
     /// Asks for turns, starts the chains that have theirs, and ends those that have run.
-    pub fn advance(&mut self, now: Time, link: &mut Link, view: &View) {
+    /// `patience` is for the last entry before a turn, which may never commit.
+    pub fn advance(&mut self, (now, patience): (Time, Duration), link: &mut Link, view: &View) {
         for chain in self.by_row.values_mut() {
-            while let Some(phase) = chain.next_phase(now, link, view, self.last_number) {
+            while let Some(phase) = chain.next_phase((now, patience), link, view, self.last_number)
+            {
                 (chain.phase, chain.since) = (phase, now);
             }
         }
@@ -186,7 +190,7 @@ impl Chain {
 
     fn next_phase(
         &mut self,
-        now: Time,
+        (now, patience): (Time, Duration),
         link: &mut Link,
         view: &View,
         last_number: u64,
@@ -196,7 +200,7 @@ impl Chain {
                 // The first member is covered in full, so each turn commits at least one.
                 let mut reads = self.queue.front().filter(|_| link.is_open())?.reads.clone();
                 reads.keys.append(&mut self.busy);
-                let ask = TurnAsk { kind: TurnKind::Chain, reads, hold: TURN_LENGTH };
+                let ask = TurnAsk { kind: TurnKind::Chain, reads, hold: TURN_WORK + patience };
                 let (turn, reply) = link.ask_turn(ask.clone(), Time(u64::MAX));
                 Some(Phase::Asked { turn, ask, reply })
             }
@@ -212,7 +216,7 @@ impl Chain {
                 Err(_link_ended) => Some(Phase::Idle),
             },
             &mut Phase::Granted { turn, last } => {
-                if view.tip().position < last && now.since(self.since) < MAX_CATCH_UP {
+                if view.tip().position < last && now.since(self.since) < patience {
                     return None;
                 }
                 self.group_by_thread();

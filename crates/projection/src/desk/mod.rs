@@ -5,6 +5,7 @@ mod commit_points;
 mod link;
 mod plea;
 mod roll_call;
+mod round_trip;
 mod waiter;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use link::Link;
 pub(crate) use link::{TurnAsk, Verdict};
 use plea::Plea;
 use roll_call::RollCall;
+use round_trip::RoundTrip;
 pub(crate) use waiter::{Reply, Waiter};
 
 /// After this long without a commit point, every replica is asked who leads.
@@ -31,7 +33,7 @@ const SEARCH_AFTER: Duration = Duration::from_millis(150);
 
 /// A projection further behind than this makes its clients wait until it has applied their
 /// writes. So writers cannot run away from the projections.
-const WORD_LEAD_ENTRIES: u64 = 10_000;
+const WORD_LEAD_ENTRIES: u64 = 50_000;
 
 pub(crate) struct Desk {
     logs: u8,
@@ -45,6 +47,7 @@ pub(crate) struct Desk {
     /// The leader of the highest term heard to have one.
     leadership: Leadership,
     commit_points: CommitPoints,
+    round_trip: RoundTrip,
     link: Link,
     plea: Plea,
     chains: Chains,
@@ -75,6 +78,7 @@ impl Desk {
             view,
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
+            round_trip: RoundTrip::default(),
             link: Link::new(config.process),
             plea: Plea::default(),
             chains: Chains::default(),
@@ -111,6 +115,10 @@ impl Desk {
         self.commit_points.complete_at().map(|time| now.since(time))
     }
 
+    pub fn patience(&self) -> Duration {
+        self.round_trip.patience()
+    }
+
     /// The view, if it may be shown and has reached `position`.
     pub fn serving(&self, position: Position) -> Option<&View> {
         (self.state == State::Serving && self.view.tip().position >= position).then_some(&self.view)
@@ -126,6 +134,11 @@ impl Desk {
     pub fn number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number
+    }
+
+    /// A chain's proposal is always due, since its turn may end behind it.
+    pub fn has_proposals_due(&self, now: Time) -> bool {
+        self.link.is_due(now) || !self.chains.is_empty()
     }
 
     /// Whether the caller is the first to leave work since the last flush.
@@ -208,7 +221,7 @@ impl Desk {
         effects.append(&mut self.outbox);
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
-            self.chains.advance(now, &mut self.link, &self.view);
+            self.chains.advance((now, self.round_trip.patience()), &mut self.link, &self.view);
             self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
             if self.link.pending() > 0 {
                 self.plea.proposed = Some(now);
@@ -304,6 +317,7 @@ impl Desk {
             });
         }
         self.heard_commit(position);
+        self.round_trip.record(now.since(ask.sent));
         self.commit_points.answered(now, ask, CommitPoint { position, clock });
         self.take_stock(now);
     }

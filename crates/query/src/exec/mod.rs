@@ -18,6 +18,7 @@ mod simple;
 mod sort;
 mod stamps;
 mod subquery;
+mod watch;
 mod window;
 
 use std::ops::{Deref, DerefMut};

@@ -8,7 +8,9 @@ use daybook_value::{Result, Value};
 use super::decode::{Decoder, Held};
 use super::past::Ends;
 use super::regroup::Regrouping;
+use super::watch::ScanWatch;
 use super::{Flow, Out, Row, Stream};
+use crate::env::Mode;
 use crate::expr::{all_true, slots_of};
 use crate::plan::{AskedSpan, Path, Tail};
 use crate::tree::{Scan, Versions};
@@ -30,6 +32,8 @@ pub(crate) struct ScanPlan {
     stages: Vec<(Decoder, Vec<Expr>)>,
     /// Whether later steps decode more of each version.
     holds: bool,
+    /// The slots that later steps read, whoever decodes them.
+    used: Slots,
     wants_until: bool,
     asked: AskedSpan,
 }
@@ -57,7 +61,8 @@ impl ScanPlan {
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
         let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
         let asked = AskedSpan::of(&scan, &filter);
-        Self { scan, path, filter, is_point, stages, holds: false, wants_until, asked }
+        let used = wanted.clone();
+        Self { scan, path, filter, is_point, stages, holds: false, used, wants_until, asked }
     }
 
     /// Refuses a question about the past that has no true answer. Every plan asks this before it
@@ -81,6 +86,7 @@ impl ScanPlan {
         );
         *self = Self {
             holds: true,
+            used: wanted | later,
             wants_until: now.wants_until || later.contains(&self.scan.slots.until()),
             ..now
         };
@@ -271,7 +277,13 @@ impl ScanPlan {
             Versions::Live if let Some(span) = self.path.span => {
                 env.reader.scan_after(range, span.after)?
             }
-            Versions::Live => env.reader.scan(range)?,
+            Versions::Live if self.is_lookup() || env.mode == Mode::Brief => {
+                env.reader.scan(range)?
+            }
+            Versions::Live => {
+                let watch = || ScanWatch::of(&self.scan, &self.filter, &self.used, env);
+                env.reader.scan_watched(range, &watch)?
+            }
             Versions::History if let Some(span) = self.path.span => {
                 let through = if self.wants_until { env.reader.position() } else { span.through };
                 env.reader.history_within(range, span.after, through)?

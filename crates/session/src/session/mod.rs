@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_format::Position;
+use daybook_projection::LastWrite;
 use daybook_query::ReadPoint;
 use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
@@ -73,6 +74,8 @@ pub struct Session {
     reported: Option<Arc<Settings>>,
     position: Option<Position>,
     is_position_reported: bool,
+    /// The write that gave `position`, until the next transaction takes it.
+    last_write: Option<LastWrite>,
     statements: HashMap<Text, Statement>,
     /// Invariant: the sum of the memory of `statements`.
     statement_bytes: usize,
@@ -97,6 +100,7 @@ impl Session {
             reported: None,
             position: None,
             is_position_reported: true,
+            last_write: None,
             statements: HashMap::default(),
             statement_bytes: 0,
             cursors: HashMap::default(),
@@ -206,8 +210,7 @@ impl Session {
         } else if is_alone || is_past {
             return Box::pin(self.read(call, point)).await;
         }
-        // A run before this client's last write would only have to be made again.
-        self.add(call, floor.max(self.position).unwrap_or_default(), is_alone, is_last).await
+        self.add(call, floor.unwrap_or_default(), is_alone, is_last).await
     }
 
     /// Makes a statement part of the transaction.
@@ -220,7 +223,8 @@ impl Session {
     ) -> Result<Reply> {
         let is_command = matches!(call.action(), Action::Command(_));
         let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
-        let work = self.work.get_or_insert_with(|| Work::new(&job.caller, &job.settings));
+        let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
+        let work = self.work.get_or_insert_with(begin);
         let is_in_block = self.status != TransactionStatus::Idle;
         match work
             .add(Order { job, is_alone, is_in_block, fingerprint: None, scopes }, floor)
@@ -317,6 +321,7 @@ impl Session {
         self.status = TransactionStatus::Idle;
         if let Some(work) = &mut self.work {
             work.commit(&self.scopes.current, &mut self.released).await?;
+            self.last_write = work.as_last_write();
         }
         self.end(Scopes::commit);
         Ok(())

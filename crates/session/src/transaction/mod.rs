@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Attempts, ReadAt, Transaction};
+use daybook_projection::{Attempts, LastWrite, ReadAt, Transaction};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
@@ -62,6 +62,8 @@ pub struct Work {
     is_long: bool,
     /// The client's token: no run may be older.
     floor: Position,
+    /// The client's last write, which the first run does not wait for unless it has to.
+    last_write: Option<LastWrite>,
     /// The position that the results seen so far are true at, or that the commit took.
     position: Option<Position>,
     /// The catalog, if this transaction has changed it.
@@ -83,7 +85,7 @@ pub enum Added {
 }
 
 impl Work {
-    pub fn new(caller: &Arc<Caller>, settings: &Settings) -> Self {
+    pub fn new(caller: &Arc<Caller>, settings: &Settings, last_write: Option<LastWrite>) -> Self {
         Self {
             caller: Arc::clone(caller),
             attempts: caller.engine.0.projection.attempts(settings.wait_limit),
@@ -95,6 +97,7 @@ impl Work {
             is_fresh: false,
             is_long: false,
             floor: Position::ORIGIN,
+            last_write,
             position: None,
             own_catalog: None,
             drawn: Arc::default(),
@@ -113,6 +116,11 @@ impl Work {
     /// The position to tell the client, if there is one that it has not been told.
     pub fn take_position(&mut self) -> Option<Position> {
         self.position.take()
+    }
+
+    /// What a transaction that has committed leaves for its client's next.
+    pub fn as_last_write(&self) -> Option<LastWrite> {
+        Some(self.run.as_ref()?.txn.as_last_write(self.position?))
     }
 
     pub fn own_catalog(&self) -> Option<&Arc<Catalog>> {
@@ -159,6 +167,11 @@ impl Work {
             Err(_) => self.failure = Some(self.steps.len()),
         }
         self.steps.push(Step { order, result });
+        if let Some(run) = &self.run
+            && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
+        {
+            Box::pin(self.run_after(missed.position())).await?;
+        }
         if self.failure.is_some() {
             Box::pin(self.settle()).await?;
         }
@@ -288,6 +301,17 @@ impl Work {
         {
             return Ok(());
         }
+        self.replay_in(txn).await
+    }
+
+    /// Performs every step once `position` has been applied. The run stays stale.
+    async fn run_after(&mut self, position: Position) -> Result<()> {
+        self.floor = self.floor.max(position);
+        let txn = self.begin(false).await?;
+        self.replay_in(txn).await
+    }
+
+    async fn replay_in(&mut self, txn: Transaction) -> Result<()> {
         self.caller.witness(Event::RunAgain);
         self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
         self.failure = None;

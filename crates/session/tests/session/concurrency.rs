@@ -79,3 +79,21 @@ async fn reads_errors_and_no_ops_see_a_write_acknowledged_elsewhere() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_transaction_sees_its_clients_last_write_however_soon_it_follows() {
+    let cluster = Cluster::start();
+    let client = &mut cluster.session(0, "admin").await;
+    say(client, "CREATE TABLE t (k INT PRIMARY KEY, v INT, w INT); CREATE INDEX ON t (w)").await;
+    for k in 0..10 * ROUNDS {
+        for (statement, expected) in [
+            (format!("INSERT INTO t VALUES ({k}, 1, {k})"), "INSERT 0 1"),
+            (format!("UPDATE t SET v = v + 2 WHERE k = {k}"), "UPDATE 1"),
+            (format!("UPDATE t SET v = v * 2, w = -1 WHERE k = {k}"), "UPDATE 1"),
+            ("DELETE FROM t WHERE w = -1 RETURNING v".into(), "| 6"),
+            (format!("UPDATE t SET v = 0 WHERE k = {k}"), "UPDATE 0"),
+        ] {
+            assert_eq!(say(client, &statement).await, [expected], "{statement}");
+        }
+    }
+}

@@ -4,6 +4,7 @@ mod chains;
 mod concurrency;
 mod copy;
 mod limits;
+mod long_work;
 mod past;
 mod read_log;
 mod retries;

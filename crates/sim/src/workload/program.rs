@@ -34,6 +34,11 @@ pub trait Tables {
     /// Runs a program under a savepoint, and rolls back to it.
     fn undoing(&mut self, program: &Program) -> Result<Outputs, StoreError>;
 
+    /// A scan of which only the rows' counts are used.
+    fn scan_counts(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
+        self.scan(range)
+    }
+
     fn peek(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         self.get(key)
     }
@@ -86,6 +91,11 @@ pub enum Statement {
 
 pub fn row_key(row: u32) -> Vec<u8> {
     [ROWS.prefix(), row.to_be_bytes()].concat()
+}
+
+/// The count in a value of [`ROWS`].
+pub fn count_of(value: &[u8]) -> i64 {
+    Record::from(value).count
 }
 
 /// The note in a value of [`ROWS`].
@@ -161,7 +171,10 @@ impl Statement {
             }
             Self::Scan(first) => {
                 let range = KeyRange { start: row_key(first), end: row_key(first + 3) };
-                outputs.extend(tables.scan(&range)?.into_iter().map(|row| count(&Some(row.1))));
+                let is_watched = first.is_multiple_of(2);
+                let rows =
+                    if is_watched { tables.scan_counts(&range) } else { tables.scan(&range) };
+                outputs.extend(rows?.iter().map(|row| count_of(&row.1)));
             }
             Self::History(row) => {
                 let versions = tables.history(&KeyRange::single(&row_key(row)))?;

@@ -2,16 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::{KeyRange, Label, Position, Step};
 use daybook_projection::{
     Ack, CommitError, Finish, Projection, ReadError, Transaction, WriteError,
 };
-use daybook_store::{Reader, StoreError};
+use daybook_store::{Reader, Snapshot, StoreError, Version, Watch};
 use rand::Rng;
 
-use super::program::ROWS;
+use super::program::{ROWS, count_of};
 use super::reads::all_rows;
 use super::{Outcome, Outputs, Pairs, Program, Receipt, Statement, Tables};
 use crate::check::{Checker, Row};
@@ -160,7 +161,7 @@ impl Client {
                 return Outcome::Unknown;
             }
             Err(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
-            Err(CommitError::Conflict { .. }) => Outcome::Conflict,
+            Err(CommitError::Conflict { .. } | CommitError::Outrun { .. }) => Outcome::Conflict,
             Err(CommitError::NotWritten(error)) => Outcome::refused(projection, &error, checker),
         };
         match outcome {
@@ -175,6 +176,16 @@ impl Client {
     }
 }
 
+/// For a scan that uses nothing of its rows but their counts.
+struct CountWatch;
+
+impl Watch for CountWatch {
+    fn notices(&self, _: &[u8], rows: [Option<&Version>; 2], _: &Snapshot) -> bool {
+        let [old, new] = rows.map(|row| row.map(|row| count_of(&row.value)));
+        old != new
+    }
+}
+
 impl Tables for Transaction {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(Reader::get(self, key)?.map(|version| version.value.into()))
@@ -182,6 +193,11 @@ impl Tables for Transaction {
 
     fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
         let rows = all_rows(Reader::scan(self, range)?)?;
+        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
+    }
+
+    fn scan_counts(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
+        let rows = all_rows(self.scan_watched(range, &|| Arc::new(CountWatch))?)?;
         Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
     }
 

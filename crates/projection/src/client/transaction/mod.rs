@@ -4,6 +4,7 @@ mod chained;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use daybook_format::probe::planted;
@@ -11,13 +12,13 @@ use daybook_format::{
     Body, KeyRange, Label, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Rebase, Space, Step,
     Write,
 };
-use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View};
+use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View, Watch};
 use parking_lot::Mutex;
 
 use super::guessing::Guessing;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
-use crate::{TooLarge, WriteError};
+use crate::{LastWrite, TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
 const WRITE_FRAME_BYTES: usize = 8;
@@ -38,6 +39,8 @@ pub struct Transaction {
     reads: Mutex<ReadSet>,
     writes: Writes,
     guessing: Option<Box<Mutex<Guessing>>>,
+    /// The spaces whose writers it may hold back for as long as a run takes.
+    locked: Vec<Space>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,7 +64,14 @@ pub struct Savepoint(Writes);
 impl Transaction {
     pub fn new(snapshot: Snapshot) -> Self {
         let (horizon, writes) = (snapshot.horizon(), Writes::default());
-        Self { snapshot, horizon, reads: Mutex::default(), writes, guessing: None }
+        Self {
+            snapshot,
+            horizon,
+            reads: Mutex::default(),
+            writes,
+            guessing: None,
+            locked: Vec::new(),
+        }
     }
 
     /// From now on, its reads of the past leave out or refuse what expires at `horizon`.
@@ -90,6 +100,12 @@ impl Transaction {
 
     pub fn has_writes(&self) -> bool {
         !self.writes.by_key.is_empty()
+    }
+
+    /// For `LOCK TABLE`: if this transaction has to run again, the space's other writers wait for
+    /// it, however long a run takes.
+    pub fn lock(&mut self, space: Space) {
+        self.locked.push(space);
     }
 
     /// About the size that the entry would have.
@@ -246,6 +262,20 @@ impl Transaction {
         })
     }
 
+    /// For the client's next transaction, once this one has committed at `position`.
+    pub fn as_last_write(&self, position: Position) -> LastWrite {
+        LastWrite::new(position, self.writes.by_key.keys().map(Vec::as_slice))
+    }
+
+    /// Whether it began before `write` was applied, and may have read what that changed.
+    pub fn has_missed(&self, write: &LastWrite) -> bool {
+        let ignores_cells = |key: &[u8]| {
+            let steps = self.writes.by_key.get(key).and_then(|own| own.rebase.as_ref());
+            steps.is_some_and(|steps| !steps.iter().any(|step| matches!(step, Step::Expect { .. })))
+        };
+        self.position() < write.position() && self.reads.lock().may_depend_on(write, ignores_cells)
+    }
+
     pub(super) fn writes_cluster_keys(&self) -> bool {
         self.writes.by_key.keys().next().is_some_and(|key| Space::of(key) == Some(Space::CLUSTER))
     }
@@ -253,6 +283,21 @@ impl Transaction {
     /// Every read, rebased ones too.
     pub(super) fn all_reads(&self) -> Reads {
         self.reads_for_leader(|_| false)
+    }
+
+    /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does.
+    pub(super) fn coarse_reads(&self) -> Option<Reads> {
+        self.reads.lock().coarse()
+    }
+
+    pub(super) fn locked_reads(&self) -> Option<Reads> {
+        let ranges: Vec<_> = self.locked.iter().map(|space| space.range()).collect();
+        (!ranges.is_empty()).then(|| Reads { ranges, ..Reads::default() })
+    }
+
+    /// Whether [`Transaction::holds_in`] may take long.
+    pub(super) fn has_read_much(&self) -> bool {
+        self.reads.lock().is_large()
     }
 
     fn reads_for_leader(&self, is_rebased: impl Fn(&[u8]) -> bool) -> Reads {
@@ -272,13 +317,34 @@ impl Transaction {
         Ok(since == view.tip().position || !self.reads.lock().written_since(view, since)?)
     }
 
-    fn record(&self, range: &KeyRange) {
+    fn record(&self, range: &KeyRange, watch: Option<&MakeWatch<'_>>) {
         self.guessing.iter().for_each(|guessing| guessing.lock().note_scan(range));
-        if !planted("index-keys-unchecked") {
-            self.reads.lock().add_range(range);
+        match watch {
+            _ if planted("index-keys-unchecked") => {}
+            Some(watch) => self.reads.lock().add_watched(range, watch),
+            None => self.reads.lock().add_range(range),
         }
     }
+
+    fn scan_with(
+        &self,
+        range: &KeyRange,
+        watch: Option<&MakeWatch<'_>>,
+    ) -> Result<Box<dyn Cursor>> {
+        let stored = self.snapshot.scan(range)?;
+        if range.is_empty() {
+            return Ok(stored);
+        }
+        self.record(range, watch);
+        let bounds = (Bound::Included(&range.start[..]), Bound::Excluded(&range.end[..]));
+        let own: Vec<OwnWrite> = (self.writes.by_key.range::<[u8], _>(bounds))
+            .map(|(key, own)| OwnWrite { key: key.clone(), op: own.op, value: own.value.clone() })
+            .collect();
+        Ok(if own.is_empty() { stored } else { Box::new(Overlay::new(stored, own)) })
+    }
 }
+
+type MakeWatch<'a> = dyn Fn() -> Arc<dyn Watch> + 'a;
 
 fn size(key: &[u8], write: &Pending) -> usize {
     key.len() + write.value.len() + WRITE_FRAME_BYTES
@@ -303,20 +369,15 @@ impl Reader for Transaction {
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        let stored = self.snapshot.scan(range)?;
-        if range.is_empty() {
-            return Ok(stored);
-        }
-        self.record(range);
-        let bounds = (Bound::Included(&range.start[..]), Bound::Excluded(&range.end[..]));
-        let own: Vec<OwnWrite> = (self.writes.by_key.range::<[u8], _>(bounds))
-            .map(|(key, own)| OwnWrite { key: key.clone(), op: own.op, value: own.value.clone() })
-            .collect();
-        Ok(if own.is_empty() { stored } else { Box::new(Overlay::new(stored, own)) })
+        self.scan_with(range, None)
+    }
+
+    fn scan_watched(&self, range: &KeyRange, watch: &MakeWatch<'_>) -> Result<Box<dyn Cursor>> {
+        self.scan_with(range, Some(watch))
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        self.record(range);
+        self.record(range, None);
         // What history shows also depends on the horizon.
         self.reads.lock().add_key(daybook_format::key::HORIZON, ReadKind::Whole);
         self.check_retained(self.position())?;

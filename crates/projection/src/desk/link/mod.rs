@@ -5,6 +5,8 @@
 //! dead, and so safe to send again, on any of: the leader's refusal; a later proposal of the
 //! link applied; an entry of a later term applied; a later link of this process applied.
 
+mod batching;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use daybook_format::{
 
 use super::waiter::{Reply, Waiter};
 use crate::Ack;
+use batching::Batching;
 
 const REOPEN_EVERY: Duration = Duration::from_millis(100);
 /// A proposal is presumed lost if a commit point asked for this much later does not hold it.
@@ -64,6 +67,7 @@ pub(crate) struct Link {
     turns: BTreeMap<u64, Waiter<Position>>,
     /// Turn messages, which follow the proposals that were queued before them.
     notes: Vec<ToLog>,
+    batching: Batching,
 }
 
 impl Link {
@@ -79,6 +83,7 @@ impl Link {
             on_apply: BTreeSet::new(),
             turns: BTreeMap::new(),
             notes: Vec::new(),
+            batching: Batching::default(),
         }
     }
 
@@ -136,6 +141,11 @@ impl Link {
         self.notes.extend(self.open().map(|open| ToLog::EndTurn { link: open.position, turn }));
     }
 
+    /// Whether what is queued should go to the leader now. If not, an answer is on its way.
+    pub fn is_due(&self, now: Time) -> bool {
+        !self.notes.is_empty() || self.batching.is_due(now, self.queued.len(), self.sent.len())
+    }
+
     /// Everything that should go to the leader now.
     pub fn flush(&mut self, now: Time, mut send: impl FnMut(ToLog)) {
         let Some(open) = self.open() else {
@@ -145,6 +155,12 @@ impl Link {
             }
             return;
         };
+        if !self.is_due(now) {
+            return;
+        }
+        if !self.queued.is_empty() {
+            self.batching.sent(now);
+        }
         let mut proposals = ProposalsBuilder::default();
         while !self.queued.is_empty() {
             while let Some((proposal, waiter)) =

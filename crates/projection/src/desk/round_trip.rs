@@ -1,0 +1,57 @@
+//! How long the log takes to answer, which sets how long turns last.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The median of this many is taken, so that one election or stall changes nothing.
+const SAMPLES: usize = 9;
+/// A turn takes its grant's journey here, its last entry's commit and feed, and its proposal's
+/// journey back. That is at most two commit points' time, wherever the leader is.
+const COMMIT_POINTS_PER_TURN: u32 = 3;
+/// Below this, a busy machine's pauses matter more than the network.
+const LEAST_PATIENCE: Duration = Duration::from_millis(100);
+const MOST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The time from asking for a commit point to hearing it: to the leader, to a quorum, and back.
+#[derive(Default)]
+pub(super) struct RoundTrip {
+    latest: VecDeque<Duration>,
+}
+
+impl RoundTrip {
+    pub fn record(&mut self, sample: Duration) {
+        if self.latest.len() == SAMPLES {
+            self.latest.pop_front();
+        }
+        self.latest.push_back(sample);
+    }
+
+    /// How long to allow for an entry that the leader has appended to be applied here, and for
+    /// an answer to that to reach the leader.
+    pub fn patience(&self) -> Duration {
+        let mut sorted = [Duration::ZERO; SAMPLES];
+        sorted.iter_mut().zip(&self.latest).for_each(|(place, sample)| *place = *sample);
+        sorted[..self.latest.len()].sort_unstable();
+        let median = sorted[self.latest.len() / 2];
+        median.saturating_mul(COMMIT_POINTS_PER_TURN).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn patience_after(millis: &[u64]) -> u128 {
+        let mut round_trip = RoundTrip::default();
+        millis.iter().for_each(|&millis| round_trip.record(Duration::from_millis(millis)));
+        round_trip.patience().as_millis()
+    }
+
+    #[test]
+    fn patience_follows_the_usual_round_trip_within_bounds() {
+        assert_eq!(patience_after(&[]), 100);
+        assert_eq!(patience_after(&[2, 900, 3, 2]), 100);
+        assert_eq!(patience_after(&[2, 2, 2, 2, 2, 2, 100, 104, 98, 101, 99]), 294);
+        assert_eq!(patience_after(&[60_000]), 2000);
+    }
+}
