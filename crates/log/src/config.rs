@@ -57,7 +57,9 @@ impl Config {
 pub struct Timing {
     /// How often a leader and a feed speak when they have nothing to say.
     pub heartbeat: Duration,
-    /// How long a leader may be silent before it is replaced.
+    /// How often each replica pings each other one. At least [`crate::TICK`].
+    pub ping: Duration,
+    /// The longest that a leader may be silent. The timeout in force follows the measured gaps.
     pub election: Duration,
     /// How long to wait before trying a full disk, or another peer for a repair.
     pub retry: Duration,
@@ -71,6 +73,7 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             heartbeat: Duration::from_millis(50),
+            ping: Duration::from_millis(20),
             election: Duration::from_millis(550),
             retry: Duration::from_millis(250),
             scrub_pause: Duration::from_millis(100),

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::Config;
 use crate::driver::Outbox;
 use crate::message::{Message, Says};
+use crate::raft::Links;
 use crate::standing::Standing;
 use crate::storage::Storage;
 
@@ -17,6 +18,7 @@ pub struct Core {
     pub now: Now,
     pub storage: Storage,
     pub me: Standing,
+    pub links: Links,
     pub out: Outbox,
 }
 

@@ -36,7 +36,7 @@ pub use job::{Done, Job, Lane};
 pub use message::PeerMessage;
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
-pub use status::{Counters, Role, Status, Trouble};
+pub use status::{Counters, Measurements, Role, Status, Trouble};
 
 /// The bugs that `daybook_format::probe::plant` can plant in this crate.
 pub const PLANTED_BUGS: &[&str] = &[

@@ -57,7 +57,7 @@ impl Mending {
             }
             // There is no leader, and the election may be waiting for this replica.
             Input::Peer {
-                message: PeerMessage(Message::Raft { says: Says::Canvass(_), .. }),
+                message: PeerMessage(Message::Raft { says: Says::RequestVote(_), .. }),
                 ..
             } => {
                 self.question.iter_mut().for_each(|it| it.fetcher.hurry(&self.config));

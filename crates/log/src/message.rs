@@ -4,6 +4,7 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::raft::Ping;
 use crate::storage::sealed::Packed;
 
 /// A message from one replica to another. The transport authenticates the sender.
@@ -64,10 +65,12 @@ pub(crate) enum Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Says {
-    Canvass(Canvass),
-    Ballot(Ballot),
+    RequestVote(VoteRequest),
+    VoteReply(VoteReply),
     Append(Append),
     Ack(Ack),
+    /// Starts no term, and ends none.
+    Ping(Ping),
     /// Your term is over. Mine is on the envelope.
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
@@ -82,9 +85,9 @@ pub(crate) enum Says {
 
 /// Asks for a vote in the sender's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Canvass {
-    /// If set, this is a pre-vote: it only asks whether a vote in the next term would be given.
-    pub poll: Option<u64>,
+pub(crate) struct VoteRequest {
+    /// If set, it names a pre-vote, which only asks whether a vote in the next term would be given.
+    pub pre_vote: Option<u64>,
     pub last_term: Term,
     pub last: Position,
     /// The least that the monotonic clock of this term's leader can show, if one was heard.
@@ -92,9 +95,9 @@ pub(crate) struct Canvass {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ballot {
+pub(crate) struct VoteReply {
     pub to: Incarnation,
-    pub poll: Option<u64>,
+    pub pre_vote: Option<u64>,
     pub granted: bool,
     pub confirmed: bool,
     pub blank: bool,

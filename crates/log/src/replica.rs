@@ -13,7 +13,9 @@ use crate::mend::Mending;
 use crate::running::Running;
 use crate::standing::Marker;
 use crate::storage::{Scan, Storage};
-use crate::{Config, Counters, Effect, Input, LogError, MAX_REPLICAS, Role, Status, Trouble};
+use crate::{
+    Config, Counters, Effect, Input, LogError, MAX_REPLICAS, Measurements, Role, Status, Trouble,
+};
 
 /// One log replica. It is `Send`; one thread owns it.
 #[derive(Debug)]
@@ -129,6 +131,7 @@ impl Replica {
             sealed_segments: 0,
             open_segments: 0,
             feeds: 0,
+            measured: Measurements::default(),
             troubles: hole
                 .map(|hole| Trouble::Damaged { after: hole.before.position })
                 .into_iter()

@@ -10,7 +10,7 @@ use crate::driver::Outbox;
 use crate::job::{Outcome, Work};
 use crate::mend::Mending;
 use crate::message::{Fetch, Found, Message, Says};
-use crate::raft::Raft;
+use crate::raft::{Links, Raft};
 use crate::serve::Feeds;
 use crate::standing::Marker;
 use crate::storage::{ReadDone, Reader, Storage};
@@ -35,7 +35,8 @@ impl Running {
         let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
         me.confirmed |= planted("plain-raft");
-        let mut core = Core { config, rng, now, storage, me, out: Outbox::default() };
+        let links = Links::new(&config);
+        let mut core = Core { config, rng, now, storage, me, links, out: Outbox::default() };
         let raft = Raft::new(&mut core);
         Ok(Self { core, raft, feeds: Feeds::default(), marker, disk_answers: 0 })
     }
@@ -59,7 +60,7 @@ impl Running {
                 }
             },
             Input::Client { from, message } => self.serve_client(from, message),
-            Input::PeerDisconnected(peer) => self.raft.suspect(core, peer),
+            Input::PeerDisconnected(peer) => self.raft.disconnected(core, peer),
             Input::PeerBusy(peer, limit) => self.raft.excuse_peer(core, peer, limit),
             Input::WasBusy => {
                 self.raft.excuse_own_work(core);
@@ -195,6 +196,7 @@ impl Running {
             sealed_segments,
             open_segments,
             feeds: self.feeds.count(),
+            measured: self.raft.measured(core),
             troubles: storage.troubles().chain(self.raft.trouble(core)).collect(),
             counters: storage.counters,
         }
@@ -205,5 +207,5 @@ fn is_reply(effect: &Effect) -> bool {
     let Effect::SendPeer { message: PeerMessage(Message::Raft { says, .. }), .. } = effect else {
         return false;
     };
-    matches!(says, Says::Ack(_) | Says::Ballot(_))
+    matches!(says, Says::Ack(_) | Says::VoteReply(_))
 }

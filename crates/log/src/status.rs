@@ -1,6 +1,7 @@
 //! A replica's account of itself, for operators and metrics.
 
 use std::fmt;
+use std::time::Duration;
 
 use daybook_format::{Incarnation, LogId, Position, Term};
 use serde::{Deserialize, Serialize};
@@ -19,9 +20,21 @@ pub struct Status {
     pub sealed_segments: usize,
     pub open_segments: usize,
     pub feeds: usize,
+    pub measured: Measurements,
     /// What is wrong, each with the next move in its `Display`.
     pub troubles: Vec<Trouble>,
     pub counters: Counters,
+}
+
+/// What it has measured of the other replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// What a commit would spend on the network if it led. `None` if it hears no quorum.
+    pub quorum_round_trip: Option<Duration>,
+    /// Whether that is clearly longer than another replica's, and than its own has been.
+    pub is_slow: bool,
+    /// How long its leader may be silent. `None` unless it follows one.
+    pub election_timeout: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +101,9 @@ impl fmt::Display for Trouble {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub elections_started: u64,
+    /// Those of them that followed a leader's silence, and its slowness.
+    pub elections_for_silence: u64,
+    pub elections_for_slowness: u64,
     pub proposals_accepted: u64,
     pub rows_rebased: u64,
     pub refused_conflict: u64,

@@ -73,6 +73,7 @@ impl World {
         self.network.weather = Weather { latency: self.network.weather.latency, ..Weather::CALM };
         for node in self.nodes() {
             self.mend_disk(node);
+            self.speed_up(node);
             self.machine(node).disk.disarm();
             self.resume(node);
             if let Node::Log(index) = node

@@ -16,6 +16,7 @@ mod campaign;
 mod check;
 mod faults;
 mod heal;
+mod lone_fault;
 mod planted;
 mod profile;
 mod run;

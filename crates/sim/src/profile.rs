@@ -29,7 +29,13 @@ pub struct Profile {
     /// a silent donor is given up.
     pub repair_trial: Option<Duration>,
     pub wait_limit: Duration,
+    /// Whether the run has one fault in all, and bounds every wait beside it.
+    pub has_lone_fault: bool,
     pub weather: Weather,
+    /// Between the two furthest of three sites. Zero puts every machine in one.
+    pub site_round_trip: Duration,
+    /// A log replica's processor time for each input and effect.
+    pub message_cost: Duration,
     /// The usual time of one disk job.
     pub disk_time: Duration,
     /// The time that a projection takes to apply one entry.
@@ -67,7 +73,10 @@ impl Profile {
             donor_bytes_per_second: 1 << 30,
             repair_trial: None,
             wait_limit: Duration::from_secs(5),
+            has_lone_fault: false,
             weather: Weather::CALM,
+            site_round_trip: Duration::ZERO,
+            message_cost: Duration::ZERO,
             disk_time: Duration::from_micros(300),
             apply_time: Duration::from_micros(3),
             step_gap: Duration::from_micros(50),
@@ -95,7 +104,8 @@ impl Profile {
 
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mixed = Self::mixed(rng);
-        match rng.random_range(0..10) {
+        match rng.random_range(0..11) {
+            10 => Self::lone_fault(rng),
             0 => mixed.into_storm(rng).one_entry_at_a_time(),
             1..3 => mixed.into_storm(rng),
             _ => mixed,
@@ -125,6 +135,7 @@ impl Profile {
             disk_time: micros(rng, &[100, 1000, 5000]),
             apply_time: micros(rng, &[0, 3, 100]),
             step_gap: micros(rng, &[0, 100, 1000]),
+            message_cost: micros(rng, &[0, 5, 20]),
             audit_every: if tiny { pick(rng, &[4, 64, 64, 64]) } else { 512 },
             keys: pick(rng, &[3, 20, 200]),
             request_gap: millis(rng, &[2, 5, 10, 50]),
@@ -134,6 +145,18 @@ impl Profile {
             outage: millis(rng, &[100, 800, 3000]),
             duration: millis(rng, &[3000, 6000, 12_000]),
             ..Self::calm(pick(rng, &[1, 2, 2, 3, 3, 3, 4, 12]))
+        }
+    }
+
+    fn lone_fault(rng: &mut impl Rng) -> Self {
+        Self {
+            logs: pick(rng, &[3, 5, 5]),
+            has_lone_fault: true,
+            weather: Weather { latency: micros(rng, &[50, 700]), ..Weather::CALM },
+            site_round_trip: millis(rng, &[0, 0, 0, 50, 150]),
+            message_cost: micros(rng, &[0, 20]),
+            disk_time: micros(rng, &[100, 1000]),
+            ..Self::calm(4)
         }
     }
 

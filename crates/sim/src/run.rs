@@ -57,6 +57,9 @@ impl Tally {
 pub fn run(seed: u64, verbose: bool) -> Report {
     observe(World::new(seed, Profile::draw, verbose), |world| {
         world.start_all();
+        if world.profile.has_lone_fault {
+            return world.suffer_lone_fault();
+        }
         world.start_load();
         world.start_faults();
         world.run_for(world.profile.duration);

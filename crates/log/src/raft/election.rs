@@ -1,4 +1,4 @@
-//! Choosing a leader: the timer, the poll that comes before a new term, and the vote.
+//! Choosing a leader: the timer, the pre-vote that comes before a new term, and the vote.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
 
 use super::clock::Reading;
-use super::pulse::Pulse;
+use super::liveness::Liveness;
 use crate::Trouble;
 use crate::core::{Core, Member, ignores_incarnations};
-use crate::message::{Append, Ballot, Canvass, Says};
+use crate::message::{Says, VoteReply, VoteRequest};
 
 type Candidate = (LogId, Incarnation);
 
@@ -23,39 +23,49 @@ pub struct Voter {
     blank: bool,
 }
 
-/// The answers to one poll, or to one term's canvass.
+/// The answers to one pre-vote, or to one term's request for votes.
 #[derive(Debug)]
 struct Tally {
-    poll: Option<u64>,
+    pre_vote: Option<u64>,
     voters: BTreeMap<LogId, Voter>,
     resend_at: Time,
-    sends: u32,
+    began: Time,
+}
+
+/// Why there is no leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cause {
+    Silence,
+    Slowness,
+    #[default]
+    Other,
 }
 
 #[derive(Debug, Default)]
 pub struct Election {
-    /// When to start a poll.
+    pub cause: Cause,
+    /// When to start a pre-vote.
     deadline: Time,
     /// This term's leader and when it last spoke, unless it is thought to have gone.
     heard: Option<(LogId, Time)>,
-    pulse: Option<Pulse>,
-    poll: Option<Tally>,
-    /// Stays open during the next poll, since a late vote is still good.
+    liveness: Option<Liveness>,
+    pre_vote: Option<Tally>,
+    /// Stays open during the next pre-vote, since a late vote is still good.
     votes: Option<Tally>,
-    /// The answers to the last poll that failed, to explain why there is no leader.
-    failed_poll: Option<BTreeMap<LogId, Voter>>,
+    /// The answers to the last pre-vote that failed, to explain why there is no leader.
+    failed_pre_vote: Option<BTreeMap<LogId, Voter>>,
     /// A vote was given, and may be sent once it is on disk.
     owes_vote: bool,
     /// Until then, a vote that was just sent may be electing a leader.
     deciding_until: Time,
-    /// When it last made way for each other replica's poll.
+    /// When it last made way for each other replica's pre-vote.
     deferred: BTreeMap<LogId, Time>,
-    /// Whether it has done so since it last began a poll of its own.
+    /// Whether it has done so since it last began a pre-vote of its own.
     has_deferred: bool,
 }
 
 impl Election {
-    /// Polls soon: a live leader's followers refuse, and a new cluster starts at once.
+    /// Asks for pre-votes soon: a live leader's followers refuse, and a new cluster starts at once.
     pub fn new(core: &mut Core) -> Self {
         let wait = core.config.timing.heartbeat / 2 * u32::from(core.config.id.0);
         Self { deadline: core.now.time + wait, ..Self::default() }
@@ -66,36 +76,38 @@ impl Election {
     }
 
     pub fn is_campaigning(&self) -> bool {
-        self.poll.is_some() || self.votes.is_some()
+        self.pre_vote.is_some() || self.votes.is_some()
     }
 
-    /// A late append counts from when it was due, so that a lost leader's last messages do not
-    /// put off the election.
-    pub fn hear_append(&mut self, core: &mut Core, leader: LogId, append: &Append) {
+    /// Takes an append of `bytes`, or a ping. A late one counts from when it was due, so that a
+    /// lost leader's last messages do not put off the election.
+    pub fn hear_message(&mut self, core: &mut Core, leader: LogId, sent: Time, bytes: usize) {
         let (now, slack) = (core.now.time, core.config.timing.heartbeat / 5);
         let is_excused = self.heard.is_some_and(|(_, at)| at > now);
-        let pulse = match self.pulse.filter(|_| !is_excused) {
-            Some(pulse) => pulse.after(now, append.sent, append.piece.len_bytes(), slack),
-            None => Some(Pulse::on_time(now, append.sent)),
+        let liveness = match self.liveness.filter(|_| !is_excused) {
+            Some(liveness) => liveness.after(now, sent, bytes, slack),
+            None => Some(Liveness::on_time(now, sent)),
         };
-        let Some(pulse) = pulse else { return };
-        self.pulse = Some(pulse);
-        if self.heard.is_some() || now.since(pulse.due) < patience(core) {
-            self.hear_leader(core, leader, pulse.due);
+        let Some(liveness) = liveness else { return };
+        self.liveness = Some(liveness);
+        if self.heard.is_some() || now.since(liveness.due) < patience(core, leader) {
+            self.hear_leader(core, leader, liveness.due);
         }
     }
 
     /// Counts the leader's silence from `at`.
     pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
-        let deadline = at + core.config.timing.election + stagger(core, leader);
-        let (heard, pulse, owes_vote) = (Some((leader, at)), self.pulse, self.owes_vote);
-        *self = Self { deadline, heard, pulse, owes_vote, ..Self::default() };
+        let deadline =
+            at + core.links.election_timeout(core.now.time, leader) + stagger(core, leader);
+        let (heard, liveness, owes_vote) = (Some((leader, at)), self.liveness, self.owes_vote);
+        *self = Self { deadline, heard, liveness, owes_vote, ..Self::default() };
     }
 
-    pub fn suspect(&mut self, core: &mut Core, peer: LogId) {
+    /// Gives up on `peer`, if it is the leader.
+    pub fn suspect(&mut self, core: &mut Core, peer: LogId, cause: Cause) {
         if self.heard.take_if(|(leader, _)| *leader == peer).is_some() {
             reached("log-leader-suspected");
-            self.deadline = core.now.time + stagger(core, peer);
+            (self.deadline, self.cause) = (core.now.time + stagger(core, peer), cause);
         }
     }
 
@@ -106,7 +118,7 @@ impl Election {
 
     /// Gives an election in progress time to finish.
     pub fn wait_for_leader(&mut self, core: &mut Core) {
-        let least = core.config.timing.heartbeat * 2;
+        let least = core.links.exchange() * 2;
         self.deadline = core.now.time + core.rng.random_range(least..=least * 2);
     }
 
@@ -114,31 +126,31 @@ impl Election {
         self.deadline = self.deadline.max(time);
     }
 
-    /// Answers a poll or a request for a vote. `term` is the candidate's, and not above ours.
+    /// Answers a pre-vote or a request for a vote. `term` is the candidate's, and not above ours.
     pub fn answer(
         &mut self,
         core: &mut Core,
         from: Candidate,
         term: Term,
-        canvass: Canvass,
+        request: VoteRequest,
         is_leading: bool,
     ) {
-        let (theirs, ours) = ((canvass.last_term, canvass.last), log_rank(core));
+        let (theirs, ours) = ((request.last_term, request.last), log_rank(core));
 
         let is_fit = term == core.term() && theirs >= ours && !is_leading;
-        if canvass.poll.is_some() {
-            if let Some(clock) = canvass.leader_clock.filter(|_| term == core.term()) {
-                self.compare_pulse(core, clock);
+        if request.pre_vote.is_some() {
+            if let Some(clock) = request.leader_clock.filter(|_| term == core.term()) {
+                self.compare_liveness(core, clock);
             }
             let now = core.now.time;
-            let has_leader = self.heard.is_some_and(|(_, at)| now.since(at) < patience(core));
+            let has_leader = self.heard.is_some_and(|(id, at)| now.since(at) < patience(core, id));
             // Slow disks need no longer timeout: no new term can start until they have voted.
             let is_deciding = self.is_saving(core) || now < self.deciding_until;
             let granted = is_fit && !has_leader && !is_deciding;
-            if granted && (self.poll.is_none() || theirs > ours || from.0 < core.config.id) {
+            if granted && (self.pre_vote.is_none() || theirs > ours || from.0 < core.config.id) {
                 self.defer(core, from.0);
             }
-            return send_ballot(core, from, canvass.poll, granted);
+            return send_reply(core, from, request.pre_vote, granted);
         }
         let is_free = core.me.vote.choice.is_none_or(|choice| {
             choice == from
@@ -146,23 +158,23 @@ impl Election {
                     && (ignores_incarnations() || planted("no-incarnation-in-votes")))
         });
         if !is_fit || !is_free || self.heard.is_some() {
-            return send_ballot(core, from, None, false);
+            return send_reply(core, from, None, false);
         }
         if core.me.vote.choice.replace(from).is_none() {
-            self.poll = None;
+            self.pre_vote = None;
             self.wait_for_leader(core);
         }
         self.owes_vote = true;
     }
 
     /// Another replica may know that the append which this one took for news was a late one.
-    fn compare_pulse(&mut self, core: &mut Core, leader_clock: Time) {
+    fn compare_liveness(&mut self, core: &mut Core, leader_clock: Time) {
         let now = core.now.time;
         if let Some((leader, _)) = self.heard.filter(|&(_, at)| at <= now)
-            && let Some(pulse) = &mut self.pulse
-            && pulse.compare(now, leader_clock)
+            && let Some(liveness) = &mut self.liveness
+            && liveness.compare(now, leader_clock)
         {
-            let due = pulse.due;
+            let due = liveness.due;
             self.hear_leader(core, leader, due);
         }
     }
@@ -171,82 +183,90 @@ impl Election {
         core.me.vote.choice.is_some() && !core.storage.has_saved(core.me.vote)
     }
 
-    /// Makes way for another's poll, but leaves time for its own: the others may be unable to win.
+    /// Makes way for another's pre-vote, but leaves time for its own: the others may be unable to win.
     fn defer(&mut self, core: &Core, to: LogId) {
-        let (now, timing) = (core.now.time, &core.config.timing);
-        if self.deferred.get(&to).is_none_or(|&at| now.since(at) >= timing.election) {
+        let (now, exchange) = (core.now.time, core.links.exchange());
+        if self.deferred.get(&to).is_none_or(|&at| now.since(at) >= core.config.timing.election) {
             self.deferred.insert(to, now);
-            self.end_poll();
+            self.end_pre_vote(core);
             self.deadline = if std::mem::replace(&mut self.has_deferred, true) {
-                self.deadline.max(now + timing.heartbeat)
+                self.deadline.max(now + exchange)
             } else {
-                now + timing.heartbeat * 2 + stagger(core, to)
+                now + exchange * 2 + stagger(core, to)
             };
         }
     }
 
-    /// Keeps the answers, unless the poll was too brief to have had them all.
-    fn end_poll(&mut self) {
-        let failed = self.poll.take().filter(|poll| poll.sends > 2).map(|poll| poll.voters);
-        self.failed_poll = failed.or(self.failed_poll.take());
+    /// Keeps the answers, unless the pre-vote was too brief to have had them all.
+    fn end_pre_vote(&mut self, core: &Core) {
+        let has_lasted = |it: &Tally| core.now.time.since(it.began) >= core.links.exchange() * 2;
+        let failed = self.pre_vote.take().filter(has_lasted).map(|pre_vote| pre_vote.voters);
+        self.failed_pre_vote = failed.or(self.failed_pre_vote.take());
     }
 
     pub fn send_owed_vote(&mut self, core: &mut Core) {
         if self.owes_vote && core.storage.has_saved(core.me.vote) {
             self.owes_vote = false;
             if let Some(candidate) = core.me.vote.choice {
-                send_ballot(core, candidate, None, true);
-                self.deciding_until = core.now.time + core.config.timing.heartbeat;
-                self.wait_until(core.now.time + core.config.timing.heartbeat * 2);
+                send_reply(core, candidate, None, true);
+                self.deciding_until = core.now.time + core.links.exchange();
+                self.wait_until(core.now.time + core.links.exchange() * 2);
             }
         }
     }
 
-    pub fn take_ballot(&mut self, core: &Core, from: Candidate, is_current: bool, ballot: Ballot) {
-        let tally = if ballot.poll.is_some() { &mut self.poll } else { &mut self.votes };
-        let Some(tally) = tally.as_mut().filter(|it| is_current && it.poll == ballot.poll) else {
+    pub fn take_reply(&mut self, core: &Core, from: Candidate, is_current: bool, reply: VoteReply) {
+        let tally = if reply.pre_vote.is_some() { &mut self.pre_vote } else { &mut self.votes };
+        let Some(tally) = tally.as_mut().filter(|it| is_current && it.pre_vote == reply.pre_vote)
+        else {
             return;
         };
         let (id, mut incarnation) = from;
         if planted("no-incarnation-in-votes") {
             incarnation =
-                core.storage.roster.current(id).filter(|_| ballot.confirmed).unwrap_or(incarnation);
+                core.storage.roster.current(id).filter(|_| reply.confirmed).unwrap_or(incarnation);
         }
-        let member = Member { id, incarnation, confirmed: ballot.confirmed };
-        let clock = Reading::new(core.now.time, ballot.clock);
+        let member = Member { id, incarnation, confirmed: reply.confirmed };
+        let clock = Reading::new(core.now.time, reply.clock);
         tally
             .voters
-            .insert(id, Voter { member, clock, granted: ballot.granted, blank: ballot.blank });
+            .insert(id, Voter { member, clock, granted: reply.granted, blank: reply.blank });
     }
 
     /// Asks for votes in the term just entered.
-    pub fn stand(&mut self, core: &mut Core) {
-        core.storage.counters.elections_started += 1;
+    pub fn stand(&mut self, core: &mut Core, cause: Cause) {
+        let counters = &mut core.storage.counters;
+        counters.elections_started += 1;
+        counters.elections_for_silence += u64::from(cause == Cause::Silence);
+        counters.elections_for_slowness += u64::from(cause == Cause::Slowness);
         core.me.vote.choice = Some((core.config.id, core.me.incarnation));
-        self.votes.insert(Tally::new(None)).canvass_if_due(core, None);
+        self.votes.insert(Tally::new(None, core.now.time)).request_if_due(core, None);
     }
 
-    pub fn canvass_if_due(&mut self, core: &mut Core) {
+    pub fn request_if_due(&mut self, core: &mut Core) {
         if core.now.time >= self.deadline && !self.is_saving(core) {
-            self.heard = None;
+            if self.heard.take().is_some() {
+                self.cause = Cause::Silence;
+            }
             self.deadline = core.now.time + core.config.timing.election;
-            self.end_poll();
-            (self.poll, self.has_deferred) = (Some(Tally::new(Some(core.rng.random()))), false);
+            self.end_pre_vote(core);
+            (self.pre_vote, self.has_deferred) =
+                (Some(Tally::new(Some(core.rng.random()), core.now.time)), false);
         }
-        for tally in self.poll.iter_mut().chain(&mut self.votes) {
-            tally.canvass_if_due(core, self.pulse);
+        for tally in self.pre_vote.iter_mut().chain(&mut self.votes) {
+            tally.request_if_due(core, self.liveness);
         }
     }
 
-    /// A blank or refilling replica polls only to learn what to report.
-    pub fn has_won_poll(&self, core: &Core) -> bool {
+    /// A blank or refilling replica pre-votes only to learn what to report.
+    pub fn has_won_pre_vote(&self, core: &Core) -> bool {
         core.storage.last().position > Position::ORIGIN
             && !core.storage.is_refilling()
-            && self.poll.as_ref().is_some_and(|poll| poll.is_won(core, true))
+            && self.pre_vote.as_ref().is_some_and(|pre_vote| pre_vote.is_won(core, true))
     }
 
-    pub fn is_poll_unanimous(&self, core: &Core) -> bool {
-        let voters = self.poll.iter().flat_map(|poll| poll.voters.values());
+    pub fn is_pre_vote_unanimous(&self, core: &Core) -> bool {
+        let voters = self.pre_vote.iter().flat_map(|pre_vote| pre_vote.voters.values());
         voters.filter(|voter| voter.granted).count() == core.config.replicas - 1
     }
 
@@ -258,16 +278,17 @@ impl Election {
         Some(votes.voters.into_values().collect())
     }
 
-    /// Why the last poll could not have been won, whatever the answers.
+    /// Why the last pre-vote could not have been won, whatever the answers.
     pub fn trouble(&self, core: &Core) -> Option<Trouble> {
-        let voters =
-            || self.failed_poll.iter().flat_map(BTreeMap::values).copied().chain([own_vote(core)]);
+        let voters = || {
+            self.failed_pre_vote.iter().flat_map(BTreeMap::values).copied().chain([own_vote(core)])
+        };
         let ids = |test: &dyn Fn(&Voter) -> bool| {
             let mut ids: Vec<_> = voters().filter(test).map(|voter| voter.member.id).collect();
             ids.sort();
             ids
         };
-        let (answered, blank) = (self.failed_poll.as_ref()?, ids(&|voter| voter.blank));
+        let (answered, blank) = (self.failed_pre_vote.as_ref()?, ids(&|voter| voter.blank));
         if blank.len() >= core.config.majority() {
             return Some(Trouble::MajorityBlank { blank });
         }
@@ -280,23 +301,23 @@ impl Election {
 }
 
 impl Tally {
-    fn new(poll: Option<u64>) -> Self {
-        Self { poll, voters: BTreeMap::new(), resend_at: Time::default(), sends: 0 }
+    fn new(pre_vote: Option<u64>, began: Time) -> Self {
+        Self { pre_vote, voters: BTreeMap::new(), resend_at: began, began }
     }
 
-    fn canvass_if_due(&mut self, core: &mut Core, pulse: Option<Pulse>) {
+    fn request_if_due(&mut self, core: &mut Core, liveness: Option<Liveness>) {
         if core.now.time < self.resend_at {
             return;
         }
-        self.resend_at = core.now.time + core.config.timing.heartbeat;
-        self.sends += 1;
+        self.resend_at = core.now.time + core.config.timing.ping;
         let (last_term, last) = log_rank(core);
-        let leader_clock = pulse.map(|pulse| pulse.leader_clock(core.now.time));
-        let canvass = Canvass { poll: self.poll, last_term, last, leader_clock };
+        let leader_clock = liveness.map(|liveness| liveness.leader_clock(core.now.time));
+        let request = VoteRequest { pre_vote: self.pre_vote, last_term, last, leader_clock };
         for peer in core.config.peers() {
-            // A poll's refusal may not last. A vote's does.
-            if self.voters.get(&peer).is_none_or(|voter| !voter.granted && self.poll.is_some()) {
-                core.say(peer, Says::Canvass(canvass));
+            // A pre-vote's refusal may not last. A vote's does.
+            if self.voters.get(&peer).is_none_or(|voter| !voter.granted && self.pre_vote.is_some())
+            {
+                core.say(peer, Says::RequestVote(request));
             }
         }
     }
@@ -319,9 +340,9 @@ fn own_vote(core: &Core) -> Voter {
     Voter { member: core.member(), clock, granted: true, blank }
 }
 
-/// A replica refuses polls for this long after it has heard its leader.
-fn patience(core: &Core) -> Duration {
-    core.config.timing.election * 3 / 4
+/// A replica refuses pre-votes for this long after it has heard its leader.
+fn patience(core: &Core, leader: LogId) -> Duration {
+    core.links.election_timeout(core.now.time, leader) * 3 / 4
 }
 
 /// The greater log is the more complete.
@@ -329,9 +350,9 @@ fn log_rank(core: &Core) -> (Term, Position) {
     (core.storage.last_term, core.storage.last().position)
 }
 
-fn send_ballot(core: &mut Core, (id, to): Candidate, poll: Option<u64>, granted: bool) {
+fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, granted: bool) {
     let (confirmed, blank, clock) = (core.me.confirmed, own_vote(core).blank, core.now.wall);
-    core.say(id, Says::Ballot(Ballot { to, poll, granted, confirmed, blank, clock }));
+    core.say(id, Says::VoteReply(VoteReply { to, pre_vote, granted, confirmed, blank, clock }));
 }
 
 /// Lines the followers up behind a lost leader, so that they seldom split the vote.
@@ -339,8 +360,8 @@ fn send_ballot(core: &mut Core, (id, to): Candidate, poll: Option<u64>, granted:
 fn stagger(core: &Core, leader: LogId) -> Duration {
     let replicas = core.config.replicas;
     let mut place = (core.config.id.index() + replicas - leader.index() - 1) % replicas;
-    if !core.me.confirmed || core.storage.is_stalled() {
+    if !core.me.confirmed || core.storage.is_stalled() || core.links.is_poorly_placed() {
         place += replicas;
     }
-    core.config.timing.heartbeat / 3 * place as u32
+    (core.config.timing.ping / 4 + core.links.summary().quorum_distance / 2) * place as u32
 }

@@ -275,7 +275,7 @@ impl Leader {
 
     /// How long a follower may be silent.
     fn patience(core: &Core) -> Duration {
-        core.config.timing.election + core.config.timing.heartbeat * 3
+        core.links.quorum_timeout(core.now.time)
     }
 
     /// Whether a quorum has answered lately, counting those that will be confirmed once they

@@ -5,11 +5,14 @@
 mod clock;
 mod election;
 mod follower;
-mod ghosts;
 mod handover;
 mod leader;
+mod links;
+mod liveness;
 mod progress;
-mod pulse;
+mod retired;
+mod samples;
+mod slowness;
 
 use std::time::Duration;
 
@@ -19,15 +22,18 @@ use daybook_format::{Incarnation, LogId, Term, Time};
 use rand::Rng;
 
 pub use leader::Leader;
+pub use links::{Links, Ping};
 
 use crate::core::{Core, ignores_incarnations};
 use crate::message::Says;
 use crate::standing::Standing;
 use crate::storage::vote::Vote;
-use crate::{LogError, Role, Trouble};
-use election::Election;
+use crate::{LogError, Measurements, Role, Trouble};
+use election::{Cause, Election};
 use follower::Follower;
-use ghosts::{Ghosts, PROBATION};
+use links::is_clearly_slower;
+use retired::{PROBATION, RetiredPeers};
+use slowness::Slowness;
 
 /// No replica misses this many elections. Terms never fall, so one absurd term that was believed
 /// could leave the cluster none to elect a leader in.
@@ -42,7 +48,11 @@ pub struct Raft {
     pub is_retiring: bool,
     stepped_at: Time,
     was_paused: bool,
-    ghosts: Ghosts,
+    retired: RetiredPeers,
+    slowness: Slowness,
+    /// Until then, this term's leader is not listened to. While its appends kept arriving, each
+    /// candidate's log would be out of date by the time that it was compared.
+    shuns_until: Time,
 }
 
 impl Raft {
@@ -54,7 +64,9 @@ impl Raft {
             is_retiring: false,
             stepped_at: core.now.time,
             was_paused: false,
-            ghosts: Ghosts::default(),
+            retired: RetiredPeers::default(),
+            slowness: Slowness::default(),
+            shuns_until: Time::default(),
         }
     }
 
@@ -76,6 +88,19 @@ impl Raft {
         self.election.trouble(core)
     }
 
+    pub fn measured(&self, core: &Core) -> Measurements {
+        let (links, summary) = (&core.links, core.links.summary());
+        // A replica that has always been far from the others is distant, and not slow.
+        let has_worsened = |now| is_clearly_slower(now, summary.quorum_distance);
+        let timeout = |leader| links.election_timeout(core.now.time, leader);
+        Measurements {
+            quorum_round_trip: summary.quorum_round_trip,
+            is_slow: links.is_poorly_placed()
+                && summary.quorum_round_trip.is_some_and(has_worsened),
+            election_timeout: self.election.leader().map(timeout),
+        }
+    }
+
     pub fn receive(
         &mut self,
         core: &mut Core,
@@ -84,6 +109,10 @@ impl Raft {
         incarnation: Incarnation,
         says: Says,
     ) -> Result<(), LogError> {
+        if let Says::Ping(ping) = says {
+            self.hear_ping(core, (from, incarnation), term, ping);
+            return Ok(());
+        }
         let is_absurd = term.0.saturating_sub(core.term().0) > MAX_TERM_JUMP;
         if is_absurd || !self.is_heeded(core, from, term, incarnation, &says) {
             return Ok(());
@@ -93,12 +122,12 @@ impl Raft {
         }
         let is_current = term == core.term();
         match says {
-            Says::Canvass(canvass) => {
+            Says::RequestVote(request) => {
                 let is_leading = self.leader.is_some();
-                self.election.answer(core, (from, incarnation), term, canvass, is_leading);
+                self.election.answer(core, (from, incarnation), term, request, is_leading);
             }
-            Says::Ballot(ballot) => {
-                self.election.take_ballot(core, (from, incarnation), is_current, ballot)
+            Says::VoteReply(reply) => {
+                self.election.take_reply(core, (from, incarnation), is_current, reply)
             }
             Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
             Says::Append(_) if !is_current => core.say(from, Says::Outdated),
@@ -107,8 +136,12 @@ impl Raft {
             Says::Append(append) if self.leader.is_some() => {
                 return Err(LogError::Forked { position: append.roster_at });
             }
+            Says::Append(_) if core.now.time < self.shuns_until => {}
             Says::Append(append) => {
-                self.election.hear_append(core, from, &append);
+                if append.batch_bytes > 2 * core.config.sizes.message_bytes {
+                    core.links.expect_large_entry(core.now.time);
+                }
+                self.election.hear_message(core, from, append.sent, append.piece.len_bytes());
                 self.follower.receive(core, (from, incarnation), append)?;
             }
             Says::Ack(ack) => {
@@ -126,10 +159,20 @@ impl Raft {
                 reached("log-took-over");
                 self.stand(core);
             }
-            Says::Resigned => self.suspect(core, from),
-            Says::TakeOver { .. } | Says::Retired(_) | Says::Outdated => {}
+            Says::Resigned => self.election.suspect(core, from, Cause::Other),
+            Says::TakeOver { .. } | Says::Retired(_) | Says::Outdated | Says::Ping(_) => {}
         }
         Ok(())
+    }
+
+    fn hear_ping(&mut self, core: &mut Core, from: (LogId, Incarnation), term: Term, ping: Ping) {
+        if !core.has_retired(from.0, from.1) {
+            Links::hear(core, from, term, ping);
+        }
+        let listens = self.leader.is_none() && core.now.time >= self.shuns_until;
+        if ping.leads && term == core.term() && listens {
+            self.election.hear_message(core, from.0, ping.sent, 0);
+        }
     }
 
     /// Votes and acknowledgements count only between the incarnations that they name.
@@ -142,27 +185,27 @@ impl Raft {
         says: &Says,
     ) -> bool {
         let (to, round) = match says {
-            Says::Ballot(ballot) => (Some(ballot.to), None),
+            Says::VoteReply(reply) => (Some(reply.to), None),
             Says::Ack(ack) => (Some(ack.to), Some(ack.round)),
-            Says::Canvass(_) => (None, None),
+            Says::RequestVote(_) => (None, None),
             _ => return true,
         };
         let is_unchecked = planted("no-incarnation-in-votes") && !matches!(says, Says::Ack(_));
         if core.has_retired(from, incarnation) {
             reached("log-retired-incarnation-ignored");
-            let alone = to.map(|_| self.ghosts.hear_retired(from, core.now.time, (term, round)));
+            let alone = to.map(|_| self.retired.hear_retired(from, core.now.time, (term, round)));
             if alone >= Some(self.probation(core)) {
                 core.say(from, Says::Retired(incarnation));
             }
             return is_unchecked;
         }
-        self.ghosts.hear_living(from, (term, round));
+        self.retired.hear_living(from, (term, round));
         to.is_none_or(|to| to == core.me.incarnation) || is_unchecked || ignores_incarnations()
     }
 
     /// How long a retired incarnation must answer alone. While nothing can commit, not long.
     fn probation(&self, core: &Core) -> Duration {
-        let brief = core.config.timing.heartbeat * 4;
+        let brief = core.links.exchange() * 4;
         let is_needed = match &self.leader {
             Some(leader) => !leader.has_heard_quorum(core, brief),
             None => self.election.leader().is_none(),
@@ -171,13 +214,15 @@ impl Raft {
     }
 
     /// That peer, if it was the leader, has probably gone.
-    pub fn suspect(&mut self, core: &mut Core, peer: LogId) {
-        self.election.suspect(core, peer);
+    pub fn disconnected(&mut self, core: &mut Core, peer: LogId) {
+        core.links.disconnected(peer);
+        self.election.suspect(core, peer, Cause::Other);
     }
 
     /// Counts that peer's silence only from the end of the work that it has announced.
     pub fn excuse_peer(&mut self, core: &mut Core, peer: LogId, limit: Duration) {
         let until = core.now.time + limit;
+        core.links.expect_large_entry(core.now.time);
         match &mut self.leader {
             Some(leader) => leader.excuse(peer, until),
             None if self.election.leader() == Some(peer) => {
@@ -188,7 +233,8 @@ impl Raft {
     }
 
     /// The others get a whole timeout to be heard, since they may have the same work to do.
-    pub fn excuse_own_work(&mut self, core: &Core) {
+    pub fn excuse_own_work(&mut self, core: &mut Core) {
+        core.links.expect_large_entry(core.now.time);
         self.excuse_until(core.now.time + core.config.timing.election);
     }
 
@@ -200,6 +246,8 @@ impl Raft {
     }
 
     fn enter_term(&mut self, core: &mut Core, term: Term) {
+        self.slowness.end_term(core);
+        self.shuns_until = Time::default();
         core.me.vote = Vote { term, choice: None };
         self.step_down(core);
         self.follower = Follower::default();
@@ -230,14 +278,15 @@ impl Raft {
     }
 
     fn stand(&mut self, core: &mut Core) {
+        let cause = self.election.cause;
         self.enter_term(core, Term(core.term().0 + 1));
-        self.election.stand(core);
+        self.election.stand(core, cause);
     }
 
     /// Runs the timers, and sends what this step's inputs have made due.
     pub fn advance(&mut self, core: &mut Core) {
         self.excuse_pause(core);
-
+        self.leave_slow_leader(core);
         if self.leader.is_none() {
             self.follower.advance(core);
             self.campaign(core);
@@ -245,14 +294,26 @@ impl Raft {
         if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
             self.resign(core);
         }
+        Links::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
+    }
+
+    fn leave_slow_leader(&mut self, core: &mut Core) {
+        if let Some(leader) = self.leadership(core).leader
+            && self.slowness.advance(core, leader)
+            && self.leader.is_none()
+        {
+            reached("log-slow-leader-left");
+            self.election.suspect(core, leader, Cause::Slowness);
+            self.shuns_until = core.now.time + core.links.exchange() * 4;
+        }
     }
 
     /// Silence during this process's own pause says nothing about the others.
     fn excuse_pause(&mut self, core: &Core) {
         let gap = core.now.time.since(std::mem::replace(&mut self.stepped_at, core.now.time));
-        self.was_paused = !self.was_paused && gap > core.config.timing.election / 4;
+        self.was_paused = !self.was_paused && gap > core.config.timing.ping * 2;
         if self.was_paused {
-            self.excuse_until(core.now.time + core.config.timing.heartbeat * 3);
+            self.excuse_until(core.now.time + core.links.exchange() * 3);
         }
     }
 
@@ -261,16 +322,16 @@ impl Raft {
         if self.is_retiring {
             return;
         }
-        self.election.canvass_if_due(core);
+        self.election.request_if_due(core);
         if core.has_retired(core.config.id, core.me.incarnation) {
             // It must not lead, and so name itself again. But if every other replica would
             // elect it, none of their logs has its successor, and they may need its log.
-            if self.election.is_poll_unanimous(core) {
+            if self.election.is_pre_vote_unanimous(core) {
                 self.redraw(core);
             }
         } else if let Some(voters) = self.election.take_victory(core) {
             self.leader = Some(Box::new(Leader::new(core, &voters)));
-        } else if self.election.has_won_poll(core) {
+        } else if self.election.has_won_pre_vote(core) {
             self.stand(core);
         }
     }

@@ -6,6 +6,7 @@
 mod ambush;
 mod disks;
 mod members;
+mod slowness;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use rand::seq::IndexedRandom;
 use crate::profile::{pick, up_to};
 use crate::world::{Event, Node, Route, Work, World};
 pub use ambush::Ambush;
+pub use slowness::Slowness;
 
 macro_rules! fault_kinds {
     ($($kind:ident $name:literal,)*) => {
@@ -47,6 +49,9 @@ fault_kinds! {
     CutAtRandom "cut-at-random",
     Clog "clog",
     ClogAtRandom "clog-at-random",
+    SlowLink "slow-link",
+    NarrowLink "narrow-link",
+    Starve "starve",
     ClockJump "clock-jump",
     SlowDisk "slow-disk",
     FullDisk "full-disk",
@@ -70,6 +75,7 @@ pub enum Undo {
     Resume(Node),
     Mend(Vec<Route>),
     MendDisk(Node),
+    SpeedUp(Node),
     /// The second half of an old-disk fault: the copy taken earlier comes back.
     Restore(Node, SimDisk),
     Retire(Node),
@@ -151,6 +157,19 @@ impl World {
                     self.later(Undo::Mend(vec![route]));
                 }
             }
+            FaultKind::SlowLink | FaultKind::NarrowLink | FaultKind::Starve => {
+                let how = match kind {
+                    FaultKind::SlowLink => {
+                        Slowness::Delay(Duration::from_millis(pick(&mut self.rng, &[30, 150])))
+                    }
+                    FaultKind::NarrowLink => {
+                        Slowness::Bandwidth(pick(&mut self.rng, &[200_000, 2_000_000]))
+                    }
+                    _ => Slowness::Starved,
+                };
+                self.slow_down(node, how);
+                self.later(Undo::SpeedUp(node));
+            }
             FaultKind::ClockJump => {
                 let reach = pick(&mut self.rng, &[100_000, 10_000_000, 400 * 86_400_000_000]);
                 self.machine(node).wall_offset_micros = self.rng.random_range(-reach..=reach);
@@ -229,6 +248,7 @@ impl World {
             _ if self.profile.faults.is_empty() => {}
             Undo::Resume(node) => self.resume(node),
             Undo::Mend(routes) => routes.into_iter().for_each(|route| self.mend_route(route)),
+            Undo::SpeedUp(node) => self.speed_up(node),
             Undo::MendDisk(node) => self.mend_disk(node),
             Undo::Restore(node, copy) => {
                 if self.may_forget(node) {

@@ -7,6 +7,7 @@ use daybook_format::Position;
 use rand::Rng;
 
 use super::{Command, Story};
+use crate::faults::Slowness;
 use crate::world::{Node, Route, World};
 
 impl Story<'_> {
@@ -39,6 +40,11 @@ impl Story<'_> {
                     self.world.network.set_bandwidth(node, command.number("rate"));
                 }
             }
+            "elections" => {
+                let before = std::mem::replace(&mut self.term, self.world.term());
+                self.print(format!("elections: {}", self.term.0 - before.0));
+            }
+            "lead" => assert!(self.world.move_lead(self.node(command.target())), "nobody leads"),
             "heal" => self.world.mend_network(),
             "add-projection" => {
                 let index = self.world.add_projection();
@@ -65,6 +71,7 @@ impl Story<'_> {
         });
         self.world.run_for(Duration::from_millis(200));
         assert_eq!(self.world.leader(), Some(0), "the first replica leads first");
+        self.term = self.world.term();
     }
 
     /// From the targets to the nodes in `to`, or to all others.
@@ -86,6 +93,12 @@ impl Story<'_> {
             "fail-sync" => world.machine(node).disk.fail_next_sync(),
             "fill-disk" => world.fill_disk(node, 0),
             "slow-disk" => world.machine(node).disk_time = Duration::from_millis(300),
+            "delay" => {
+                let by = command.duration("by").expect("delay takes a time");
+                world.slow_down(node, Slowness::Delay(by));
+            }
+            "starve" => world.slow_down(node, Slowness::Starved),
+            "speed-up" => world.speed_up(node),
             "mend-disk" => world.mend_disk(node),
             "flip-bits" => flip_bits(world, node, command),
             "copy-disk" => {
@@ -107,7 +120,7 @@ impl Story<'_> {
     }
 }
 
-const NODE_FAULTS: [&str; 14] = [
+const NODE_FAULTS: [&str; 17] = [
     "start",
     "kill",
     "power-off",
@@ -117,6 +130,9 @@ const NODE_FAULTS: [&str; 14] = [
     "fill-disk",
     "slow-disk",
     "mend-disk",
+    "delay",
+    "starve",
+    "speed-up",
     "flip-bits",
     "copy-disk",
     "swap-disk",

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
-use daybook_format::{LogId, Position};
+use daybook_format::{LogId, Position, Term};
 
 use crate::Report;
 use crate::profile::Profile;
@@ -55,6 +55,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         keys: cluster.number("rows").unwrap_or(calm.keys),
         rebuild_backlog: cluster.number("rebuild_backlog").unwrap_or(calm.rebuild_backlog),
         donor_bytes_per_second: cluster.number("donor_rate").unwrap_or(calm.donor_bytes_per_second),
+        site_round_trip: cluster.duration("sites").unwrap_or_default(),
         repair_trial: cluster.duration("repair_trial"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
         ..calm
@@ -70,13 +71,23 @@ struct Story<'w> {
     pending: Vec<Receipt>,
     /// How many rows `bulk` has used.
     bulk_rows: u32,
+    /// When `elections` last counted them.
+    term: Term,
     printed: Vec<String>,
 }
 
 impl<'w> Story<'w> {
     fn new(world: &'w mut World) -> Self {
         let (positions, disks) = (BTreeMap::new(), BTreeMap::new());
-        Self { world, positions, disks, pending: Vec::new(), bulk_rows: 0, printed: Vec::new() }
+        Self {
+            world,
+            positions,
+            disks,
+            pending: Vec::new(),
+            bulk_rows: 0,
+            term: Term::default(),
+            printed: Vec::new(),
+        }
     }
 
     fn run(&mut self, command: &Command<'_>) -> Vec<String> {

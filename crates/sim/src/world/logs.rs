@@ -107,6 +107,7 @@ impl World {
         }
         if self.profile.stormy {
             (config.timing.heartbeat, config.timing.election) = (TICK, TICK * 6);
+            config.timing.ping = TICK;
         }
         let (data, marker) = (Arc::new(log.machine.disk.clone()), Arc::new(log.marker.clone()));
         let replica = Replica::open(config, data, marker, log.machine.clocks(self.now));
@@ -140,7 +141,9 @@ impl World {
             Work::Tick => {
                 self.schedule_own(node, TICK, Work::Tick);
                 self.tick_tree(index);
-                self.step_log(index);
+                if self.logs[index].machine.busy_until <= self.now {
+                    self.step_log(index);
+                }
             }
             Work::LogStep => self.step_log(index),
             Work::Log(input) => {
@@ -149,10 +152,11 @@ impl World {
                     return self.carry_out(index, vec![reply]);
                 }
                 self.logs[index].inbox.push(input);
-                if self.profile.step_gap.is_zero() {
+                let busy = self.logs[index].machine.busy_until.since(self.now);
+                if (self.profile.step_gap + busy).is_zero() {
                     self.step_log(index);
                 } else if self.logs[index].inbox.len() == 1 {
-                    let gap = up_to(&mut self.rng, self.profile.step_gap);
+                    let gap = busy + up_to(&mut self.rng, self.profile.step_gap);
                     self.schedule_own(node, gap, Work::LogStep);
                 }
             }
@@ -169,12 +173,15 @@ impl World {
         let (node, log, mut effects) = (Node::Log(index), &mut self.logs[index], Vec::new());
         let Some(replica) = &mut log.replica else { return };
         let (from, before, clocks) = (log.id, replica.status(), log.machine.clocks(self.now));
+        let inputs = log.inbox.len();
         if let Err(error) = replica.step(clocks, log.inbox.drain(..), &mut effects) {
             return self.died(node, &error.to_string(), before.role == Role::Mending);
         }
         if log.machine.disk.has_crashed() {
             return;
         }
+        let cost = self.profile.message_cost * (inputs + effects.len()) as u32;
+        log.machine.busy_until = log.machine.busy_until.max(self.now) + cost;
         let after = replica.status();
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
         self.check_memory(index, &before, &after);

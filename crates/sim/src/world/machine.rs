@@ -17,6 +17,10 @@ pub struct Machine {
     pub life: u64,
     /// While the process is paused, the work that has piled up.
     pub held: Option<Vec<Work>>,
+    /// Whether the process runs for only the last 10 ms of every 50.
+    pub starved: bool,
+    /// When the processor will have finished the last step's work.
+    pub busy_until: Time,
     pub disk_time: Duration,
     /// Copies of the disk, from earlier times.
     pub backups: Vec<SimDisk>,
@@ -41,6 +45,8 @@ impl Machine {
             disk: SimDisk::new(rng.random()),
             life: 0,
             held: None,
+            starved: false,
+            busy_until: Time::default(),
             disk_time,
             backups: Vec::new(),
             full: false,
@@ -59,6 +65,13 @@ impl Machine {
         let elapsed = now.0 as i64 + now.0 as i64 * self.drift_per_million / 1_000_000;
         let wall = Timestamp(EPOCH.0 + elapsed + self.wall_offset_micros);
         Now { time: Time(elapsed as u64), wall }
+    }
+
+    /// How long the process must wait for the processor.
+    pub fn wait_to_run(&self, now: Time) -> Duration {
+        let stopped_micros =
+            if self.starved { 40_000u64.saturating_sub(now.0 % 50_000) } else { 0 };
+        Duration::from_micros(stopped_micros)
     }
 
     pub fn end_life(&mut self, power_lost: bool) {

@@ -106,7 +106,7 @@ impl World {
             .map(|id| ProjectionNode::new(&mut rng, &profile, ProjectionId(id)));
         let world = Self {
             projections: projections.collect(),
-            network: Network::new(profile.weather),
+            network: Network::new(profile.weather, profile.site_round_trip),
             checker: Rc::new(RefCell::new(Checker::new(&profile))),
             now: Time::default(),
             loaded: false,
@@ -279,6 +279,11 @@ impl World {
         }
         if let Some(held) = &mut self.machine(node).held {
             return held.push(work);
+        }
+        let now = self.now;
+        let wait = self.machine(node).wait_to_run(now);
+        if !wait.is_zero() {
+            return self.schedule_own(node, wait, work);
         }
         match node {
             Node::Log(index) => self.work_log(index, work),

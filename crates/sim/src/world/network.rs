@@ -51,11 +51,14 @@ pub struct Network {
     /// Each machine's link: what it sends, and what it receives.
     pub uplinks: BTreeMap<Node, Port>,
     pub downlinks: BTreeMap<Node, Port>,
+    /// Added to everything that these machines send.
+    pub delays: BTreeMap<Node, Duration>,
+    site_round_trip: Duration,
     last_arrival: BTreeMap<(Route, Lane), Time>,
 }
 
 impl Network {
-    pub fn new(weather: Weather) -> Self {
+    pub fn new(weather: Weather, site_round_trip: Duration) -> Self {
         Self {
             weather,
             cut: BTreeSet::new(),
@@ -63,6 +66,8 @@ impl Network {
             feed_rates: BTreeMap::new(),
             uplinks: BTreeMap::new(),
             downlinks: BTreeMap::new(),
+            delays: BTreeMap::new(),
+            site_round_trip,
             last_arrival: BTreeMap::new(),
         }
     }
@@ -82,6 +87,13 @@ impl Network {
         }
     }
 
+    /// Machines take turns among three sites, whose distances are as 2, 4 and 5.
+    fn distance(&self, (from, to): Route) -> Duration {
+        let site = |(Node::Log(index) | Node::Projection(index))| index % 3;
+        let tenths = [[0, 2, 4], [2, 0, 5], [4, 5, 0]][site(from)][site(to)];
+        self.site_round_trip * tenths / 10
+    }
+
     /// The times at which a message sent now arrives: usually one.
     pub fn arrivals(
         &mut self,
@@ -97,6 +109,8 @@ impl Network {
         let (lane, bytes) = on_the_wire(work);
         let sent = self.uplinks.entry(route.0).or_default().pass(now, lane, bytes);
         let now = sent.max(self.downlinks.entry(route.1).or_default().pass(now, lane, bytes));
+        let now =
+            now + self.distance(route) + self.delays.get(&route.0).copied().unwrap_or_default();
         let copies = 1 + usize::from(rng.random_bool(weather.duplication));
         let arrival = |_| {
             if rng.random_bool(weather.straggling) {

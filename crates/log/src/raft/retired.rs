@@ -20,27 +20,27 @@ const MAX_GAP: Duration = Duration::from_secs(1);
 pub type Moment = (Term, Option<u64>);
 
 #[derive(Debug, Default)]
-pub struct Ghosts(BTreeMap<LogId, Ghost>);
+pub struct RetiredPeers(BTreeMap<LogId, Probation>);
 
 #[derive(Debug)]
-struct Ghost {
+struct Probation {
     first: Time,
     first_moment: Moment,
     latest: Time,
 }
 
-impl Ghosts {
+impl RetiredPeers {
     pub fn hear_living(&mut self, id: LogId, (term, round): Moment) {
         let moment = (term, round.or(Some(u64::MAX)));
-        self.0.retain(|&of, ghost| of != id || moment < ghost.first_moment);
+        self.0.retain(|&of, probation| of != id || moment < probation.first_moment);
     }
 
     /// Notes an answer from a retired incarnation. Returns how long it has answered alone.
     pub fn hear_retired(&mut self, id: LogId, now: Time, moment: Moment) -> Duration {
-        self.0.retain(|_, ghost| now.since(ghost.latest) < MAX_GAP);
-        let new = Ghost { first: now, first_moment: moment, latest: now };
-        let ghost = self.0.entry(id).or_insert(new);
-        ghost.latest = now;
-        now.since(ghost.first)
+        self.0.retain(|_, probation| now.since(probation.latest) < MAX_GAP);
+        let new = Probation { first: now, first_moment: moment, latest: now };
+        let probation = self.0.entry(id).or_insert(new);
+        probation.latest = now;
+        now.since(probation.first)
     }
 }

@@ -1,6 +1,6 @@
 //! When a term's leader was last alive, as distinct from when its last message arrived.
 //!
-//! Each append has the leader's monotonic time. One that took much longer than the one before it
+//! Each append and ping has the leader's monotonic time. One that took much longer than the one before it
 //! is a straggler, and shows only that the leader lived when it was sent.
 
 use std::time::Duration;
@@ -11,19 +11,19 @@ use daybook_format::Time;
 const SLOWEST_BYTE: Duration = Duration::from_micros(1);
 
 #[derive(Clone, Copy, Debug)]
-pub struct Pulse {
+pub struct Liveness {
     /// The leader's clock in its newest append.
     sent: Time,
     /// This replica's clock when that arrived, or would have if it had not been late.
     pub due: Time,
 }
 
-impl Pulse {
+impl Liveness {
     pub fn on_time(now: Time, sent: Time) -> Self {
         Self { sent, due: now }
     }
 
-    /// The pulse after another append, unless that is older than the newest.
+    /// The liveness after another append, unless that is older than the newest.
     pub fn after(self, now: Time, sent: Time, bytes: usize, slack: Duration) -> Option<Self> {
         let transfer = SLOWEST_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX);
         let due = self.due + sent.since(self.sent) + transfer + slack;
@@ -35,7 +35,7 @@ impl Pulse {
         self.sent + now.since(self.due) / 16 * 15
     }
 
-    /// Takes another replica's [`Pulse::leader_clock`]. Returns whether it made this one older.
+    /// Takes another replica's [`Liveness::leader_clock`]. Returns whether it made this one older.
     pub fn compare(&mut self, now: Time, leader_clock: Time) -> bool {
         let due = Time(now.0.saturating_sub(leader_clock.0.saturating_sub(self.sent.0)));
         let is_older = due < self.due;

@@ -1,0 +1,261 @@
+//! What a replica measures of its peers, and the timeouts that follow.
+//!
+//! Every replica pings every other, and each ping echoes one from the other side. Pings are made
+//! and read by the core, and queue behind appends. So a round trip includes whatever would delay
+//! an entry: distance, a full link, or a process that does not get to run.
+
+use std::time::Duration;
+
+use daybook_format::{Incarnation, LogId, Term, Time};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::samples::{Peak, Recent};
+use crate::core::{Core, Member};
+use crate::message::Says;
+use crate::{Config, MAX_REPLICAS, TICK, Timing};
+
+/// No two sites on Earth are further apart. A longer round trip is a queue, and will pass.
+const LONGEST_DISTANCE: Duration = Duration::from_millis(300);
+/// After a sign of a very large entry, gaps and round trips say nothing about a peer for this long.
+const LARGE_ENTRY_GRACE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's monotonic clock.
+    pub sent: Time,
+    echo: Option<Echo>,
+    pub leads: bool,
+    pub finds_leader_slow: bool,
+    confirmed: bool,
+    stalled: bool,
+    quorum_round_trip: Option<Duration>,
+}
+
+/// The oldest ping that had not been echoed. The newest would hide how long a peer stood still.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Echo {
+    /// Another incarnation may have another clock.
+    to: Incarnation,
+    sent: Time,
+    /// From reading that ping to sending this one.
+    held: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    at: Time,
+    term: Term,
+    member: Member,
+    ping: Ping,
+}
+
+#[derive(Debug, Default)]
+struct Link {
+    heard: Option<Heard>,
+    /// The ping to echo next.
+    owed: Option<Heard>,
+    round_trips: Recent,
+    /// The least round trip ever measured.
+    distance: Option<Duration>,
+    gaps: Peak,
+}
+
+#[derive(Debug)]
+pub struct Links {
+    timing: Timing,
+    /// By replica. This one's own is unused.
+    links: Vec<Link>,
+    /// Gaps in the pings of whoever led. One that cost a live leader its place teaches the
+    /// followers to wait longer for the next, which has the same work to do.
+    leader_gaps: Peak,
+    ping_due: Time,
+    large_entry_until: Time,
+    summary: Summary,
+}
+
+/// Worked out at each ping, since every append needs it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Summary {
+    /// What a commit would spend on the network if this replica led.
+    pub quorum_round_trip: Option<Duration>,
+    /// The same with nothing in the way.
+    pub quorum_distance: Duration,
+    /// The least `quorum_round_trip` of any follower that could lead, this one included.
+    pub best_round_trip: Option<Duration>,
+    /// The longest silence that a healthy leader has been seen to keep, or its like.
+    usual_gap: Duration,
+}
+
+/// Whether one round trip is so much longer than another that the difference is not noise, and
+/// is worth an election.
+pub fn is_clearly_slower(round_trip: Duration, than: Duration) -> bool {
+    round_trip > than * 2 + Duration::from_millis(8)
+}
+
+impl Links {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            timing: config.timing,
+            links: (0..config.replicas).map(|_| Link::default()).collect(),
+            leader_gaps: Peak::default(),
+            ping_due: Time::default(),
+            large_entry_until: Time::default(),
+            summary: Summary::default(),
+        }
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    pub fn round_trip(&self, peer: LogId) -> Option<Duration> {
+        self.links[peer.index()].round_trips.level()
+    }
+
+    /// How long `leader` may be silent.
+    pub fn election_timeout(&self, now: Time, leader: LogId) -> Duration {
+        self.timeout(now, self.links[leader.index()].distance.unwrap_or(LONGEST_DISTANCE))
+    }
+
+    /// How long a leader's followers may be silent. It is longer than theirs, so that a leader
+    /// does not resign over a stall that they would have sat out.
+    pub fn quorum_timeout(&self, now: Time) -> Duration {
+        self.timeout(now, self.summary.quorum_distance) + self.exchange() * 3
+    }
+
+    /// A message of any size may need a few round trips to open its sender's congestion window.
+    fn timeout(&self, now: Time, distance: Duration) -> Duration {
+        let Timing { ping, election, .. } = self.timing;
+        if self.carries_large_entry(now) {
+            return election;
+        }
+        election.min(self.summary.usual_gap.max(ping + TICK) * 2 + ping * 3 + distance * 3)
+    }
+
+    /// Ample time for a quorum to answer one message.
+    pub fn exchange(&self) -> Duration {
+        self.timing.heartbeat + self.summary.quorum_distance
+    }
+
+    /// Whether a quorum is clearly further from this replica than from some other.
+    pub fn is_poorly_placed(&self) -> bool {
+        let Summary { quorum_round_trip, best_round_trip, .. } = self.summary;
+        quorum_round_trip
+            .zip(best_round_trip)
+            .is_some_and(|(own, best)| is_clearly_slower(own, best))
+    }
+
+    pub fn expect_large_entry(&mut self, now: Time) {
+        self.large_entry_until = now + LARGE_ENTRY_GRACE;
+    }
+
+    pub fn carries_large_entry(&self, now: Time) -> bool {
+        now < self.large_entry_until
+    }
+
+    /// The silence that follows a closed connection is an outage, and no sample of the usual.
+    pub fn disconnected(&mut self, peer: LogId) {
+        if let Some(link) = self.links.get_mut(peer.index()) {
+            (link.heard, link.owed) = (None, None);
+        }
+    }
+
+    /// The peers whose last ping is too recent for them to be thought gone.
+    fn live(&self, now: Time) -> impl Iterator<Item = &Heard> {
+        let heard = self.links.iter().filter_map(|link| link.heard.as_ref());
+        heard.filter(move |it| now.since(it.at) < self.election_timeout(now, it.member.id))
+    }
+
+    /// The peers that say that this term's leader is slow.
+    pub fn complainants(&self, now: Time, term: Term) -> impl Iterator<Item = Member> {
+        let complains = move |it: &&Heard| it.ping.finds_leader_slow && it.term == term;
+        self.live(now).filter(complains).map(|it| it.member)
+    }
+
+    /// Makes the next ping go out in this step.
+    pub fn hurry(&mut self) {
+        self.ping_due = Time::default();
+    }
+
+    pub fn hear(core: &mut Core, (id, incarnation): (LogId, Incarnation), term: Term, ping: Ping) {
+        let (now, this) = (core.now.time, &mut core.links);
+        let is_usual = !this.carries_large_entry(now);
+        let link = &mut this.links[id.index()];
+        if let Some(last) = link.heard.filter(|last| last.member.incarnation == incarnation) {
+            if ping.sent < last.ping.sent {
+                return;
+            }
+            let gap = now.since(last.at);
+            // No timeout would have covered a longer one, so it was an outage too.
+            if is_usual && gap < this.timing.election {
+                link.gaps.record(now, gap);
+                if last.ping.leads {
+                    this.leader_gaps.record(now, gap);
+                }
+            }
+        }
+        let member = Member { id, incarnation, confirmed: ping.confirmed };
+        let heard = Heard { at: now, term, member, ping };
+        (link.heard, link.owed) = (Some(heard), link.owed.or(Some(heard)));
+        if let Some(echo) = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now) {
+            let round_trip = now.since(echo.sent).saturating_sub(echo.held);
+            link.round_trips.record(round_trip);
+            link.distance = Some(link.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));
+        }
+    }
+
+    pub fn ping_if_due(core: &mut Core, leads: bool, finds_leader_slow: bool) {
+        let now = core.now.time;
+        if now < core.links.ping_due {
+            return;
+        }
+        // Half a tick early, or a driver that steps only on ticks would often miss by a hair.
+        core.links.ping_due = now + (core.config.timing.ping - TICK / 2);
+        core.links.summary = Self::summarize(core, leads);
+        for peer in core.config.peers() {
+            let echo = core.links.links[peer.index()].owed.take().map(|owed| Echo {
+                to: owed.member.incarnation,
+                sent: owed.ping.sent,
+                held: now.since(owed.at),
+            });
+            let ping = Ping {
+                sent: now,
+                echo,
+                leads,
+                finds_leader_slow,
+                confirmed: core.me.confirmed,
+                stalled: core.storage.is_stalled(),
+                quorum_round_trip: core.links.summary.quorum_round_trip,
+            };
+            core.say(peer, Says::Ping(ping));
+        }
+    }
+
+    fn summarize(core: &Core, leads: bool) -> Summary {
+        let (now, this) = (core.now.time, &core.links);
+        let fit = || this.live(now).filter(|it| core.counts(it.member) && !it.ping.stalled);
+        // With itself, a leader needs one fewer than a majority.
+        let of_quorum = |times| ranked(times, core.config.majority() - 1);
+        let quorum_round_trip =
+            of_quorum(fit().filter_map(|it| this.round_trip(it.member.id)).collect());
+        let distances = this.links.iter().filter_map(|link| link.distance).collect();
+        let could_lead = !leads && core.counts(core.member()) && !core.storage.is_stalled();
+        let others = fit().filter(|it| !it.ping.leads).map(|it| it.ping.quorum_round_trip);
+        // One peer's gaps may be its own fault. What two show, the leader may show next.
+        let gaps = this.links.iter().map(|link| link.gaps.get(now)).collect();
+        let shared_gap = ranked(gaps, this.links.len() - 1).unwrap_or_default();
+        Summary {
+            quorum_round_trip,
+            quorum_distance: of_quorum(distances).unwrap_or_default(),
+            best_round_trip: others.chain(could_lead.then_some(quorum_round_trip)).flatten().min(),
+            usual_gap: this.leader_gaps.get(now).max(shared_gap),
+        }
+    }
+}
+
+/// The least time that `count` of these do not exceed.
+fn ranked(mut times: SmallVec<[Duration; MAX_REPLICAS]>, count: usize) -> Option<Duration> {
+    times.sort_unstable();
+    count.checked_sub(1).map_or(Some(Duration::ZERO), |index| times.get(index).copied())
+}

@@ -1,0 +1,94 @@
+//! Two small summaries of a stream of durations.
+
+use std::time::Duration;
+
+use daybook_format::Time;
+
+const RECENT: usize = 7;
+/// A peak is remembered for between one and two of these.
+const PEAK_PERIOD: Duration = Duration::from_secs(30);
+
+/// The last few samples.
+#[derive(Debug, Default)]
+pub struct Recent {
+    samples: [Duration; RECENT],
+    count: usize,
+}
+
+impl Recent {
+    pub fn record(&mut self, sample: Duration) {
+        self.samples[self.count % RECENT] = sample;
+        self.count += 1;
+    }
+
+    /// The median, or the lesser of the last two if that is higher. Unlike a mean, it is not moved
+    /// by one long stall. Unlike a median, it rises soon even when a full link makes samples rare.
+    pub fn level(&self) -> Option<Duration> {
+        let mut samples = self.samples;
+        let latest = |back| self.count.checked_sub(back).map(|index| self.samples[index % RECENT]);
+        let samples = &mut samples[..self.count.min(RECENT)];
+        samples.sort_unstable();
+        let median = samples.get(samples.len().checked_sub(1)? / 2).copied();
+        median.max(latest(1).min(latest(2)))
+    }
+}
+
+/// The greatest sample of this period and the one before it.
+#[derive(Debug, Default)]
+pub struct Peak {
+    period: u64,
+    current: Duration,
+    previous: Duration,
+}
+
+impl Peak {
+    pub fn record(&mut self, now: Time, sample: Duration) {
+        let (current, previous) = self.at(now);
+        *self = Self { period: period(now), current: current.max(sample), previous };
+    }
+
+    pub fn get(&self, now: Time) -> Duration {
+        let (current, previous) = self.at(now);
+        current.max(previous)
+    }
+
+    fn at(&self, now: Time) -> (Duration, Duration) {
+        match period(now).saturating_sub(self.period) {
+            0 => (self.current, self.previous),
+            1 => (Duration::ZERO, self.current),
+            _ => Default::default(),
+        }
+    }
+}
+
+fn period(now: Time) -> u64 {
+    now.since(Time::default()).as_secs() / PEAK_PERIOD.as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_level_follows_a_lasting_change_and_ignores_a_stall() {
+        let mut recent = Recent::default();
+        assert_eq!(recent.level(), None);
+        let mut after = |samples: &[u64]| {
+            samples.iter().for_each(|&millis| recent.record(Duration::from_millis(millis)));
+            recent.level().unwrap().as_millis()
+        };
+        assert_eq!(after(&[1, 1, 1, 1, 1, 1, 900]), 1);
+        assert_eq!(after(&[1, 30, 30]), 30);
+        assert_eq!(after(&[30, 30, 1]), 30);
+    }
+
+    #[test]
+    fn a_peak_is_forgotten_after_two_periods() {
+        let (mut peak, high, low) =
+            (Peak::default(), Duration::from_secs(2), Duration::from_secs(1));
+        peak.record(Time(0), high);
+        peak.record(Time(0) + PEAK_PERIOD, low);
+        let seen = [1, 2, 3].map(|periods| peak.get(Time(0) + PEAK_PERIOD * periods));
+        assert_eq!(seen, [high, low, Duration::ZERO]);
+    }
+}
