@@ -237,6 +237,9 @@ impl Binder<'_> {
                         self.bind_expr(expr)?,
                     ));
                 }
+                ast::SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
+                    return Err(SqlError::syntax(format!("syntax error at or near \"{alias}\"")));
+                }
                 ast::SelectItem::ExprWithAlias { expr, alias } => {
                     columns.push(Column::new(identifier(alias), self.bind_expr(expr)?))
                 }

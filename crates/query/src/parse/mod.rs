@@ -68,6 +68,9 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
         match token.token {
             Token::Whitespace(_) | Token::EOF => {}
             Token::SemiColon => statements.push(std::mem::take(&mut current)),
+            Token::CustomBinaryOperator(ref operator) => {
+                respell::push_operator(&mut current, operator, &token)
+            }
             _ => current.push(token),
         }
     }
@@ -81,7 +84,9 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     let (mut tokens, at) = read_clause::extract(tokens)?;
     respell::role_statement(&mut tokens);
     respell::is_null(&mut tokens);
+    respell::select_before_conflict(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
+    respell::refuse_dropped_interval(&tokens)?;
     Ok(Parsed { statement: parse_whole(tokens, Parser::parse_statement)?, at })
 }
 

@@ -36,16 +36,22 @@ enum Kind {
 enum Operand {
     Literal(String),
     Parameter(usize),
+    /// A date, or a time without a zone. The session's zone makes it an instant.
+    Local(Type, Box<Operand>),
 }
 
 impl ReadClause {
     /// Gives a type to each of the clause's parameters that has none.
     pub fn declare(&self, parameters: &mut Vec<Option<Type>>) {
         for operand in self.others.iter().chain([&self.first]) {
+            let (ty, operand) = match operand {
+                Operand::Local(ty, inner) => (ty.base(), &**inner),
+                other => (self.kind.ty(), other),
+            };
             if let Operand::Parameter(index) = *operand {
                 parameters.resize(parameters.len().max(index + 1), None);
                 if parameters[index].is_none_or(|ty| ty == Type::Unknown) {
-                    parameters[index] = Some(self.kind.ty());
+                    parameters[index] = Some(ty);
                 }
             }
         }
@@ -59,6 +65,25 @@ impl ReadClause {
             }
         }
         Ok(point)
+    }
+}
+
+impl Operand {
+    fn value(&self, ty: Type, params: &[Value], settings: &Context) -> Result<Value> {
+        let given = match self {
+            Self::Literal(literal) => return text::parse(ty, literal, settings),
+            Self::Parameter(index) => params.get(*index).cloned().unwrap_or_default(),
+            Self::Local(local, inner) => inner.value(*local, params, settings)?,
+        };
+        let from = match &given {
+            Value::Text(literal) => return text::parse(ty, literal, settings),
+            Value::Numeric(number) => return text::parse(ty, &number.to_string(), settings),
+            Value::Date(_) => Type::Date,
+            Value::Timestamp(_) => Type::TIMESTAMP,
+            Value::TimestampTz(_) if !ty.is_integer() => Type::TIMESTAMPTZ,
+            _ => return Ok(given),
+        };
+        Cast::resolve(from, ty, Coercion::Assignment)?.apply(given, settings)
     }
 }
 
@@ -81,19 +106,7 @@ impl Kind {
     }
 
     fn resolve(self, operand: &Operand, params: &[Value], settings: &Context) -> Result<ReadPoint> {
-        let convert = |from, value: &Value| {
-            Cast::resolve(from, self.ty(), Coercion::Assignment)?.apply(value.clone(), settings)
-        };
-        let value = match operand {
-            Operand::Literal(literal) => text::parse(self.ty(), literal, settings)?,
-            Operand::Parameter(index) => match params.get(*index).unwrap_or(&Value::Null) {
-                Value::Text(literal) => text::parse(self.ty(), literal, settings)?,
-                Value::Numeric(number) => text::parse(self.ty(), &number.to_string(), settings)?,
-                value @ Value::Date(_) => convert(Type::Date, value)?,
-                value @ Value::Timestamp(_) => convert(Type::TIMESTAMP, value)?,
-                value => value.clone(),
-            },
-        };
+        let value = operand.value(self.ty(), params, settings)?;
         match (self, value) {
             (Self::AsOfTime, Value::TimestampTz(time)) => Ok(ReadPoint::AsOfTime(time.into())),
             (Self::AsOfPosition, Value::Int(n @ 0..)) => {
@@ -117,7 +130,22 @@ impl Kind {
             type_from(data_type)
                 .map(|ty| ty == self.ty() || ty.is_integer() && self != Self::AsOfTime)
         };
+        let local = |data_type| {
+            let is_local = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp(_));
+            type_from(data_type).ok().filter(|ty| self == Self::AsOfTime && is_local(ty))
+        };
         let value = match expr {
+            ast::Expr::Cast { expr, data_type, format: None, .. }
+                if let Some(ty) = local(data_type) =>
+            {
+                let is_bare = matches!(**expr, ast::Expr::Value(_));
+                let inner = if is_bare { self.operand(expr)? } else { return Err(computed()) };
+                return Ok(Operand::Local(ty, Box::new(inner)));
+            }
+            ast::Expr::TypedString(typed) if let Some(ty) = local(&typed.data_type) => {
+                let inner = self.operand(&ast::Expr::Value(typed.value.clone()))?;
+                return Ok(Operand::Local(ty, Box::new(inner)));
+            }
             ast::Expr::Nested(inner) => return self.operand(inner),
             ast::Expr::Cast { expr, data_type, format: None, .. } if fits(data_type)? => {
                 return self.operand(expr);
@@ -222,7 +250,8 @@ fn operand_length(tokens: &[TokenWithSpan]) -> usize {
         && cast.token == Token::DoubleColon
     {
         let zoned = after.len() >= 3
-            && after.iter().zip(["with", "time", "zone"]).all(|(t, word)| is_word(t, word));
+            && (is_word(&after[0], "with") || is_word(&after[0], "without"))
+            && after[1..].iter().zip(["time", "zone"]).all(|(t, word)| is_word(t, word));
         length += if zoned { 5 } else { 2 };
     }
     length

@@ -74,3 +74,80 @@ pub(super) fn refuse_dropped_words(tokens: &[TokenWithSpan]) -> Result<()> {
     }
     Ok(())
 }
+
+/// Reads `x>-5` as `x > -5`. An operator ends in a sign only if it has an unusual character too.
+pub(super) fn push_operator(
+    tokens: &mut Vec<TokenWithSpan>,
+    operator: &str,
+    whole: &TokenWithSpan,
+) {
+    let (stem, signs) = operator.split_at(operator.trim_end_matches(['+', '-']).len());
+    let known = [
+        Token::Lt,
+        Token::Gt,
+        Token::LtEq,
+        Token::GtEq,
+        Token::Neq,
+        Token::ShiftLeft,
+        Token::ShiftRight,
+        Token::Arrow,
+        Token::LongArrow,
+    ];
+    let first = known.into_iter().find(|token| token.to_string() == stem);
+    if first.is_none() && !stem.is_empty() || signs.contains("--") {
+        return tokens.push(whole.clone());
+    }
+    let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
+    tokens
+        .extend(first.into_iter().chain(signs).map(|token| TokenWithSpan::new(token, whole.span)));
+}
+
+/// Ends the list in `INSERT ... SELECT 1 ON CONFLICT`. The parser would take `ON` for an alias.
+pub(super) fn select_before_conflict(tokens: &mut Vec<TokenWithSpan>) {
+    const CLAUSES: [&str; 8] =
+        ["where", "group", "having", "window", "order", "limit", "offset", "fetch"];
+    let is_conflict =
+        |pair: &[TokenWithSpan]| is_word(&pair[0], "on") && is_word(&pair[1], "conflict");
+    let Some(end) = tokens.windows(2).position(is_conflict) else { return };
+    let (mut depth, mut is_in_list) = (0, false);
+    for (before, token) in tokens[..end].iter().zip(&tokens[1..end]) {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        if depth == 0 && !is_word(before, "as") {
+            let is_from = is_word(token, "from") && !is_word(before, "distinct");
+            let ends_list = is_from
+                || is_word(token, "values")
+                || CLAUSES.iter().any(|word| is_word(token, word));
+            is_in_list = is_in_list && !ends_list || is_word(token, "select");
+        }
+    }
+    if is_in_list && depth == 0 {
+        tokens
+            .splice(end..end, ["WHERE", "TRUE"].map(Token::make_keyword).map(TokenWithSpan::wrap));
+    }
+}
+
+/// Refuses `interval(0) '1.5 s'` and `interval day '1'`, whose middle the parser would drop.
+pub(super) fn refuse_dropped_interval(tokens: &[TokenWithSpan]) -> Result<()> {
+    const FIELDS: [&str; 7] = ["year", "month", "day", "hour", "minute", "second", "to"];
+    let is_modifier = |token: &&TokenWithSpan| {
+        matches!(token.token, Token::LParen | Token::Number(..) | Token::RParen)
+            || FIELDS.iter().any(|field| is_word(token, field))
+    };
+    for start in (0..tokens.len()).filter(|&place| is_word(&tokens[place], "interval")) {
+        let length = tokens[start + 1..].iter().take_while(is_modifier).count();
+        let is_text = |token: &TokenWithSpan| {
+            use Token as T;
+            matches!(
+                token.token,
+                T::SingleQuotedString(_)
+                    | T::EscapedStringLiteral(_)
+                    | T::DollarQuotedString(_)
+                    | T::UnicodeStringLiteral(_)
+            )
+        };
+        if length > 0 && tokens.get(start + 1 + length).is_some_and(is_text) {
+            return Err(SqlError::unsupported("a precision or a field before an interval's text"));
+        }
+    }
+    Ok(())
+}

@@ -98,6 +98,24 @@ fn positions_may_be_parameters_and_must_agree() {
 }
 
 #[test]
+fn a_time_without_a_zone_is_in_the_sessions() {
+    let settings = Context { zone: TimeZone::parse("Asia/Tokyo").unwrap(), ..Context::default() };
+    let point = |operand: &str| {
+        let clause =
+            parse(&format!("SELECT * FROM a AS OF TIME {operand} x")).unwrap().remove(0).at;
+        clause.unwrap().resolve(&["2026-03-03 00:00-05".into()], &settings).unwrap()
+    };
+    for operand in [
+        "TIMESTAMP '2026-03-03 00:00-05'",
+        "DATE '2026-03-03 14:05'",
+        "'2026-03-03'::timestamp without time zone",
+        "CAST($1 AS timestamp)",
+    ] {
+        assert_eq!(point(operand), point("'2026-03-03 00:00+09'"), "{operand}");
+    }
+}
+
+#[test]
 fn a_long_scan_gets_the_same_stamps_from_its_cache_whatever_room_that_has() {
     let entry = |n| format!("INSERT INTO t SELECT n * 300 + {n} FROM generate_series(0, 9) n;");
     let mut database = Database::new(&format!(

@@ -20,6 +20,7 @@ mod string;
 mod tests;
 mod time;
 mod time_format;
+mod time_reading;
 
 use std::sync::LazyLock;
 
@@ -50,6 +51,7 @@ static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         string::register,
         time::register,
         time_format::register,
+        time_reading::register,
     ];
     families.iter().for_each(|register| register(&mut registry));
     registry

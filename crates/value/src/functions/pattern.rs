@@ -198,20 +198,25 @@ fn translate(source: &str) -> Result<Translation> {
     Ok(Translation { syntax: out, is_lazy })
 }
 
+/// The members of classes, as in the locale C.UTF-8: a space that does not break is no space, and
+/// the digits of other scripts are letters.
+const SPACE: &str = r"[\s--[\x{85}\x{a0}\x{2007}\x{202f}]]";
+const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
+
 fn class_members(class: &str) -> Result<&'static str> {
     Ok(match class {
-        ":alpha:" => r"\p{Alphabetic}",
-        ":alnum:" => r"\p{Alphabetic}0-9",
-        ":upper:" => r"\p{Uppercase}",
-        ":lower:" => r"\p{Lowercase}",
+        ":alpha:" => r"\p{Alphabetic}[\p{Nd}--0-9]",
+        ":alnum:" => r"\p{Alphabetic}\p{Nd}",
+        ":upper:" => r"\p{Uppercase}\p{Lt}",
+        ":lower:" => r"\p{Lowercase}\x{1c5}\x{1c8}\x{1cb}\x{1f2}",
         ":digit:" => "0-9",
         ":xdigit:" => "0-9a-fA-F",
-        ":space:" => r"\s",
+        ":space:" => SPACE,
         ":blank:" => r" \t",
-        ":word:" => r"\w",
-        ":punct:" => r"[:punct:]\p{P}\p{S}",
+        ":word:" => WORD,
+        ":punct:" => r"[^\p{Alphabetic}\p{Nd}\p{Cc}\p{Cn}\s]\x{a0}\x{2007}\x{202f}",
         ":cntrl:" => r"\p{Cc}",
-        ":print:" => r"\P{Cc}",
+        ":print:" => r"[^\p{Cc}\p{Cn}\p{Zl}\p{Zp}]",
         ":ascii:" => "[:ascii:]",
         _ => return Err(SqlError::unsupported(format_args!("[{class}] in a regular expression"))),
     })
@@ -229,9 +234,11 @@ fn translate_escape(escaped: Option<char>, out: &mut String) -> Result<()> {
         'Z' => out.push_str(r"\z"),
         'b' => out.push_str(r"\x08"),
         'B' => out.push_str(r"\\"),
-        'A' | 's' | 'S' | 'w' | 'W' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' => {
-            out.extend(['\\', escaped])
-        }
+        's' => out.extend(["[", SPACE, "]"]),
+        'S' => out.extend(["[^", SPACE, "]"]),
+        'w' => out.extend(["[", WORD, "]"]),
+        'W' => out.extend(["[^", WORD, "]"]),
+        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' => out.extend(['\\', escaped]),
         '0'..='9' | 'c' | 'e' | 'x' => {
             return Err(SqlError::unsupported(format_args!("\\{escaped} in a regular expression")));
         }

@@ -1,11 +1,11 @@
-//! Templates for dates and times: `to_char`, `to_date` and `to_timestamp`.
+//! Templates for dates and times, and writing by one: `to_char`.
 
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars};
 use crate::Dependence::Settings;
 use crate::datetime::calendar::{Civil, MONTHS, WEEKDAYS};
-use crate::datetime::{DAY, HOUR, JULIAN_EPOCH, MINUTE, SECOND, out_of_range, write};
-use crate::{Date, Result, SqlError, SqlState, TimeOfDay, TimeZone, Timestamp, Value, text};
+use crate::datetime::{HOUR, JULIAN_EPOCH, MINUTE, SECOND, write};
+use crate::{Result, SqlError, TimeZone, Timestamp, text};
 
 /// PostgreSQL's patterns. One that starts another comes after it.
 const PATTERNS: &str = "A.D. A.M. B.C. P.M. AD AM BC PM CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FX \
@@ -16,27 +16,25 @@ pub(super) fn register(r: &mut Scalars) {
     r.add("to_char", [TIMESTAMP, TEXT], TEXT, f!(|t: Timestamp, f: &str| to_char(t, None, f)?));
     let body: ScalarFn = f!(cx, |t: Timestamp, f: &str| to_char(t, Some(&cx.zone), f)?);
     r.add("to_char", [TIMESTAMPTZ, TEXT], TEXT, body).reads(Settings);
-    r.add("to_date", [TEXT; 2], DATE, f!(|text: &str, f: &str| Reading::of(text, f)?.date()?));
-    let body: ScalarFn = f!(cx, |text: &str, f: &str| {
-        let reading = Reading::of(text, f)?;
-        Value::TimestampTz(cx.zone.to_utc(reading.date()?.at(reading.time()?)?)?)
-    });
-    r.add("to_timestamp", [TEXT; 2], TIMESTAMPTZ, body).reads(Settings);
 }
 
-enum Part<'a> {
+pub(super) enum Part<'a> {
     Literal(char),
+    /// Between double quotes, where even a space or a dash stands for any one character.
+    Quoted(char),
     Field(Field<'a>),
 }
 
-struct Field<'a> {
-    pattern: &'static str,
+pub(super) struct Field<'a> {
+    pub pattern: &'static str,
     /// As the template has it: names are written in the same case.
-    spelling: &'a str,
+    pub spelling: &'a str,
     /// `FM`: no padding.
-    is_bare: bool,
+    pub is_bare: bool,
     /// `TH` or `th`.
     ordinal: Option<&'a str>,
+    /// That, or `SP`, which has no effect.
+    pub has_suffix: bool,
 }
 
 fn take_either<'a>(rest: &mut &'a str, upper: &str) -> Option<&'a str> {
@@ -48,7 +46,7 @@ fn take_either<'a>(rest: &mut &'a str, upper: &str) -> Option<&'a str> {
     matches.then(|| *rest = after).map(|()| start)
 }
 
-fn split(mut rest: &str) -> Vec<Part<'_>> {
+pub(super) fn split(mut rest: &str) -> Vec<Part<'_>> {
     let (mut parts, mut in_quotes) = (Vec::new(), false);
     while !rest.is_empty() {
         let is_bare = !in_quotes && take_either(&mut rest, "FM").is_some();
@@ -57,23 +55,27 @@ fn split(mut rest: &str) -> Vec<Part<'_>> {
             patterns.find_map(|p| Some((p, take_either(&mut rest, p)?)))
         {
             let ordinal = take_either(&mut rest, "TH");
-            parts.push(Part::Field(Field { pattern, spelling, is_bare, ordinal }));
+            let spelled = rest.strip_prefix("SP").filter(|_| ordinal.is_none());
+            let has_suffix = ordinal.is_some() || spelled.is_some();
+            rest = spelled.unwrap_or(rest);
+            parts.push(Part::Field(Field { pattern, spelling, is_bare, ordinal, has_suffix }));
             continue;
         }
         let mut characters = rest.chars();
+        let literal = if in_quotes { Part::Quoted } else { Part::Literal };
         match characters.next() {
             Some('"') => in_quotes = !in_quotes,
             Some('\\') if in_quotes || rest.starts_with("\\\"") => {
-                parts.extend(characters.next().map(Part::Literal))
+                parts.extend(characters.next().map(literal))
             }
-            other => parts.extend(other.map(Part::Literal)),
+            other => parts.extend(other.map(literal)),
         }
         rest = characters.as_str();
     }
     parts
 }
 
-fn unsupported(field: &Field<'_>) -> SqlError {
+pub(super) fn unsupported(field: &Field<'_>) -> SqlError {
     SqlError::unsupported(format_args!("the template pattern {} here", field.spelling))
 }
 
@@ -87,7 +89,7 @@ fn to_char(time: Timestamp, zone: Option<&TimeZone>, template: &str) -> Result<O
     let mut out = String::new();
     for part in split(template) {
         let field = match part {
-            Part::Literal(character) => {
+            Part::Literal(character) | Part::Quoted(character) => {
                 out.push(character);
                 continue;
             }
@@ -95,7 +97,13 @@ fn to_char(time: Timestamp, zone: Option<&TimeZone>, template: &str) -> Result<O
         };
         out += &match (field.pattern, number(field.pattern, civil, micros)) {
             (_, Some((number, width))) => field.write_number(number, width),
-            ("OF", _) => text::collect(|out| write::offset(out, east - east % 60, false)),
+            ("OF", _) => {
+                let mut offset = text::collect(|out| write::offset(out, east - east % 60, false));
+                if field.is_bare && offset[1..].starts_with('0') {
+                    offset.remove(1);
+                }
+                offset
+            }
             ("TZH", _) => text::collect(|out| write::offset(out, east - east % 3600, false)),
             ("TZM", _) => format!("{:02}", east.abs() / 60 % 60),
             ("TZ", _) => {
@@ -183,136 +191,5 @@ impl Field<'_> {
             lower if lower.starts_with(|c: char| c.is_ascii_lowercase()) => padded.to_lowercase(),
             _ => padded,
         }
-    }
-}
-
-/// The fields that a text gave for a template.
-#[derive(Default)]
-struct Reading {
-    year: Option<i64>,
-    month: Option<i64>,
-    day: Option<i64>,
-    hour: Option<i64>,
-    minute: Option<i64>,
-    second: Option<i64>,
-    micros: Option<i64>,
-    /// 0 or 1.
-    half_day: Option<i64>,
-    is_twelve_hour: bool,
-}
-
-impl Reading {
-    fn of(mut text: &str, template: &str) -> Result<Self> {
-        let (mut reading, parts) = (Self::default(), split(template));
-        for (index, part) in parts.iter().enumerate() {
-            if text.is_empty() {
-                break;
-            }
-            match part {
-                Part::Literal(character) if character.is_alphanumeric() => {
-                    text = text.strip_prefix(|_| true).unwrap_or(text);
-                }
-                Part::Literal(_) => {
-                    text = text.strip_prefix(|c: char| !c.is_alphanumeric()).unwrap_or(text)
-                }
-                Part::Field(field) => {
-                    let is_packed = matches!(parts.get(index + 1), Some(Part::Field(next)) if number(next.pattern, Civil::new_year(1), 0).is_some());
-                    text = reading
-                        .take(field, is_packed && !field.is_bare, text.trim_start())?
-                        .trim_start();
-                }
-            }
-        }
-        Ok(reading)
-    }
-
-    /// Reads one field, and gives the rest. A number that another follows at once has a fixed width.
-    fn take<'a>(&mut self, field: &Field<'_>, is_packed: bool, text: &'a str) -> Result<&'a str> {
-        let invalid = || {
-            let message = format!("invalid value \"{text}\" for \"{}\"", field.spelling);
-            SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message)
-        };
-        let name = |names: &mut dyn Iterator<Item = &str>| {
-            let starts = |(_, name): &(i64, &str)| {
-                text.get(..name.len()).is_some_and(|s| s.eq_ignore_ascii_case(name))
-            };
-            (0..)
-                .zip(names)
-                .find(starts)
-                .map(|(index, name)| (index, name.len()))
-                .ok_or_else(invalid)
-        };
-        let digits = |width: usize| {
-            let length = text
-                .bytes()
-                .take(if is_packed { width } else { 9 })
-                .take_while(u8::is_ascii_digit)
-                .count();
-            let number =
-                text[..length].parse::<i64>().ok().filter(|_| !is_packed || length == width);
-            number.map(|number| (number, length)).ok_or_else(invalid)
-        };
-        let fraction = |width: usize| {
-            digits(width).map(|(n, length)| (n * 10_i64.pow(6 - length.min(width) as u32), length))
-        };
-        self.is_twelve_hour |= matches!(field.pattern, "HH" | "HH12" | "AM" | "PM");
-        let (slot, (value, length)) = match field.pattern {
-            _ if field.ordinal.is_some() => return Err(unsupported(field)),
-            "YYYY" => (&mut self.year, digits(4)?),
-            "YY" => (
-                &mut self.year,
-                digits(2)
-                    .map(|(n, l)| (if n < 100 && l < 4 { 1970 + (n + 30) % 100 } else { n }, l))?,
-            ),
-            "MM" => (&mut self.month, digits(2)?),
-            "MONTH" => (&mut self.month, name(&mut MONTHS.into_iter()).map(|(i, l)| (i + 1, l))?),
-            "MON" => (
-                &mut self.month,
-                name(&mut MONTHS.iter().map(|m| &m[..3])).map(|(i, l)| (i + 1, l))?,
-            ),
-            "DD" => (&mut self.day, digits(2)?),
-            "DAY" => (&mut None, name(&mut WEEKDAYS.into_iter())?),
-            "DY" => (&mut None, name(&mut WEEKDAYS.iter().map(|day| &day[..3]))?),
-            "HH24" | "HH12" | "HH" => (&mut self.hour, digits(2)?),
-            "MI" => (&mut self.minute, digits(2)?),
-            "SS" => (&mut self.second, digits(2)?),
-            "MS" => (&mut self.micros, fraction(3)?),
-            "US" => (&mut self.micros, fraction(6)?),
-            "AM" | "PM" => (&mut self.half_day, name(&mut ["AM", "PM"].into_iter())?),
-            _ => return Err(unsupported(field)),
-        };
-        if slot.replace(value).is_some_and(|earlier| earlier != value) {
-            return Err(invalid());
-        }
-        Ok(&text[length..])
-    }
-
-    /// A missing or zero field is the first of its kind; for the year, that is 1 BC.
-    fn date(&self) -> Result<Date> {
-        let first = |field: Option<i64>| field.unwrap_or(0).max(1);
-        let civil =
-            Civil { year: self.year.unwrap_or(0), month: first(self.month), day: first(self.day) };
-        self.time()?;
-        if civil.is_valid() {
-            Date::checked(civil.days())
-        } else {
-            Err(out_of_range("date/time field value"))
-        }
-    }
-
-    fn time(&self) -> Result<TimeOfDay> {
-        let [mut hour, minute, second, micros] =
-            [self.hour, self.minute, self.second, self.micros].map(|f| f.unwrap_or(0));
-        if self.is_twelve_hour {
-            if !(1..=12).contains(&hour) {
-                let message = format!("hour \"{hour}\" is invalid for the 12-hour clock");
-                return Err(SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message));
-            }
-            hour = hour % 12 + 12 * self.half_day.unwrap_or(0);
-        }
-        if hour >= DAY / HOUR || minute > 59 || second > 59 || micros >= SECOND {
-            return Err(out_of_range("date/time field value"));
-        }
-        Ok(TimeOfDay(hour * HOUR + minute * MINUTE + second * SECOND + micros))
     }
 }

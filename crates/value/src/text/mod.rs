@@ -21,6 +21,21 @@ pub fn parse(ty: Type, text: &str, context: &Context) -> Result<Value> {
     apply_modifier(parse_unmodified(ty, text, context)?, ty, Coercion::Assignment)
 }
 
+/// A `"char"`: the first byte of the text, or a backslash and three octal digits.
+fn parse_byte(text: &str) -> Result<Value> {
+    let is_octal =
+        |digits: &&str| digits.len() == 3 && digits.bytes().all(|it| matches!(it, b'0'..=b'7'));
+    let byte = match text.strip_prefix('\\').filter(is_octal) {
+        Some(digits) => u8::from_str_radix(digits, 8).unwrap_or(u8::MAX),
+        None => text.bytes().next().unwrap_or(0),
+    };
+    match byte {
+        0 => Ok(Value::text("")),
+        1..128 => Ok(char::from(byte).to_string().into()),
+        _ => Err(SqlError::unsupported("a \"char\" outside ASCII")),
+    }
+}
+
 pub(crate) fn parse_unmodified(ty: Type, text: &str, context: &Context) -> Result<Value> {
     Ok(match ty {
         Type::Date => time_parse::date(text, context)?.into(),
@@ -31,7 +46,7 @@ pub(crate) fn parse_unmodified(ty: Type, text: &str, context: &Context) -> Resul
         Type::Unknown | Type::Text | Type::Varchar(_) => Value::text(text),
         Type::Bpchar(_) => Value::Padded(text.into()),
         Type::Name => Value::text(&text[..text.floor_char_boundary(MAX_NAME_BYTES)]),
-        Type::Char => Value::text(&text[..text.ceil_char_boundary(1)]),
+        Type::Char => parse_byte(text)?,
         Type::Void => Value::text(""),
         Type::Bool => parse_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(ty, text)?.into(),
