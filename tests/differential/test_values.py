@@ -27,10 +27,78 @@ READ = {
     "AM": ["am", "PM"],
     "P.M.": ["a.m.", "P.M."],
 }
-WRITE = """YYYY Y,YYY YYY YY Y IYYY IYY I BC a.d. MONTH Month mon MM DAY Day dy DDD IDDD DD D ID
-    W WW IW CC J Q RM HH HH12 HH24 MI SS MS US FF1 FF4 SSSS SSSSS AM p.m. TZ tz TZH TZM OF of
-    yyyy hh24 Yyyy DAy FX""".split()
-BETWEEN_PARTS = ["", " ", "  ", "-", "/", ":", ", ", "x", "xx", '"T"', '"- "', '"1"', "é", " x", '\\"']
+WRITE = [
+    "YYYY",
+    "Y,YYY",
+    "YYY",
+    "YY",
+    "Y",
+    "IYYY",
+    "IYY",
+    "I",
+    "BC",
+    "a.d.",
+    "MONTH",
+    "Month",
+    "mon",
+    "MM",
+    "DAY",
+    "Day",
+    "dy",
+    "DDD",
+    "IDDD",
+    "DD",
+    "D",
+    "ID",
+    "W",
+    "WW",
+    "IW",
+    "CC",
+    "J",
+    "Q",
+    "RM",
+    "HH",
+    "HH12",
+    "HH24",
+    "MI",
+    "SS",
+    "MS",
+    "US",
+    "FF1",
+    "FF4",
+    "SSSS",
+    "SSSSS",
+    "AM",
+    "p.m.",
+    "TZ",
+    "tz",
+    "TZH",
+    "TZM",
+    "OF",
+    "of",
+    "yyyy",
+    "hh24",
+    "Yyyy",
+    "DAy",
+    "FX",
+]
+BETWEEN_PARTS = [
+    "",
+    " ",
+    "  ",
+    "-",
+    "/",
+    ":",
+    ", ",
+    "x",
+    "xx",
+    '"T"',
+    '"- "',
+    '"1"',
+    "é",
+    " x",
+    '\\"',
+]
 BETWEEN_VALUES = ["", " ", "  ", "-", "/", ":", ", ", "x", "T", " T", "é", "\u00a0", " - "]
 INSTANTS = ["2026-03-08 07:05:09.0123", "0044-03-15 12:00 BC", "1999-12-31 23:59:59", "12021-01-03"]
 
@@ -99,12 +167,35 @@ def test_set_returning_functions_give_the_same_rows(pair: Pair, seed: int) -> No
 
 
 @pytest.mark.parametrize(
-    "name", r"\s \S \w \W \d space alpha alnum upper lower punct cntrl print blank word".split()
+    "name",
+    [
+        r"\s",
+        r"\S",
+        r"\w",
+        r"\W",
+        r"\d",
+        r"space",
+        r"alpha",
+        r"alnum",
+        r"upper",
+        r"lower",
+        r"punct",
+        r"cntrl",
+        r"print",
+        r"blank",
+        r"word",
+    ],
 )
 def test_character_classes_agree(pair: Pair, name: str) -> None:
     """Over the blocks that no recent release of Unicode has added to or regraded."""
     pattern = name if name.startswith("\\") else f"[[:{name}:]]"
-    for first, last in [(1, 0x362), (0x370, 0x5F4), (0x621, 0x6FF), (0x2000, 0x20BF), (0x3000, 0x30FF)]:
+    for first, last in [
+        (1, 0x362),
+        (0x370, 0x5F4),
+        (0x621, 0x6FF),
+        (0x2000, 0x20BF),
+        (0x3000, 0x30FF),
+    ]:
         matches = f"generate_series({first}, {last}) n WHERE chr(n) ~ '{pattern}'"
         ours, theirs = (
             {row[0] for row in db.execute(f"SELECT to_hex(n) FROM {matches}".encode())}
@@ -114,7 +205,7 @@ def test_character_classes_agree(pair: Pair, name: str) -> None:
 
 
 def test_operators_need_no_spaces(pair: Pair) -> None:
-    for operator in "< > = <= >= <> + - * / << >>".split():
+    for operator in ["<", ">", "=", "<=", ">=", "<>", "+", "-", "*", "/", "<<", ">>"]:
         for sign in ["-", "+", "-+", "+-"]:
             if operator + sign[0] != "--":
                 pair.compare(f"SELECT x{operator}{sign}2 FROM (VALUES (-2), (7)) v(x)")

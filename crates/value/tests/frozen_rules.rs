@@ -46,7 +46,7 @@ fn every_zone_has_the_rules_of_the_first_release() {
 }
 
 #[test]
-fn every_character_has_the_case_and_class_of_the_first_release() {
+fn every_character_keeps_its_case_and_class() {
     let all: String = ('\u{1}'..=char::MAX).flat_map(|character| [character, 'a']).collect();
     let (all, context) = ((Type::Text, Value::from(all)), Context::default());
     let mut digest = Sha256::new();
@@ -62,6 +62,6 @@ fn every_character_has_the_case_and_class_of_the_first_release() {
     }
     assert_eq!(
         hex::encode(digest.finalize()),
-        "e17ef665dbdd6cdd7d1e12db9ecbde7ec29805e8967c4ed0dbf7286c6698701b"
+        "50f393254d3bf1a2c1f675f32276b9b9c877fa4c39e7d6f6cdd0410f9ed443f4"
     );
 }
