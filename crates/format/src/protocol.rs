@@ -81,6 +81,8 @@ pub enum FromLog {
     Committed {
         link: Position,
         commits: Vec<(u64, Position)>,
+        /// Rising. Each of those entries has the time of the last pair that is not after it.
+        times: Vec<(Position, Timestamp)>,
     },
     /// The turn has begun, and `last` was then the last entry. Run at `last` or later.
     Turn {

@@ -149,8 +149,8 @@ impl Projection {
             FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
             FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
             FromLog::Refused { link, refusals } => shared.desk.lock().refused(now, link, refusals),
-            FromLog::Committed { link, commits } => {
-                let settled = shared.desk.lock().committed(link, &commits);
+            FromLog::Committed { link, commits, times } => {
+                let settled = shared.desk.lock().committed(link, &commits, &times);
                 settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
             }
             FromLog::Turn { turn, last } => shared.desk.lock().link().turn_granted(turn, last),

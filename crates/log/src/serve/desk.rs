@@ -50,8 +50,8 @@ struct Link {
     client: ClientId,
     /// The highest sequence number judged.
     judged: Option<u64>,
-    /// Accepted proposals that have not committed: each one's sequence and position, rising.
-    accepted: VecDeque<(u64, Position)>,
+    /// Accepted proposals that have not committed: each one's sequence, position and time, rising.
+    accepted: VecDeque<(u64, Position, Timestamp)>,
     brake: Brake,
 }
 
@@ -92,10 +92,13 @@ impl Desk {
         let commit =
             if planted("word-before-commit") { storage.last().position } else { storage.commit() };
         for (&link, Link { client, accepted, .. }) in &mut self.links {
-            let count = accepted.partition_point(|&(_, position)| position <= commit);
+            let count = accepted.partition_point(|&(_, position, _)| position <= commit);
             if count > 0 {
-                let commits = accepted.drain(..count).collect();
-                core.out.client(*client, FromLog::Committed { link, commits });
+                let (commits, mut times): (_, Vec<_>) = (accepted.drain(..count))
+                    .map(|(sequence, position, time)| ((sequence, position), (position, time)))
+                    .unzip();
+                times.dedup_by_key(|&mut (_, time)| time);
+                core.out.client(*client, FromLog::Committed { link, commits, times });
             }
         }
     }
@@ -186,7 +189,9 @@ impl Desk {
                 Err(Refusal::Busy)
             };
             *counter(&mut core.storage.counters, verdict) += 1;
-            accepted.extend(verdict.is_ok().then(|| (sequence, core.storage.last().position)));
+            accepted.extend(
+                verdict.is_ok().then(|| (sequence, core.storage.last().position, pen.time)),
+            );
             refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
         }
         self.links.insert(link, Link { client, judged, accepted, brake });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::BULK_BYTES;
-use daybook_format::{Label, Position, Refusal, Space, Time, TurnKind};
+use daybook_format::{Label, Position, Refusal, Space, Time, Timestamp, TurnKind};
 use daybook_store::{Reader, View};
 
 use super::chaining::Chaining;
@@ -61,6 +61,7 @@ pub struct Attempts {
     turn: Option<u64>,
     chaining: Chaining,
     ack: Ack,
+    commit_time: Option<Timestamp>,
 }
 
 impl Projection {
@@ -76,6 +77,7 @@ impl Projection {
             turn: None,
             chaining: Chaining::default(),
             ack: Ack::OnApply,
+            commit_time: None,
         }
     }
 }
@@ -130,6 +132,11 @@ impl Attempts {
     /// The default is [`Ack::OnApply`].
     pub fn set_ack(&mut self, ack: Ack) {
         self.ack = ack;
+    }
+
+    /// The time of its entry, once that has committed. The entry may not have been applied yet.
+    pub fn commit_time(&self) -> Option<Timestamp> {
+        self.commit_time
     }
 
     async fn fresh_view(&mut self) -> Result<View, ReadError> {
@@ -188,7 +195,10 @@ impl Attempts {
                 None => desk.propose(proposal, ack, by),
             });
             let holds_at = match verdict.await {
-                Verdict::Committed(position) => return Ok(Finish::Committed(position)),
+                Verdict::Committed(position, time) => {
+                    self.commit_time = Some(time);
+                    return Ok(Finish::Committed(position));
+                }
                 Verdict::Unknown => return Err(CommitError::Unknown),
                 Verdict::Refused(Refusal::Malformed) => return Err(TooLarge.into()),
                 Verdict::Refused(Refusal::Conflict { with }) => {

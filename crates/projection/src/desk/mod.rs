@@ -287,12 +287,15 @@ impl Desk {
         &mut self,
         link: Position,
         commits: &[(u64, Position)],
+        times: &[(Position, Timestamp)],
     ) -> Vec<(Waiter<Verdict>, Verdict)> {
         let furthest = self.view.tip().position.plus(WORD_LEAD_ENTRIES);
         let near = commits.iter().take_while(|(_, position)| *position <= furthest);
         let settle = |&(sequence, position)| {
             self.heard_commit(position);
-            Some((self.link.take_on_word(link, sequence)?, Verdict::Committed(position)))
+            let (_, time) =
+                *times[..times.partition_point(|&(from, _)| from <= position)].last()?;
+            Some((self.link.take_on_word(link, sequence)?, Verdict::Committed(position, time)))
         };
         near.filter_map(settle).collect()
     }

@@ -63,7 +63,7 @@ impl Work {
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
     pub(super) async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
         self.choose_late_row();
-        let ack = if self.steps.iter().any(has_more) { Ack::OnApply } else { Ack::OnWord };
+        let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
         self.attempts.set_chaining(self.chaining());
         let run = self.run.as_mut().expect("a run has begun");
@@ -179,7 +179,11 @@ impl Work {
     }
 
     fn fill_stamps(&mut self, position: Position) -> Result<()> {
-        let time = self.caller.engine.0.projection.view().latest().stamp(position)?.time;
+        let time = match self.attempts.commit_time() {
+            Some(time) => time,
+            // It wrote nothing, or an earlier attempt at its request did.
+            None => self.caller.engine.0.projection.view().latest().stamp(position)?.time,
+        };
         for effect in self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok()) {
             let Some(table) = &mut effect.outcome.table else { continue };
             for &(column, stamp) in &effect.stamps {
@@ -281,11 +285,14 @@ impl Work {
     }
 }
 
-/// Whether a statement has work left for when its entry has been applied.
+/// Whether a statement has work left for when its entry has committed.
 fn has_more(step: &Step) -> bool {
-    step.result
-        .as_ref()
-        .is_ok_and(|e| !e.stamps.is_empty() || e.late.is_some() || e.follow_up.is_some())
+    needs_entry(step) || step.result.as_ref().is_ok_and(|effect| !effect.stamps.is_empty())
+}
+
+/// Whether that work needs the entry to have been applied here.
+fn needs_entry(step: &Step) -> bool {
+    step.result.as_ref().is_ok_and(|effect| effect.late.is_some() || effect.follow_up.is_some())
 }
 
 /// The cause's own code would say that nothing was written.

@@ -131,7 +131,13 @@ impl Client {
             }
             match attempts.finish(&run, label).await? {
                 Finish::RunAgain => {}
-                finish => return Ok((finish, outputs)),
+                finish => {
+                    if let Finish::Committed(at) = finish {
+                        let time = self.checker.borrow().model.stamps[at.get() as usize - 1].0;
+                        assert_eq!(attempts.commit_time(), Some(time), "the time of entry {at}");
+                    }
+                    return Ok((finish, outputs));
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
 use daybook_format::{
     Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Reads, Refusal, Term, Time,
-    TurnKind,
+    Timestamp, TurnKind,
 };
 
 use super::waiter::{Reply, Waiter};
@@ -29,7 +29,7 @@ const MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
-    Committed(Position),
+    Committed(Position, Timestamp),
     Refused(Refusal),
     /// It was never sent, or can never commit.
     Lost,
@@ -227,8 +227,11 @@ impl Link {
             Kind::Transaction { link, sequence } if self.position() == Some(link) => {
                 while let Some(first) = self.sent.first_entry().filter(|e| *e.key() <= sequence) {
                     let committed = *first.key() == sequence || planted("ack-overtaken-proposal");
-                    let verdict =
-                        if committed { Verdict::Committed(header.position) } else { Verdict::Lost };
+                    let verdict = if committed {
+                        Verdict::Committed(header.position, header.time)
+                    } else {
+                        Verdict::Lost
+                    };
                     settled.push((first.remove().1, verdict));
                 }
             }

@@ -1,5 +1,4 @@
 use bytes::Bytes;
-use daybook_format::Timestamp;
 
 use super::*;
 
@@ -43,7 +42,8 @@ fn an_applied_proposal_commits_and_those_that_it_overtook_are_lost() {
     let mut link = opened();
     let mut replies = [(); 3].map(|()| send(&mut link));
     apply(&mut link, 11, 2, Kind::Transaction { link: OPENED_AT, sequence: 2 });
-    let expected = [Some(Verdict::Lost), Some(Verdict::Committed(Position::new(11))), None];
+    let expected =
+        [Some(Verdict::Lost), Some(Verdict::Committed(Position::new(11), Timestamp(0))), None];
     assert_eq!(replies.each_mut().map(verdict), expected);
 }
 
