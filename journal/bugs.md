@@ -84,6 +84,9 @@ Seeds are for `DAYBOOK_FUZZ_SEED`. Each needs a member that sends something wron
 | A correct retry got `22023`, with advice that wrote twice | The fingerprint hashed the text after literals were lifted, which depends on the protocol and on today's schema | Every test sent both tries in the same way, to an unchanged schema. They now cross five ways with four schemas |
 | `42704` for a transaction that had committed | Errors after the commit were sorted by SQLSTATE class | Builds were tested alone, never after another statement or beside a `DROP`. The build now says whether it was undone |
 | A refusal came after twice the wait limit | Each layer started its own budget from the setting | The simulator checks the limit below SQL, where there is one budget |
+| A cursor showed a rolled-back row; a portal's insert committed in the next transaction; `READ ONLY` could be lifted in four ways | Portals ended only at ReadyForQuery, and the mode was an ordinary setting | The comparison with PostgreSQL sent single statements through libpq, which cannot name a portal. It now sends random protocol messages. 0.2.0 fails every seed |
+| An old password logged in on a projection that was cut off, or during a slow exchange | A failed fresh read was ignored, because statements check the role again. They do not check the password | No test logged in during a fault |
+| The manual's examples crossed over behind a pooler | They used session settings, and a `SHOW` after the commit | Each was tested on a connection of its own |
 
 ## Locks and turns
 

@@ -5,6 +5,8 @@
 use std::time::Duration;
 
 use daybook_client::{Client, ClientError, Target};
+use tokio_postgres::SimpleQueryMessage;
+use tokio_postgres::types::Type;
 
 const RETRY: [&str; 5] = ["40001", "40003", "YD003", "57P01", "57P03"];
 
@@ -12,10 +14,17 @@ async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64,
     loop {
         let attempt: Result<i64, ClientError> = async {
             let db = target.connect().await?;
-            db.execute("SELECT set_config('daybook.request_id', $1, false)", &[&request_id])
-                .await?;
-            let update = "UPDATE rx SET fills = fills + 1 WHERE rx_id = $1 RETURNING _position";
-            Ok(db.query_one(update, &[&rx_id]).await?.get(0))
+            db.batch_execute("BEGIN").await?;
+            let name = "SELECT set_config('daybook.request_id', $1, true)";
+            db.query_typed(name, &[(&request_id, Type::TEXT)]).await?;
+            let update = "UPDATE rx SET fills = fills + 1 WHERE rx_id = $1";
+            db.query_typed(update, &[(&rx_id, Type::TEXT)]).await?;
+            let shown = db.simple_query("COMMIT; SHOW daybook.position").await?;
+            let position = shown.iter().find_map(|message| match message {
+                SimpleQueryMessage::Row(row) => row.get(0)?.parse().ok(),
+                _ => None,
+            });
+            Ok(position.expect("a commit has a position"))
         }
         .await;
         match attempt {
@@ -30,7 +39,7 @@ async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64,
 
 async fn fills(db: &Client, token: i64, rx_id: &str) -> Result<i32, ClientError> {
     let query = "SELECT fills FROM rx AT LEAST POSITION $1 WHERE rx_id = $2";
-    Ok(db.query_one(query, &[&token, &rx_id]).await?.get(0))
+    Ok(db.query_typed(query, &[(&token, Type::INT8), (&rx_id, Type::TEXT)]).await?[0].get(0))
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -45,7 +45,7 @@ impl Question {
         read: impl FnOnce(RowStream, Position) -> Reading,
     ) -> Result<T> {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
-        let mut session = engine.resume(pass, as_of.as_slice())?;
+        let mut session = engine.resume(pass, as_of.as_slice()).await?;
         let arguments: Vec<_> = self.parameters.iter().map(Option::as_deref).collect();
         let result = match session.start_query(&self.sql, &arguments).await {
             Ok(rows) => read(rows, session.position().unwrap_or_default()).await,
@@ -120,7 +120,7 @@ pub async fn tables<S: Surroundings>(
     State(console): State<Arc<Console<S>>>,
     Visitor(pass): Visitor,
 ) -> Answer<Json<Document>> {
-    let mut tables = console.engine.resume(&pass, &[])?.readable_tables().await?;
+    let mut tables = console.engine.resume(&pass, &[]).await?.readable_tables().await?;
     tables.sort_by(|a, b| a.name.cmp(&b.name));
     let described = tables.iter().map(|table| {
         let key = table.primary_key().map_or(&[][..], |(_, _, places)| places);
@@ -144,7 +144,7 @@ pub async fn moment<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(when): Json<When>,
 ) -> Answer<Json<Document>> {
-    let mut session = console.engine.resume(&pass, &[])?;
+    let mut session = console.engine.resume(&pass, &[]).await?;
     let point = match when {
         When::Now => None,
         When::Position(text) => Some(ReadPoint::AsOf(parse_position(&text)?)),

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{Role, RoleId, Verifier};
+use daybook_catalog::{Catalog, Role, RoleId, Verifier};
+use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
@@ -17,8 +18,8 @@ use crate::read_log::Room;
 use crate::witness::Event;
 use crate::{Engine, Pass, Session};
 
-/// How long a login waits to see the newest roles. After that it goes by those it has, so that
-/// the past can still be read while the log is away. Each statement checks the role again.
+/// How long a login waits to see the newest roles. After that it goes by those it has, if they are
+/// as fresh as a read of the past needs.
 const FRESH_ROLES_WAIT: Duration = Duration::from_millis(500);
 /// How long a wrong password holds up every attempt from its address for its role.
 const FAILURE_PAUSE: Duration = Duration::from_millis(500);
@@ -59,7 +60,8 @@ impl Engine {
                 .with_hint("Use another projection.")
         })?;
         _ = shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT).await;
-        let found = shared.local_catalog()?.role_named(role).filter(|role| role.login).cloned();
+        let found =
+            roles_in_force(shared).await?.role_named(role).filter(|role| role.login).cloned();
         let decoy = decoy(shared, role);
         Ok(Login {
             seat: self.seat(found.as_ref().map_or(RoleId::PUBLIC, |role| role.id), role, peer)?,
@@ -104,7 +106,11 @@ impl Login {
         let Turnstiles { locks, hasher } = &engine.0.turnstiles;
         let hash = hasher.hash_one((&self.seat.0.address, self.role()));
         let _turn = locks[hash as usize % locks.len()].lock().await;
-        match proof() {
+        // The exchange went at the client's pace, and the password may have changed during it.
+        let today = roles_in_force(&engine.0).await?;
+        let secret = |role: &Role| (role.login, role.sealed_verifier.clone());
+        let is_current = |role: &Role| today.role(role.id).map(secret) == Some(secret(role));
+        match proof().filter(|_| self.role.as_ref().is_none_or(is_current)) {
             Some(proved) => Ok((self, proved)),
             None => {
                 let refusal = self.refuse();
@@ -134,6 +140,19 @@ pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Resul
     }
     asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
     Ok(Session::new(seat, settings))
+}
+
+/// A catalog with every change to a role that has been acknowledged. Those wait until a projection
+/// that lacks them would be refused here.
+pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Arc<Catalog>> {
+    match shared.projection.read(ReadAt::AtLeast(Position::ORIGIN), FRESH_ROLES_WAIT).await {
+        Ok(today) => shared.catalogs.of(&today),
+        Err(_) => {
+            let message = "this projection cannot reach the log, so it cannot check a login";
+            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Use another projection."))
+        }
+    }
 }
 
 pub(crate) fn check_serving(shared: &Shared) -> Result<()> {

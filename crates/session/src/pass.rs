@@ -10,7 +10,7 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Shared, wall_clock};
-use crate::login::{check_serving, open};
+use crate::login::{check_serving, open, roles_in_force};
 use crate::{Engine, Session};
 
 /// Opens sessions on any projection of the cluster, until it expires or the role's password
@@ -50,13 +50,13 @@ impl Pass {
 
 impl Engine {
     /// Opens a session with these settings. Fails with `28000` if the pass no longer holds.
-    pub fn resume(
+    pub async fn resume(
         &self,
         Pass { claim, tag }: &Pass,
         asked: &[(String, String)],
     ) -> Result<Session> {
         check_serving(&self.0)?;
-        let today = self.0.local_catalog()?;
+        let today = roles_in_force(&self.0).await?;
         let holds = |role: &&Role| {
             hmac::verify(&self.0.secret, &claim.signed_bytes(role), tag).is_ok()
                 && wall_clock() < claim.expires

@@ -102,6 +102,17 @@ impl Call {
         Asked { sql: &source.sql, types: self.statement.parameters(), arguments: &self.arguments }
     }
 
+    /// Whether it reads, and is no command.
+    pub fn is_query(&self) -> bool {
+        matches!(self.action(), Action::Planned(source) if !source.is_write)
+    }
+
+    /// Whether it can change what a later query of its transaction sees.
+    pub fn may_write(&self) -> bool {
+        use Command::{CopyFrom, Execute};
+        self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. }))
+    }
+
     pub(crate) fn is_write(&self) -> bool {
         match self.action() {
             Action::Planned(source) => source.is_write,

@@ -10,11 +10,12 @@ async function dispense(pool, requestId, rxId) {
     let db;
     try {
       db = await pool.connect();
-      await db.query("SELECT set_config('daybook.request_id', $1, false)", [requestId]);
-      const update = "UPDATE rx SET fills = fills + 1 WHERE rx_id = $1 RETURNING _position";
-      const { rows } = await db.query(update, [rxId]);
+      await db.query("BEGIN");
+      await db.query("SELECT set_config('daybook.request_id', $1, true)", [requestId]);
+      await db.query("UPDATE rx SET fills = fills + 1 WHERE rx_id = $1", [rxId]);
+      const results = [await db.query("COMMIT; SHOW daybook.position")].flat();
       db.release();
-      return rows[0]._position;
+      return results[1].rows[0]["daybook.position"];
     } catch (error) {
       db?.release(true);
       if (error instanceof pg.DatabaseError && !RETRY.includes(error.code ?? "")) throw error;

@@ -5,8 +5,10 @@ writer=$1 reader=$2 request_id=$3 rx_id=$4
 
 write() {
   psql "$writer" -XAtq -v ON_ERROR_STOP=1 -v id="$request_id" -v rx="$rx_id" <<'SQL'
-SET daybook.request_id = :'id';
-UPDATE rx SET fills = fills + 1 WHERE rx_id = :'rx' RETURNING _position;
+BEGIN;
+SET LOCAL daybook.request_id = :'id';
+UPDATE rx SET fills = fills + 1 WHERE rx_id = :'rx';
+COMMIT \; SHOW daybook.position;
 SQL
 }
 token=$(write || write || write)

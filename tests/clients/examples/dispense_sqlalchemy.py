@@ -3,7 +3,7 @@
 import sys
 import time
 
-from sqlalchemy import Engine, create_engine, func, select, text, update
+from sqlalchemy import Engine, create_engine, func, select, update
 from sqlalchemy.exc import DBAPIError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
@@ -27,7 +27,7 @@ def dispense(engine: Engine, request_id: str, rx_id: str) -> int:
                 db.execute(select(func.set_config("daybook.request_id", request_id, True)))
                 db.execute(update(Rx).where(Rx.rx_id == rx_id).values(fills=Rx.fills + 1))
                 db.commit()
-                return int(db.execute(text("SHOW daybook.position")).scalar_one())
+                return int(db.connection.pgconn.parameter_status(b"daybook.position"))
         except DBAPIError as error:
             if getattr(error.orig, "sqlstate", None) not in RETRY:
                 raise

@@ -7,6 +7,7 @@ mod crashes;
 mod evidence;
 mod files;
 mod harness;
+mod logins;
 mod members;
 mod monitoring;
 mod questions;

@@ -9,9 +9,8 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::{Session, Then};
-use crate::statement::Action;
+use crate::RowStream;
 use crate::witness::Refused;
-use crate::{Reply, RowStream};
 
 /// A position, and the range that may be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,16 +50,12 @@ impl Session {
         arguments: &[Option<&str>],
     ) -> Result<RowStream> {
         let call = self.bind_text(sql, arguments).await?;
-        if call.is_write() || !matches!(call.action(), Action::Planned(_)) {
+        if !call.is_query() {
             self.at_fault = Some(Refused::text(sql));
             let message = "only a query can be run here";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        let rows = match self.execute(call, Then::Sync).await? {
-            Reply::Streaming(rows) => *rows,
-            Reply::Done(outcome) => outcome.into(),
-            _ => self.release_last().await?.into(),
-        };
+        let rows = self.start_rows(call, Then::Sync).await?;
         self.wait_for_records().await?;
         Ok(rows)
     }

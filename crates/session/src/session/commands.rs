@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use daybook_format::Position;
 use daybook_query::{Binder, Env};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
@@ -102,25 +101,27 @@ impl Session {
             Command::Settings(calls) => Some(calls.iter().map(|call| text(&call.column)).collect()),
             Command::Execute { name, .. } => self.statement(name)?.0.description.clone()?,
             Command::Fetch { name, is_move: false, .. } => {
-                self.cursors.get(name).map(|rows| Arc::clone(&rows.layout().columns))
+                self.cursors.get(name).map(|cursor| Arc::clone(&cursor.rows.layout().columns))
             }
             _ => None,
         })
     }
 
     fn begin(&mut self, tag: &'static str, is_read_only: Option<bool>) -> Result<Outcome> {
+        self.set_mode(is_read_only, true)?;
         if self.status == TransactionStatus::Open {
             let message = "there is already a transaction in progress";
             return Ok(self.warning(tag, SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.set_mode(is_read_only, true)?;
         self.status = TransactionStatus::Open;
         Ok(Outcome::of(tag))
     }
 
     async fn end_block(&mut self, wants_commit: bool, chains: bool) -> Result<Outcome> {
-        let (status, is_read_only) = (self.status, self.settings().is_read_only());
+        let status = self.status;
         let commits = wants_commit && status != TransactionStatus::Failed;
+        let is_undone = !commits && self.scopes.nesting.read_only_from > Some(0);
+        let is_read_only = self.settings().is_read_only() && !is_undone;
         if chains && status == TransactionStatus::Idle {
             return Err(needs_block("AND CHAIN"));
         }
@@ -154,29 +155,13 @@ impl Session {
         Ok(())
     }
 
-    async fn savepoint(&mut self, command: &Command, call: &Call) -> Result<Reply> {
-        if self.status == TransactionStatus::Idle {
-            return Err(needs_block(command.savepoint_verb().unwrap_or_default()));
-        }
-        if let Some(doubt) = &self.doubt {
-            return Err(doubt.clone());
-        }
-        let reply = self.add(call.clone(), Position::ORIGIN, false, false).await?;
-        if let (Command::RollbackTo(_), Some(work)) = (command, &self.work)
-            && let Some(scopes) = work.saved_scopes()
-        {
-            self.scopes = scopes.clone();
-        }
-        self.status = TransactionStatus::Open;
-        Ok(reply)
-    }
-
     fn discard_all(&mut self) -> Result<Outcome> {
         if self.status != TransactionStatus::Idle {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.forget_named_statements();
+        self.close_portals_from(0);
         self.position = None;
         self.reset_all("DISCARD ALL")
     }

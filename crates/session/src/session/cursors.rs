@@ -13,30 +13,52 @@ use crate::{Call, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Ta
 
 const MAX_CURSORS: usize = 100;
 
+pub(super) struct Cursor {
+    pub rows: RowStream,
+    number: u64,
+}
+
 impl Session {
-    pub(super) async fn declare(&mut self, name: &str, sql: &str, call: &Call) -> Result<Outcome> {
-        if self.status == TransactionStatus::Idle {
-            return Err(needs_block("DECLARE CURSOR"));
-        }
-        if self.cursors.contains_key(name) {
+    /// The number of a new portal. It lasts until [`Session::take_closed_portals`] says otherwise.
+    pub fn open_portal(&mut self, name: &str) -> Result<u64> {
+        if !self.cursors.is_empty() && self.cursors.contains_key(name) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
+        self.next_portal += 1;
+        Ok(self.next_portal - 1)
+    }
+
+    /// The number from which portals have ended since the last call, if any have.
+    pub fn take_closed_portals(&mut self) -> Option<u64> {
+        self.closed_from.take()
+    }
+
+    pub(super) fn close_portals_from(&mut self, first: u64) {
+        self.cursors.retain(|_, cursor| cursor.number < first);
+        self.closed_from = Some(self.closed_from.map_or(first, |earlier| earlier.min(first)));
+    }
+
+    pub(super) async fn declare(&mut self, name: &str, sql: &str, call: &Call) -> Result<Outcome> {
+        if self.status == TransactionStatus::Idle && !self.is_in_script {
+            return Err(needs_block("DECLARE CURSOR"));
+        }
+        let number = self.open_portal(name)?;
         if self.cursors.len() >= MAX_CURSORS {
             return Err(SqlError::limit(format!("at most {MAX_CURSORS} cursors may be open")));
         }
         let rows = self.open_query(sql, call, None, Then::More).await?;
-        self.cursors.insert(name.into(), rows);
+        self.cursors.insert(name.into(), Cursor { rows, number });
         Ok(Outcome::of("DECLARE CURSOR"))
     }
 
     /// The columns of a cursor that DECLARE opened. Drivers ask for them as for a portal's.
     pub fn cursor_columns(&self, name: &str) -> Option<&[crate::Column]> {
-        self.cursors.get(name).map(|rows| &*rows.layout().columns)
+        self.cursors.get(name).map(|cursor| &*cursor.rows.layout().columns)
     }
 
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
-        let rows = self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?;
+        let rows = &mut self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?.rows;
         if is_move {
             let mut moved = 0;
             while moved < count && rows.next().await?.is_some() {
@@ -49,9 +71,14 @@ impl Session {
         Ok(Outcome { tag: Some(Tag::counted("FETCH", fetched)), ..outcome })
     }
 
+    /// Does nothing if there is no such cursor.
+    pub fn close_cursor(&mut self, name: &str) {
+        self.cursors.remove(name);
+    }
+
     pub(super) fn close(&mut self, name: Option<&str>) -> Result<Outcome> {
         let Some(name) = name else {
-            self.cursors.clear();
+            self.close_portals_from(0);
             return Ok(Outcome::of("CLOSE CURSOR ALL"));
         };
         self.cursors
@@ -90,10 +117,15 @@ impl Session {
                 )
             }
         };
-        if call.is_write() || matches!(call.action(), Action::Command(_)) {
+        if !call.is_query() {
             return Err(SqlError::unsupported("anything but a query in COPY or DECLARE"));
         }
-        match self.run(Call { copy, ..call }, then).await? {
+        self.start_rows(Call { copy, ..call }, then).await
+    }
+
+    /// Starts a query whose rows are final, and can be set aside.
+    pub async fn start_rows(&mut self, call: Call, then: Then) -> Result<RowStream> {
+        match Box::pin(self.execute(call, then)).await? {
             Reply::Streaming(rows) => Ok(*rows),
             Reply::Done(outcome) => Ok(outcome.into()),
             _ => Ok(self.release_last().await?.into()),

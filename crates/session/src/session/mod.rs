@@ -9,6 +9,7 @@ mod commands;
 mod cursors;
 mod prepare;
 mod read;
+mod savepoints;
 mod set_show;
 mod simple;
 
@@ -23,6 +24,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
+use self::cursors::Cursor;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
 use crate::engine::{Shared, wall_clock};
@@ -33,7 +35,7 @@ use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
-use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, Statement};
+use crate::{Call, CancelKey, Interrupter, Outcome, Reply, Statement};
 
 /// What the client has asked for after a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +81,15 @@ pub struct Session {
     statements: HashMap<Text, Statement>,
     /// Invariant: the sum of the memory of `statements`.
     statement_bytes: usize,
-    cursors: HashMap<String, RowStream>,
+    cursors: HashMap<String, Cursor>,
+    /// Cursors and portals are numbered in the order of opening.
+    next_portal: u64,
+    /// The portals from this number on have ended, and their holder has not been told.
+    closed_from: Option<u64>,
+    /// The transaction has run a statement, so it can no longer stop being read-only.
+    has_queried: bool,
+    /// The request is a script of several statements, which is a block of its own.
+    is_in_script: bool,
 }
 
 impl Session {
@@ -104,6 +114,10 @@ impl Session {
             statements: HashMap::default(),
             statement_bytes: 0,
             cursors: HashMap::default(),
+            next_portal: 0,
+            closed_from: None,
+            has_queried: false,
+            is_in_script: false,
         }
     }
 
@@ -197,6 +211,7 @@ impl Session {
 
     async fn dispatch(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.resume()?;
+        self.has_queried = true;
         let point = self.read_point(&call)?;
         let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
         let is_alone = is_last && self.work.is_none();
@@ -253,7 +268,7 @@ impl Session {
 
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
-        self.at_fault = None;
+        (self.at_fault, self.is_in_script) = (None, false);
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
             (TransactionStatus::Idle, None) => self.end(Scopes::commit),
@@ -292,6 +307,7 @@ impl Session {
     /// Fails the transaction, and returns the error to show. That may be another: an earlier
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
+        self.is_in_script = false;
         let mut is_in_block = self.status != TransactionStatus::Idle;
         let (mut refused, context) = (self.at_fault.take(), self.context());
         if let Some(work) = &mut self.work {
@@ -334,7 +350,8 @@ impl Session {
             self.scopes.clear_label();
         }
         (self.status, self.began, self.doubt) = (TransactionStatus::Idle, None, None);
-        self.cursors.clear();
+        self.has_queried = false;
+        self.close_portals_from(0);
     }
 
     /// A cancel request that came between statements is not for the next one.

@@ -63,6 +63,7 @@ impl Session {
             return Ok(Statement::new(Action::Command(command), parameters, Ok(columns)));
         }
         self.resume()?;
+        self.has_queried = true;
         let types = declared.to_vec();
         let source =
             self.with_text(sql, move |shared, sql| shared.sources.get(sql, &types)).await?;
@@ -194,6 +195,7 @@ impl Session {
             syntax::split(script).map(|sql| unprepared(shared, sql)).collect()
         })
         .await
+        .inspect(|calls: &Vec<Call>| self.is_in_script = calls.len() > 1)
         .inspect_err(|_| self.at_fault = Some(Refused::text(script)))
     }
 

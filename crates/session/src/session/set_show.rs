@@ -15,7 +15,11 @@ impl Session {
         is_local: bool,
         tag: &'static str,
     ) -> Result<Outcome> {
-        let is_local = is_local || name.eq_ignore_ascii_case(READ_ONLY);
+        if name.eq_ignore_ascii_case(READ_ONLY) {
+            let default = self.settings().is_read_only_by_default;
+            self.set_mode(Some(value.map_or(Ok(default), boolean)?), true)?;
+            return Ok(Outcome::of(tag));
+        }
         self.scopes.change(is_local, |settings| match value {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.baseline),
@@ -23,12 +27,25 @@ impl Session {
         Ok(Outcome::of(tag))
     }
 
+    /// Sets the transaction's mode if `is_local`, and otherwise that of later ones.
     pub(super) fn set_mode(&mut self, is_read_only: Option<bool>, is_local: bool) -> Result<()> {
         let Some(is_read_only) = is_read_only else { return Ok(()) };
-        let name = if is_local { READ_ONLY } else { READ_ONLY_DEFAULT };
-        self.scopes.change(is_local, |settings| {
-            settings.set(name, if is_read_only { "on" } else { "off" })
-        })
+        if !is_local {
+            let value = if is_read_only { "on" } else { "off" };
+            return self.scopes.change(false, |settings| settings.set(READ_ONLY_DEFAULT, value));
+        }
+        let (was_read_only, nesting) = (self.settings().is_read_only(), &mut self.scopes.nesting);
+        match (was_read_only, is_read_only) {
+            (true, false) if self.has_queried || nesting.depth > 0 => {
+                let message =
+                    "transaction read-write mode must be set before any query or savepoint";
+                return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            (false, true) => nesting.read_only_from = Some(nesting.depth),
+            _ => {}
+        }
+        self.scopes.set_mode(is_read_only);
+        Ok(())
     }
 
     /// For a command that ends its request. A request id that vanished unnoticed would leave a
@@ -65,6 +82,7 @@ impl Session {
                 (Tag::new("SHOW", None), [[self.setting(name)?]].iter().collect())
             }
             Command::Settings(calls) => {
+                self.has_queried = true;
                 let row = calls.iter().map(|each| self.setting_call(each, call));
                 (Tag::counted("SELECT", 1), [row.collect::<Result<Vec<_>>>()?].iter().collect())
             }

@@ -36,7 +36,7 @@ pub struct Settings {
     pub idle_timeout: Duration,
     /// `None` follows `is_read_only_by_default`.
     read_only: Option<bool>,
-    is_read_only_by_default: bool,
+    pub is_read_only_by_default: bool,
     pub shows_notes: bool,
     pub shows_warnings: bool,
 }
@@ -167,49 +167,90 @@ pub struct Scopes {
     pub current: Arc<Settings>,
     /// `None` while the transaction has changed nothing.
     ends: Option<Ends>,
+    pub nesting: Nesting,
+}
+
+/// Where the transaction stands among its savepoints.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Nesting {
+    /// How many are open.
+    pub depth: usize,
+    /// The depth at which it was made read-only. That ends with the savepoint, however it ends.
+    pub read_only_from: Option<usize>,
+    /// In a savepoint's copy, the number of the first portal opened after it.
+    pub next_portal: u64,
 }
 
 #[derive(Clone, Debug)]
 struct Ends {
     committed: Arc<Settings>,
     rolled_back: Arc<Settings>,
+    has_local: bool,
 }
 
 impl Scopes {
     pub fn new(current: Arc<Settings>) -> Self {
-        Self { current, ends: None }
+        Self { current, ends: None, nesting: Nesting::default() }
     }
 
+    /// Whether the client has asked for a change that ends with the transaction.
     pub fn has_local(&self) -> bool {
-        self.ends.as_ref().is_some_and(|ends| !Arc::ptr_eq(&ends.committed, &self.current))
+        self.ends.as_ref().is_some_and(|ends| ends.has_local)
     }
 
-    /// A local change ends with the transaction, however that ends.
+    fn ends(&mut self) -> &mut Ends {
+        let now = || Arc::clone(&self.current);
+        self.ends.get_or_insert_with(|| Ends {
+            committed: now(),
+            rolled_back: now(),
+            has_local: false,
+        })
+    }
+
+    /// A local change ends with the transaction, however that ends. No change moves the mode of
+    /// the transaction under way.
     pub fn change(
         &mut self,
         is_local: bool,
         change: impl Fn(&mut Settings) -> Result<()>,
     ) -> Result<()> {
-        let mut changed = Settings::clone(&self.current);
+        let (before, mut changed) = (Arc::clone(&self.current), Settings::clone(&self.current));
         change(&mut changed)?;
-        let before = std::mem::replace(&mut self.current, Arc::new(changed));
-        let ends = (self.ends)
-            .get_or_insert_with(|| Ends { committed: before.clone(), rolled_back: before.clone() });
-        if !is_local && Arc::ptr_eq(&ends.committed, &before) {
-            ends.committed = Arc::clone(&self.current);
-        } else if !is_local {
+        let (changed, ends) = (Arc::new(changed), self.ends());
+        if is_local {
+            ends.has_local = true;
+        } else if Arc::ptr_eq(&ends.committed, &before) {
+            ends.committed = Arc::clone(&changed);
+        } else {
             change(Arc::make_mut(&mut ends.committed))?;
         }
+        self.current = changed;
+        self.keep_mode(before.is_read_only());
         Ok(())
     }
 
+    /// Gives the transaction the mode that its client asks for.
+    pub fn set_mode(&mut self, is_read_only: bool) {
+        self.ends().has_local = true;
+        self.keep_mode(is_read_only);
+    }
+
+    pub fn keep_mode(&mut self, is_read_only: bool) {
+        if self.current.is_read_only() != is_read_only {
+            self.ends();
+            Arc::make_mut(&mut self.current).read_only = Some(is_read_only);
+        }
+    }
+
     pub fn commit(&mut self) {
+        self.nesting = Nesting::default();
         if let Some(ends) = self.ends.take() {
             self.current = ends.committed;
         }
     }
 
     pub fn roll_back(&mut self) {
+        self.nesting = Nesting::default();
         if let Some(ends) = self.ends.take() {
             self.current = ends.rolled_back;
         }

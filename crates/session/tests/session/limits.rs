@@ -134,3 +134,16 @@ async fn all_of_a_statements_waits_share_one_limit() {
     assert_eq!(refusal.code, SqlState::WAIT_LIMIT);
     assert!(refusal.message.starts_with("waited 3s for"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_password_that_changes_during_a_login_no_longer_opens_it() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query("CREATE ROLE ann LOGIN PASSWORD 'old'").await.unwrap();
+    for change in ["ALTER ROLE ann PASSWORD 'new'", "DROP ROLE ann; CREATE ROLE ann LOGIN"] {
+        let login = cluster.engines[1].begin_login("ann", None).await.unwrap();
+        admin.query(change).await.unwrap();
+        let refusal = login.judge(|| Some(())).await.err().unwrap();
+        assert_eq!(refusal.code, SqlState::INVALID_PASSWORD);
+    }
+}

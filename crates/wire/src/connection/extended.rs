@@ -16,6 +16,8 @@ const MAX_PORTALS: usize = 1000;
 
 struct Portal {
     name: Text,
+    /// From [`daybook_session::Session::open_portal`].
+    number: u64,
     presentation: Presentation,
     state: State,
 }
@@ -26,13 +28,27 @@ enum State {
     Done { returned_rows: bool },
 }
 
-/// The open portals. They end with their transaction.
+/// The open portals. They end with the transaction or savepoint that they were bound in.
 #[derive(Default)]
 pub struct Portals(Vec<Portal>);
 
 impl Portals {
-    pub fn clear(&mut self) {
-        self.0.clear();
+    pub fn close_from(&mut self, first: u64) {
+        self.0.retain(|portal| portal.number < first);
+    }
+
+    pub fn close(&mut self, name: &str) {
+        self.0.retain(|portal| portal.name != name);
+    }
+
+    /// Takes a query that has been bound and not started.
+    fn take_bound_query(&mut self) -> Option<(Text, Call)> {
+        self.0.iter_mut().find_map(|portal| {
+            let State::Bound(call) = &portal.state else { return None };
+            let call = call.is_query().then(|| call.clone())?;
+            portal.state = State::Done { returned_rows: true };
+            Some((portal.name.clone(), call))
+        })
     }
 
     fn get(&mut self, name: &str) -> Result<&mut Portal> {
@@ -94,13 +110,13 @@ impl Connection {
         Ok(())
     }
 
-    fn replace_statement(&mut self, name: &str, statement: Option<Statement>) {
+    pub(super) fn replace_statement(&mut self, name: &str, statement: Option<Statement>) {
         let before = self.session.replace_statement(name, statement);
         self.held.note_replaced(name, before);
     }
 
     pub(super) fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
-        let name = fields.text()?.into();
+        let name: Text = fields.text()?.into();
         let statement = self.session.statement(fields.text()?)?;
         let arguments =
             read_arguments(&mut fields, statement.parameters(), &self.session.context())?;
@@ -110,6 +126,7 @@ impl Connection {
             formats.check_count(columns.len(), "columns")?;
         }
         self.portals.insert(Portal {
+            number: self.session.open_portal(&name)?,
             name,
             presentation: Presentation { flow: Flow::Extended, formats, is_described: false },
             state: State::Bound(Call::new(statement, arguments)),
@@ -222,8 +239,21 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<(), Fault> {
-        if !self.stream_rows(&mut rows, formats, limit).await? {
-            self.portals.get(name)?.state = State::Suspended(rows);
+        // A statement that stands alone has committed by now, which has ended its portal.
+        if !self.stream_rows(&mut rows, formats, limit).await?
+            && let Ok(portal) = self.portals.get(name)
+        {
+            portal.state = State::Suspended(rows);
+        }
+        Ok(())
+    }
+
+    /// A query sees its transaction as it was at Bind, so it starts before the next write does.
+    pub(super) async fn start_bound_queries(&mut self) -> Result<()> {
+        while let Some((name, call)) = self.portals.take_bound_query() {
+            let rows = Box::pin(self.session.start_rows(call, Then::More)).await?;
+            self.place_released();
+            self.portals.get(&name)?.state = State::Suspended(Box::new(rows));
         }
         Ok(())
     }
@@ -231,7 +261,10 @@ impl Connection {
     pub(super) fn close(&mut self, mut fields: Fields<'_>) -> Result<()> {
         match fields.target()? {
             Target::Statement(name) => self.replace_statement(name, None),
-            Target::Portal(name) => self.portals.0.retain(|portal| portal.name != name),
+            Target::Portal(name) => {
+                self.portals.close(name);
+                self.session.close_cursor(name);
+            }
         }
         self.out.signal(Signal::CloseComplete);
         Ok(())

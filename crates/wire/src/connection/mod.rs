@@ -117,7 +117,18 @@ impl Connection {
     }
 
     async fn execute_call(&mut self, call: Call, then: Then) -> Result<Reply, SqlError> {
-        hangup::watch(&self.stream, &self.interrupter, pin!(self.session.execute(call, then))).await
+        if call.may_write() {
+            self.close_ended_portals();
+            self.start_bound_queries().await?;
+        }
+        let reply = pin!(self.session.execute(call, then));
+        hangup::watch(&self.stream, &self.interrupter, reply).await
+    }
+
+    fn close_ended_portals(&mut self) {
+        if let Some(first) = self.session.take_closed_portals() {
+            self.portals.close_from(first);
+        }
     }
 
     fn should_send(&self, input: &Input) -> bool {
@@ -183,6 +194,7 @@ impl Connection {
             (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
         }
         self.is_ready = false;
+        self.close_ended_portals();
         // An error at Sync is followed by ReadyForQuery at once, as after a simple query.
         self.flow = match tag {
             tag::QUERY | tag::SYNC | tag::FUNCTION_CALL => Flow::Simple,
@@ -215,11 +227,8 @@ impl Connection {
 
     fn ready(&mut self) {
         self.report_parameters();
-        let status = self.session.status();
-        if status == TransactionStatus::Idle {
-            self.portals.clear();
-        }
-        self.out.ready(status);
+        self.close_ended_portals();
+        self.out.ready(self.session.status());
         (self.is_ready, self.is_flush_due) = (true, true);
     }
 
@@ -234,7 +243,7 @@ impl Connection {
         self.place_released();
         if let Some(flow) = self.held.rewind(input, &mut self.out, &mut self.session) {
             self.flow = flow;
-            self.portals.clear();
+            self.portals.close_from(0);
         }
         self.report_parameters();
         self.out.error(Severity::Error, &error);

@@ -19,9 +19,12 @@ impl Connection {
     ) -> Result<(), Fault> {
         let sql = fields.text()?;
         fields.end()?;
+        self.replace_statement("", None);
         let calls = self.session.parse_script(sql).await?;
         if calls.is_empty() {
             self.out.signal(Signal::EmptyQuery);
+        } else {
+            self.portals.close("");
         }
         self.run_script(calls.into_iter(), input).await
     }
