@@ -11,6 +11,8 @@ from record import LogRow
 GENESIS, ROSTER, LINK, TRANSACTION = range(4)
 #: By the entry's version.
 SALT_BYTES = {1: 0, 2: 12}
+#: No key comes before it, so it is an entry's first write if it is there at all.
+HORIZON_KEY = bytes(4) + b"horizon"
 
 
 @dataclass(slots=True)
@@ -22,11 +24,16 @@ class Entry:
     request_id: str
     reason: str
     salt: bytes
+    #: Where it moves the horizon to, if it does.
+    horizon: int | None
 
 
 class _Reader:
     def __init__(self, data: bytes) -> None:
         self._data, self._at = data, 0
+
+    def ended(self) -> bool:
+        return self._at == len(self._data)
 
     def take(self, count: int) -> bytes:
         self._at += count
@@ -64,7 +71,10 @@ def decode(data: bytes) -> Entry:
     elif kind == TRANSACTION:
         reader.varint()
         reader.varint()
-    return Entry(position, time, kind, reader.text(), reader.text(), reader.text(), salt)
+    actor, request_id, reason, horizon = reader.text(), reader.text(), reader.text(), None
+    if not reader.ended() and reader.take(1) and reader.take(reader.varint()) == HORIZON_KEY:
+        horizon = int.from_bytes(reader.take(reader.varint()), "big")
+    return Entry(position, time, kind, actor, request_id, reason, salt, horizon)
 
 
 def extend(previous: bytes, data: bytes) -> bytes:
@@ -79,6 +89,8 @@ class Chain:
         self.hashes, self.times = [digest.hex()], [0]
         #: Clients' entries, by the name that the client gave its write.
         self.tagged: dict[str, list[Entry]] = defaultdict(list)
+        #: The horizon that each of these positions set.
+        self.horizons: dict[int, int] = {}
         salts = {b""}
         for row in rows:
             data = bytes.fromhex(row.bytes)
@@ -98,6 +110,8 @@ class Chain:
             digest = bytes.fromhex(row.hash)
             self.hashes.append(row.hash)
             self.times.append(entry.time)
+            if entry.horizon is not None:
+                self.horizons[entry.position] = entry.horizon
             if entry.kind == TRANSACTION and entry.actor:
                 self.tagged[entry.request_id or entry.reason].append(entry)
         self.end = len(self.hashes) - 1

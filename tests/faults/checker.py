@@ -4,9 +4,12 @@ import argparse
 import gc
 import sys
 from collections import Counter
+from collections.abc import Iterator
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
+import catch_up
 import read_log
 import safety
 import timing
@@ -16,7 +19,8 @@ from record import HEALED, Record, load
 from replay import replay
 
 
-def check(record: Record, slack: float) -> Findings:
+def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Findings]:
+    """The findings so far, after each group of rules. The slowest comes last."""
     findings = Findings()
     history = History(record, findings)
     for rule in (
@@ -25,19 +29,28 @@ def check(record: Record, slack: float) -> Findings:
         safety.positions,
         safety.refusals,
         safety.access,
+        safety.logins,
         safety.hashes,
         safety.monotonic,
-        replay,
+        partial(timing.wait_limits, slack=slack),
+        partial(timing.stale_after, slack=slack),
+        partial(timing.available, slack=slack),
+        partial(timing.bystanders, slack=slack),
+        partial(catch_up.within_bound, slack=catch_up_slack),
+        partial(read_log.recorded, slack=slack),
+        partial(replay, slack=slack),
+        _summarize,
     ):
         rule(history, findings)
-    for timed in (timing.wait_limits, timing.stale_after, timing.catch_up, timing.available):
-        timed(history, findings, slack)
-    read_log.recorded(history, findings, slack)
-    findings.notes += _summary(history)
+        yield findings
+
+
+def check(record: Record, slack: float, catch_up_slack: float) -> Findings:
+    *_, findings = stages(record, slack, catch_up_slack)
     return findings
 
 
-def _summary(history: History) -> list[str]:
+def _summarize(history: History, findings: Findings) -> None:
     def listed(counts: Counter[str]) -> str:
         return ", ".join(f"{name} {count}" for name, count in counts.most_common())
 
@@ -47,7 +60,7 @@ def _summary(history: History) -> list[str]:
         for samples in history.samples.values()
         for before, after in pairwise(samples)
     )
-    return [
+    findings.notes += [
         f"{len(sent)} operations and {history.chain.end} entries",
         f"{sent[-1].ended - sent[0].began:.0f} seconds; {copies} copies from a peer seen",
         f"outcomes: {listed(Counter(operation.outcome for operation in sent))}",
@@ -59,12 +72,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path)
     parser.add_argument(
-        "--slack", type=float, default=1, help="seconds added to each promise about time"
+        "--slack", type=float, default=1, help="seconds added to the other promises about time"
     )
+    parser.add_argument("--catch-up-slack", type=float, default=0, help="and to promise 5's bound")
     parser.add_argument("--show", type=int, default=3, help="violations to print for each rule")
     options = parser.parse_args()
     gc.disable()  # Millions of objects, and no cycles among them.
-    findings = check(load(options.record), options.slack)
+    findings = check(load(options.record), options.slack, options.catch_up_slack)
     print(*findings.notes, sep="\n")
     for rule in Rule:
         violations = findings.violations.get(rule, [])

@@ -8,8 +8,8 @@ from datetime import UTC, datetime, timedelta
 import psycopg
 from psycopg import pq
 from psycopg.pq.abc import PGresult
-from record import GAVE_UP, LOST, OK, ROLLED_BACK, Operation, Value, summarize
-from statements import STATEMENTS
+from record import GAVE_UP, LOST, OK, ROLLED_BACK, Login, Operation, Value, summarize
+from statements import CLERK, STATEMENTS
 
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 #: How long past its wait limit a client waits for an answer.
@@ -45,8 +45,23 @@ def _queries(operation: Operation) -> list[Query]:
         elif operation.mode != "fresh":
             clause = f"{'AS OF' if operation.mode == 'position' else 'AT LEAST'} POSITION {at}"
             params = [*params, operation.at]
-        queries.append((STATEMENTS[name].sql.replace("{at}", clause), params))
+        sql = STATEMENTS[name].sql.replace("{at}", clause)
+        if STATEMENTS[name].pasted:
+            sql, params = sql.replace("$1", str(params[0])), []
+        queries.append((sql, params))
     return queries
+
+
+def log_in(url: str, address: str, password: str) -> Login:
+    """Tries the clerk's login, and waits long enough for a projection that is cut off."""
+    (host, port), began, outcome = address.rsplit(":", 1), time.monotonic(), OK
+    try:
+        psycopg.connect(
+            url, host=host, port=port, user=CLERK, password=password, connect_timeout=12
+        ).close()
+    except psycopg.OperationalError as error:
+        outcome = "28P01" if "password authentication failed" in str(error) else LOST
+    return Login(address, password, began, time.monotonic(), outcome)
 
 
 class Connection:

@@ -1,5 +1,6 @@
 """A cluster of real processes on this machine, and the ways to break one node."""
 
+import os
 import random
 import shutil
 import signal
@@ -26,6 +27,9 @@ class Cluster:
         self._markers = tempfile.TemporaryDirectory(dir="/dev/shm")
         subprocess.check_output([binary, "init", "--dir", folder, *self.layout()])
         (folder / "output").mkdir(exist_ok=True)
+        self._shim = folder.resolve() / "slow_disk.so"
+        source = Path(__file__).parent / "slow_disk.c"
+        subprocess.check_output(["cc", "-shared", "-fPIC", "-o", self._shim, source])
         for name in self.names:
             if not (folder / name).exists():
                 shutil.unpack_archive(folder / "bundles" / f"{name}.tar.gz", folder)
@@ -52,10 +56,24 @@ class Cluster:
     def start(self, name: str) -> None:
         command = [str(self.binary), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
+        slow_disk = {"LD_PRELOAD": str(self._shim), "SLOW_DISK": str(self._slow_disk_flag(name))}
         with (self.folder / "output" / f"{name}.log").open("ab") as output:
             self._running[name] = subprocess.Popen(
-                self.network.prefix(name) + command, stdout=output, stderr=output
+                self.network.prefix(name) + command,
+                stdout=output,
+                stderr=output,
+                env=os.environ | slow_disk,
             )
+
+    def hand_over(self, name: str) -> bool:
+        command = [str(self.binary), "lead", "--config", str(self.folder), name]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+    def _slow_disk_flag(self, name: str) -> Path:
+        return self.folder / f"{name}.slow"
+
+    def slow_disk(self, name: str) -> None:
+        self._slow_disk_flag(name).touch()
 
     def send(self, name: str, number: signal.Signals) -> None:
         if name in self._running:
@@ -80,6 +98,7 @@ class Cluster:
         self._note_deaths()
         self.network.heal()
         for name in self.names:
+            self._slow_disk_flag(name).unlink(missing_ok=True)
             self.send(name, signal.SIGCONT)
             if name not in self._running:
                 self.start(name)

@@ -21,6 +21,9 @@ class Rule(StrEnum):
     SAME_BYTES = "same-bytes"
     HORIZON = "horizon"
     REVOKED = "revoked"
+    LOGIN = "login"
+    CONSTRAINT = "constraint"
+    RETENTION = "retention"
     REFUSAL = "refusal"
     MONOTONIC = "monotonic"
     HASH = "hash"
@@ -28,6 +31,7 @@ class Rule(StrEnum):
     WAIT_LIMIT = "wait-limit"
     CATCH_UP = "catch-up"
     AVAILABLE = "available"
+    BYSTANDER = "bystander"
     READ_LOG = "read-log"
 
 

@@ -8,11 +8,23 @@ from itertools import accumulate
 from chain import Chain
 from findings import Findings
 from record import DAMAGE, GAVE_UP, HEALED, LOST, OK, POWER_LOSS, Operation, Record, Sample
+from statements import is_phased
 
 #: After these a write may or may not have committed.
 UNKNOWN = {LOST, GAVE_UP, "40003", "57P01"}
 #: These depend on the rows, so the model must give them too.
-DATA_ERRORS = {"23503", "23505", "23514", "42704", "42710", "55000"}
+DATA_ERRORS = {
+    "23502",
+    "23503",
+    "23505",
+    "23514",
+    "42701",
+    "42703",
+    "42704",
+    "42710",
+    "42P07",
+    "55000",
+}
 
 
 class Peak:
@@ -32,7 +44,7 @@ class History:
         self.chain = Chain(record.log, findings)
         self.operations = sorted(record.operations, key=lambda operation: operation.began)
         self.marks = sorted(record.marks, key=lambda mark: mark.time)
-        self.reads = record.reads
+        self.reads, self.logins = record.reads, record.logins
         #: Each write's attempts, earliest first.
         self.attempts: dict[str, list[Operation]] = defaultdict(list)
         for operation in self.operations:
@@ -42,6 +54,13 @@ class History:
         self.samples: dict[str, list[Sample]] = defaultdict(list)
         for sample in sorted(record.samples, key=lambda sample: sample.began):
             self.samples[sample.address].append(sample)
+        #: The entries of statements that take several. They change no row.
+        self.phases = {
+            entry.position: attempts[0]
+            for tag, attempts in self.attempts.items()
+            if is_phased(attempts[0])
+            for entry in self.chain.tagged.pop(tag, [])
+        }
         #: The first attempt at the write that the log has at each position, in log order.
         self.writes = {
             entries[0].position: self.attempts[tag][0]
@@ -55,6 +74,7 @@ class History:
         )
         self._unsent = Peak((-o.began, self.chain.end + 1 - p) for p, o in self.writes.items())
         moves = [(p, int(o.steps[0].params[0])) for p, o in self.logged("advance_horizon")]
+        moves += self.chain.horizons.items()
         self._horizons = Peak(moves)
         self._horizon_values = sorted({0, *(horizon for _, horizon in moves)})
         #: Horizons that `advance_horizon` had reported to be in force everywhere.

@@ -11,5 +11,6 @@ if __name__ == "__main__":
     parser.add_argument("record", type=Path)
     parser.add_argument("kind", help=f"{HEALED}, {MAINTENANCE}, or any name for a fault")
     parser.add_argument("nodes", nargs="*", help="nodes that lose power, or whose disks are hurt")
+    parser.add_argument("--alone", default="", metavar="NODE", help="the only one at fault")
     options = parser.parse_args()
-    add_mark(options.record, Mark(time.monotonic(), options.kind, options.nodes))
+    add_mark(options.record, Mark(time.monotonic(), options.kind, options.nodes, options.alone))

@@ -14,12 +14,14 @@ _CODES = {
     "SQLITE_CONSTRAINT_PRIMARYKEY": "23505",
     "SQLITE_CONSTRAINT_UNIQUE": "23505",
 }
+_SCHEMA_ERRORS = {"duplicate column name": "42701", "no such column": "42703"}
 _RETENTION_AND_ACCESS = """
-CREATE TABLE access (granted); INSERT INTO access VALUES (0);
-CREATE TABLE retention (horizon); INSERT INTO retention VALUES (0);
+CREATE TABLE access (granted, password); INSERT INTO access VALUES (0, NULL);
+CREATE TABLE retention (horizon, period); INSERT INTO retention VALUES (0, 0);
+CREATE INDEX doses_by_code ON doses (code);
 CREATE TABLE holds (name PRIMARY KEY, position);
 CREATE VIEW releases AS SELECT name FROM holds;
-CREATE TRIGGER advance BEFORE UPDATE ON retention BEGIN
+CREATE TRIGGER advance BEFORE UPDATE OF horizon ON retention BEGIN
   SELECT RAISE(ABORT, '55000') FROM holds WHERE position < new.horizon; END;
 CREATE TRIGGER place BEFORE INSERT ON holds BEGIN
   SELECT RAISE(ABORT, 'YD002') FROM retention WHERE horizon > new.position;
@@ -96,9 +98,18 @@ class Model:
         self._db.execute("ROLLBACK")
         return answer
 
+    def retention(self) -> tuple[int, int, int]:
+        """The horizon, the period in seconds or 0, and the furthest that holds let it go."""
+        held = "coalesce((SELECT min(position) FROM holds), position())"
+        horizon, period, hold = self._db.execute(f"SELECT *, {held} FROM retention").fetchone()
+        return horizon, period, hold
+
+    def _changes(self) -> tuple[int, int]:
+        return self._db.total_changes, self._db.execute("PRAGMA schema_version").fetchone()[0]
+
     def _run(self, steps: Sequence[Step]) -> Answer:
         results: list[str] = []
-        changes = self._db.total_changes
+        changes = self._changes()
         self._db.execute("BEGIN")
         for name, params in steps:
             try:
@@ -106,6 +117,9 @@ class Model:
                 rows = [[None if c is None else str(c) for c in row] for row in cursor.fetchall()]
             except sqlite3.IntegrityError as error:
                 return Answer(_CODES.get(error.sqlite_errorname, str(error)), results, False)
+            except sqlite3.OperationalError as error:
+                codes = (code for words, code in _SCHEMA_ERRORS.items() if words in str(error))
+                return Answer(next(codes, str(error)), results, False)
             count = len(rows) if cursor.description else cursor.rowcount
             results.append(summarize(count if STATEMENTS[name].counts else 0, rows))
-        return Answer(OK, results, self._db.total_changes != changes)
+        return Answer(OK, results, self._changes() != changes)

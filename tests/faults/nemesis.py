@@ -2,8 +2,10 @@
 
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from cluster import Cluster
@@ -31,10 +33,24 @@ class Nemesis:
             self.forget_behind_partition,
             self.restart_in_good_order,
             self.kill_while_refilling,
+            self.delay_link,
+            self.hand_over,
+            self.slow_disk,
+            self.strand_projections,
+            self.cap_link,
+            self.hand_over_under_fire,
+            self.starve,
+            self.wipe_six,
         ]
 
-    def _mark(self, kind: str, disks: list[str] | None = None) -> None:
-        add_mark(self.record, Mark(time.monotonic(), kind, disks or []))
+    def _mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
+        add_mark(self.record, Mark(time.monotonic(), kind, disks or [], alone))
+
+    def _one(self, kind: str) -> str:
+        """Marks a fault of one node, which is the leader half of the time."""
+        name = self.random.choice((self.cluster.leader(), self.random.choice(self.cluster.names)))
+        self._mark(kind, alone=name)
+        return name
 
     def _hold(self) -> None:
         time.sleep(self.random.choice(self.durations))
@@ -60,8 +76,9 @@ class Nemesis:
         self.cluster.network.cut(self._others(side), side)
 
     def kill_leader(self) -> None:
-        self._mark("kill-leader")
-        self.cluster.stop([self.cluster.leader()])
+        leader = self.cluster.leader()
+        self._mark("kill-leader", alone=leader)
+        self.cluster.stop([leader])
         self._hold()
 
     def kill_several(self) -> None:
@@ -192,3 +209,67 @@ class Nemesis:
             self.cluster.stop([name], signal.SIGTERM)
             self.cluster.start(name)
             self.cluster.wait_until_serving(60)
+
+    def delay_link(self) -> None:
+        self.cluster.network.delay(self._one("delay-link"))
+        self._hold()
+
+    def cap_link(self) -> None:
+        self.cluster.network.cap(self._one("cap-link"), self.random.choice((1, 4, 16)))
+        self._hold()
+
+    def slow_disk(self) -> None:
+        self.cluster.slow_disk(self._one("slow-disk"))
+        self._hold()
+
+    def starve(self) -> None:
+        """Stops a node for 40 ms in every 50."""
+        name, end = self._one("starve"), time.monotonic() + self.random.choice(self.durations)
+        while time.monotonic() < end:
+            self.cluster.send(name, signal.SIGSTOP)
+            time.sleep(0.04)
+            self.cluster.send(name, signal.SIGCONT)
+            time.sleep(0.01)
+
+    def hand_over(self) -> None:
+        self._mark(MAINTENANCE)
+        for name in self.random.sample(self.cluster.logs, 3):
+            self.cluster.hand_over(name)
+            time.sleep(self.random.uniform(0, 0.5))
+
+    def hand_over_under_fire(self) -> None:
+        """The old leader or the new one is killed, paused or cut off during a handover."""
+        self._mark("hand-over-under-fire")
+        for _ in range(3):
+            pair = [self.cluster.leader(), self.random.choice(self.cluster.logs)]
+            victim = self.random.choice(pair)
+            self.cluster.network.delay(self.random.choice(pair))
+            asking = threading.Thread(target=self.cluster.hand_over, args=(pair[1],))
+            asking.start()
+            time.sleep(self.random.uniform(0.01, 0.15))
+            self.random.choice(
+                (
+                    partial(self.cluster.stop, [victim]),
+                    partial(self.cluster.send, victim, signal.SIGSTOP),
+                    partial(self._split, [victim]),
+                )
+            )()
+            time.sleep(self.random.uniform(0.1, 0.8))
+            self.cluster.heal()
+            asking.join()
+
+    def strand_projections(self) -> None:
+        """In the long form, for longer than a change of password waits for them, and a login too."""
+        self._mark("strand-projections")
+        self._split(self._projections())
+        time.sleep(1.4 * max(self.durations))
+
+    def wipe_six(self) -> None:
+        """As many log replicas as may forget at once, and a third of the projections."""
+        logs, projections = self.cluster.logs, self.cluster.projections
+        names = self.random.sample(logs, len(logs) // 2)
+        names += self.random.sample(projections, max(1, len(projections) // 3))
+        self._mark("wipe-six", names)
+        self.cluster.stop(names)
+        for name in names:
+            self.cluster.wipe(name)

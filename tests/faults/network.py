@@ -11,6 +11,8 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+import delay
+
 _INSIDE = "DAYBOOK_FAULTS_INSIDE"
 #: With its own process ids, everything that the run starts ends when the run does.
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
@@ -37,8 +39,14 @@ class Network:
         self._holders = {
             name: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]) for name in names
         }
-        self._cuts: set[str] = set()
+        self._rules: set[str] = set()
+        self._capped: set[str] = set()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # Delayed packets come back on a device that their sender is not behind.
+        for devices in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
+        delay.start()
+        _ip([f"link set dev {delay.DEVICE} up", f"route add default dev {delay.DEVICE} table 1"])
         for number, name in enumerate(names):
             self._plug_in(name, f"10.1.{number}.1")
 
@@ -67,9 +75,28 @@ class Network:
             for receiver in receivers
             if sender != receiver
         }
-        _ip(f"rule add {rule}" for rule in sorted(rules - self._cuts))
-        self._cuts |= rules
+        self._add(rules)
+
+    def delay(self, sender: str) -> None:
+        """Holds back what the node sends to other nodes."""
+        self._add({f"iif {sender} table 1"})
+
+    def cap(self, name: str, megabits: float) -> None:
+        """Limits the node's link each way, with a tenth of a second's queue."""
+        self._capped.add(name)
+        self._shape(name, "add", f"tbf rate {megabits}mbit burst 32k latency 100ms")
+
+    def _shape(self, name: str, verb: str, discipline: str = "") -> None:
+        for prefix, device in (([], name), (self.prefix(name), "eth0")):
+            command = ["tc", "qdisc", verb, "dev", device, "root", *discipline.split()]
+            subprocess.run(prefix + command, check=True)
+
+    def _add(self, rules: set[str]) -> None:
+        _ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
+        self._rules |= rules
 
     def heal(self) -> None:
-        _ip(f"rule del {rule}" for rule in sorted(self._cuts))
-        self._cuts.clear()
+        _ip(f"rule del {rule}" for rule in sorted(self._rules))
+        self._rules.clear()
+        while self._capped:
+            self._shape(self._capped.pop(), "del")

@@ -83,6 +83,19 @@ class Sample:
     apply_rate: int | None = None
     problem: str | None = None
     copying: bool = False
+    #: How far a projection has come, even while it does not serve.
+    replayed: int | None = None
+
+
+@dataclass(slots=True)
+class Login:
+    """One attempt to log in as the clerk. The outcome is OK, "28P01", or LOST for any other."""
+
+    address: str
+    password: str
+    began: float
+    ended: float
+    outcome: str
 
 
 @dataclass(slots=True)
@@ -92,6 +105,8 @@ class Mark:
     time: float
     kind: str
     nodes: list[str]
+    #: The only node that is at fault, if the others' clients must not notice.
+    alone: str = ""
 
 
 HEALED = "healed"
@@ -132,6 +147,7 @@ class Record:
     marks: list[Mark]
     log: Iterable[LogRow]
     reads: list[ReadRow]
+    logins: list[Login]
 
 
 def summarize(count: int, rows: Iterable[Iterable[str | None]]) -> str:
@@ -150,7 +166,7 @@ class Writer:
         self._file.write(json.dumps({"version": VERSION}) + "\n")
         self._lock = threading.Lock()
 
-    def write(self, item: Operation | Sample | LogRow | ReadRow) -> None:
+    def write(self, item: Operation | Sample | Login | LogRow | ReadRow) -> None:
         line = json.dumps([getattr(item, name) for name in item.__dataclass_fields__]) + "\n"
         with self._lock:
             self._file.write(line)
@@ -162,7 +178,7 @@ class Writer:
 
 def add_mark(folder: Path, mark: Mark) -> None:
     with (folder / "marks.jsonl").open("a") as file:
-        file.write(json.dumps([mark.time, mark.kind, mark.nodes]) + "\n")
+        file.write(json.dumps([mark.time, mark.kind, mark.nodes, mark.alone]) + "\n")
 
 
 def _lines(folder: Path, prefix: str) -> Iterator[list[Any]]:
@@ -187,4 +203,5 @@ def load(folder: Path) -> Record:
         marks=[Mark(*json.loads(line)) for line in lines],
         log=(LogRow(*line) for line in _lines(folder, "log")),
         reads=[ReadRow(*line) for line in _lines(folder, "reads")],
+        logins=[Login(*line) for line in _lines(folder, "clerk")],
     )

@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import Any
 
 import workload
+from administration import administrators
 from client import Connection, Failure, cells
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
-from statements import AUDITOR, SCHEMA, SETUP, TABLES, TRACE
+from statements import AUDITOR, CLERK, FIRST_PASSWORD, SCHEMA, SETUP, TABLES, TRACE
 
-SAMPLE_SECONDS = 0.2
+SAMPLE_SECONDS = 0.05
 LOG_PAGE = 5_000
 #: How long to wait for the read log's last batches.
 READ_LOG_SECONDS = 30
@@ -58,6 +59,7 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
                 apply_rate=page.get("apply_rate"),
                 problem=page.get("problem"),
                 copying=page.get("rebuild") is not None,
+                replayed=page.get("replayed_position"),
             )
         )
 
@@ -65,10 +67,12 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
 def set_up(connection: Connection, url: str, out: Writer) -> int:
     """Makes the tables and their first rows, and returns the position of those."""
     password = conninfo_to_dict(url)["password"]
-    for sql in [*SCHEMA, f"CREATE ROLE {AUDITOR} LOGIN PASSWORD '{password}'"]:
+    roles = {AUDITOR: password, CLERK: FIRST_PASSWORD}
+    for sql in SCHEMA + [f"CREATE ROLE {r} LOGIN PASSWORD '{p}'" for r, p in roles.items()]:
         connection.ask(f"SET daybook.reason = '{SETUP}'")
         connection.ask(sql)
-    seed = Operation([Step(f"seed_{name}") for name in ("accounts", "counters", "staff")], tag="0")
+    seeded = ("accounts", "counters", "staff", "wards", "doses")
+    seed = Operation([Step(f"seed_{name}") for name in seeded], tag="0")
     connection.perform(seed)
     if seed.outcome != OK:
         raise Failure(seed.outcome, seed.message)
@@ -145,8 +149,12 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
     pause = options.processes * options.clients / options.rate
     if number < options.processes:
         workload.clients(shared, f"w{number}", options.clients, pause, options.seed)
-    else:
+    elif number == options.processes:
         workload.crowd(shared, f"w{number}", options.rate / 3, options.seed)
+    else:
+        logins = Writer(options.out, "clerk")
+        administrators(shared, f"w{number}", logins, options.seed)
+        logins.close()
     out.close()
 
 
@@ -155,7 +163,7 @@ def load_cluster(options: argparse.Namespace, url: str, origin: int) -> None:
     context = multiprocessing.get_context("spawn")
     workers = [
         context.Process(target=work, args=(options, url, number, origin), daemon=True)
-        for number in range(options.processes + 1)
+        for number in range(options.processes + 2)
     ]
     watchers = [
         threading.Thread(target=watch, args=(address, out, stop))

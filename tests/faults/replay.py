@@ -8,10 +8,12 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from constraints import Constraints, concerns
 from findings import Findings, Rule
 from history import DATA_ERRORS, History
 from model import Answer, Model
 from record import OK, Operation
+from retention import Retention
 from statements import STATEMENTS
 
 
@@ -40,12 +42,17 @@ def _starts_differently(operation: Operation, model: Model) -> bool:
     return not _starts_alike(operation, model)
 
 
-def _claims(history: History, operation: Operation) -> list[Claim]:
+def _claims(
+    history: History, operation: Operation, constraints: Constraints, retention: Retention
+) -> list[Claim]:
+    def explained(operation: Operation, model: Model) -> bool:
+        if concerns(operation):
+            return constraints.explain(operation, model)
+        return _fails_alike(operation, model) or retention.explain(operation, model)
+
     last, claims = history.ceiling(operation.ended), []
     if operation.outcome in DATA_ERRORS:
-        claims.append(
-            Claim(operation, last, _fails_alike, Rule.REFUSAL, "no state gives this error")
-        )
+        claims.append(Claim(operation, last, explained, Rule.REFUSAL, "no state gives this error"))
     elif operation.results:
         claims.append(
             Claim(operation, last, _starts_alike, Rule.ANSWER, "no state gives these rows")
@@ -83,7 +90,8 @@ def _compare_read(history: History, operation: Operation, model: Model, findings
     findings.expect(Rule.ANSWER, same, "the model gives", answers, "for", operation)
 
 
-def replay(history: History, findings: Findings) -> None:
+def replay(history: History, findings: Findings, slack: float) -> None:
+    constraints, retention = Constraints(history), Retention(history, slack)
     reads: dict[int, list[Operation]] = defaultdict(list)
     opening: dict[int, list[Claim]] = defaultdict(list)
     for operation in history.operations:
@@ -95,15 +103,21 @@ def replay(history: History, findings: Findings) -> None:
         if operation.outcome == OK:
             reads[operation.position].append(operation)
         else:
-            opening[history.known.before(operation.began)] += _claims(history, operation)
+            first = max(1, history.known.before(operation.began))
+            opening[first] += _claims(history, operation, constraints, retention)
 
     model = Model()
     claims: list[Claim] = []
     for position in range(1, history.chain.end + 1):
-        if write := history.writes.get(position):
+        write = history.writes.get(position)
+        retention.before_entry(model, write, findings)
+        if write:
             answer = model.apply(write.steps, write.tag)
             _compare_write(history.attempts[write.tag], answer, findings)
         model.position = position
+        constraints.check(model, write, findings)
+        if write and position % 16 == 0:
+            retention.keeps_up(model, write, findings)
         for operation in reads.pop(position, []):
             _compare_read(history, operation, model, findings)
         claims, unsettled = [], claims + opening.pop(position, [])

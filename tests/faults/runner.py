@@ -19,6 +19,8 @@ RECOVERY_SECONDS = 120
 def torment(cluster: Cluster, record: Path, options: argparse.Namespace) -> list[str]:
     """Causes every fault once, then more in shuffled rounds until the time is up."""
     nemesis = Nemesis(cluster, record, options.seed, options.durations)
+    if options.faults:
+        nemesis.faults = [getattr(nemesis, name) for name in options.faults]
     end, faults = time.monotonic() + options.seconds, list(nemesis.faults)
     time.sleep(2)
     while faults:
@@ -70,6 +72,8 @@ def main() -> None:
     )
     parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
     parser.add_argument("--slack", default="1", help="see checker.py")
+    parser.add_argument("--catch-up-slack", default="0", help="see checker.py")
+    parser.add_argument("--faults", nargs="+", metavar="NAME", help="only these of nemesis.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
     parser.add_argument("--seed", type=int, default=1)
@@ -82,7 +86,8 @@ def main() -> None:
     for problem in problems:
         print("VIOLATION", problem, flush=True)
     command = [sys.executable, str(HERE / "checker.py"), str(options.dir / "record")]
-    checked = subprocess.run([*command, "--slack", options.slack], check=False)
+    command += ["--slack", options.slack, "--catch-up-slack", options.catch_up_slack]
+    checked = subprocess.run(command, check=False)
     sys.exit(1 if problems else checked.returncode)
 
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 from findings import Findings, Rule
 from history import DATA_ERRORS, UNKNOWN, History, Peak
 from record import OK, ROLLED_BACK, Operation, summarize
-from statements import AUDITOR, SETUP
+from statements import AUDITOR, FIRST_PASSWORD, SETUP
 
 
 def writes(history: History, findings: Findings) -> None:
@@ -134,6 +134,21 @@ def access(history: History, findings: Findings) -> None:
             findings.expect(Rule.REVOKED, True in states, "answered while revoked:", operation)
         else:
             findings.expect(Rule.REFUSAL, False in states, "refused while granted:", operation)
+
+
+def logins(history: History, findings: Findings) -> None:
+    """Once a password's change has returned, no projection takes an older one, or refuses it."""
+    changes = history.logged("set_password", "drop_clerk")
+    at = [0, *(position for position, _ in changes)]
+    passwords = [FIRST_PASSWORD, *(operation.steps[-1].params[0] for _, operation in changes)]
+    returned = Peak((o.ended, position) for position, o in changes if o.outcome == OK)
+    for login in history.logins:
+        low, high = returned.before(login.began), history.ceiling(login.ended)
+        current = set(passwords[bisect_right(at, low) - 1 : bisect_right(at, high)])
+        if login.outcome == OK:
+            findings.expect(Rule.LOGIN, login.password in current, "an old password:", login)
+        elif login.outcome == "28P01":
+            findings.expect(Rule.LOGIN, current != {login.password}, "the right password:", login)
 
 
 def hashes(history: History, findings: Findings) -> None:

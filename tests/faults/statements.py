@@ -2,15 +2,22 @@
 
 from dataclasses import dataclass
 
+from record import Operation
+
 ACCOUNTS, COUNTERS, STAFF, NOTES, NOTES_AT_ONCE = 300, 4, 12, 40_000, 20
 #: The busy rows of `dials` hold numbers below the modulus, and a CHECK refuses the top tenth.
 DIALS, MODULUS = 2, 1_000_003
+#: With this many rows, a constraint or an index is built in several entries.
+DOSES, WARDS, FORMS = 5_000, 20, 6
 AUDITOR = "auditor"
+#: A role with no privileges, whose password keeps changing.
+CLERK, FIRST_PASSWORD = "clerk", "first"
 #: The reason on the entries that make the schema.
 SETUP = "setup"
 #: Is in the text of the one query that is looked for in the read log. Its `$2` is unique.
 TRACE = "traced"
 
+_FORM_COLUMNS = "(id BIGINT PRIMARY KEY, value BIGINT NOT NULL)"
 SCHEMA = [
     "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL CHECK (balance >= 0))",
     "CREATE TABLE counters (id BIGINT PRIMARY KEY, n BIGINT NOT NULL, status TEXT NOT NULL)",
@@ -24,7 +31,12 @@ SCHEMA = [
     "CREATE TABLE notes (id BIGINT PRIMARY KEY, body TEXT NOT NULL)",
     "CREATE TABLE dials (id BIGINT PRIMARY KEY, x BIGINT NOT NULL CHECK (x < 900000), trail TEXT)",
     "CREATE TABLE tickets (id BIGINT PRIMARY KEY, x BIGINT NOT NULL UNIQUE)",
+    "CREATE TABLE wards (id BIGINT PRIMARY KEY)",
+    "CREATE TABLE doses (id BIGINT PRIMARY KEY, mg BIGINT, ward BIGINT, code BIGINT)",
+    f"CREATE TABLE forms {_FORM_COLUMNS}",
+    f"CREATE TABLE drafts {_FORM_COLUMNS}",
 ]
+#: Those whose columns never change.
 TABLES = {
     "accounts": "id, balance",
     "counters": "id, n, status",
@@ -36,6 +48,8 @@ TABLES = {
     "notes": "id, body",
     "dials": "id, x, trail",
     "tickets": "id, x",
+    "wards": "id",
+    "doses": "id, mg, ward, code",
 }
 
 
@@ -49,6 +63,51 @@ class Statement:
     modelled: bool = True
     #: Whether the command tag has a row count.
     counts: bool = True
+    #: Whether `$1` is pasted into the text, since the statement takes no parameter.
+    pasted: bool = False
+
+
+@dataclass(frozen=True)
+class Constraint:
+    add: str
+    drop: str
+    code: str
+    #: Finds a row that breaks it.
+    broken: str
+
+
+CONSTRAINTS = {
+    "check": Constraint(
+        "ALTER TABLE doses ADD CONSTRAINT small CHECK (mg < 1000)",
+        "ALTER TABLE doses DROP CONSTRAINT IF EXISTS small",
+        "23514",
+        "SELECT 1 FROM doses WHERE mg >= 1000",
+    ),
+    "not_null": Constraint(
+        "ALTER TABLE doses ALTER COLUMN mg SET NOT NULL",
+        "ALTER TABLE doses ALTER COLUMN mg DROP NOT NULL",
+        "23502",
+        "SELECT 1 FROM doses WHERE mg IS NULL",
+    ),
+    "foreign_key": Constraint(
+        "ALTER TABLE doses ADD CONSTRAINT housed FOREIGN KEY (ward) REFERENCES wards",
+        "ALTER TABLE doses DROP CONSTRAINT IF EXISTS housed",
+        "23503",
+        "SELECT 1 FROM doses WHERE ward NOT IN (SELECT id FROM wards)",
+    ),
+    "unique": Constraint(
+        "CREATE UNIQUE INDEX coded ON doses (code)",
+        "DROP INDEX IF EXISTS coded",
+        "23505",
+        "SELECT 1 FROM doses GROUP BY code HAVING count(*) > 1",
+    ),
+}
+_PHASED = {f"add_{name}" for name in CONSTRAINTS}
+
+
+def is_phased(operation: Operation) -> bool:
+    """Whether it may take several entries, and leave some behind if it fails."""
+    return operation.steps[0].name in _PHASED
 
 
 def _seed(table: str, rows: list[str]) -> Statement:
@@ -57,6 +116,14 @@ def _seed(table: str, rows: list[str]) -> Statement:
 
 def _call(sql: str, model: str) -> Statement:
     return Statement(sql, model, counts=False)
+
+
+def _ddl(sql: str) -> Statement:
+    return Statement(sql, counts=False)
+
+
+def _password(sql: str) -> Statement:
+    return Statement(sql, "UPDATE access SET password = $1", counts=False, pasted=True)
 
 
 def _history(table: str, column: str) -> Statement:
@@ -82,6 +149,7 @@ def _balance_at(position: str) -> str:
 
 
 _NOTE_ROWS = ", ".join(f"(CAST($1 AS BIGINT) + {i}, $2)" for i in range(NOTES_AT_ONCE))
+_NOTHING = "SELECT 1 WHERE false"
 _INCREMENT = "UPDATE counters SET n = n + $2 WHERE id = $1"
 _TURN = f"UPDATE dials SET x = (x * 3 + $2) % {MODULUS} WHERE id = $1"
 
@@ -89,6 +157,8 @@ STATEMENTS = {
     "seed_accounts": _seed("accounts", [f"{i}, 100" for i in range(ACCOUNTS)]),
     "seed_counters": _seed("counters", [f"{i}, 0, 'open'" for i in range(COUNTERS)]),
     "seed_staff": _seed("staff", [f"{i}, {i // 3}, 1" for i in range(STAFF)]),
+    "seed_wards": _seed("wards", [f"{i}" for i in range(WARDS)]),
+    "seed_doses": _seed("doses", [f"{i}, 1, {i % WARDS}, {i}" for i in range(DOSES)]),
     "increment": Statement(_INCREMENT),
     "increment_if_open": Statement(f"{_INCREMENT} AND status = 'open'"),
     "increment_and_see": Statement(f"{_INCREMENT} RETURNING n"),
@@ -189,7 +259,49 @@ STATEMENTS = {
     "revoke": _call(
         f"REVOKE SELECT ON accounts FROM {AUDITOR}", "UPDATE access SET granted = 0 WHERE granted"
     ),
-} | {
+    "set_retention": _call(
+        "CALL daybook.set_retention($1)",
+        "UPDATE retention SET period = CAST($1 AS INTEGER) WHERE period <> CAST($1 AS INTEGER)",
+    ),
+    "stop_retention": _call(
+        "CALL daybook.set_retention(NULL)", "UPDATE retention SET period = 0 WHERE period <> 0"
+    ),
+    "set_password": _password(f"ALTER ROLE {CLERK} PASSWORD '$1'"),
+    "create_clerk": _password(f"CREATE ROLE {CLERK} LOGIN PASSWORD '$1'"),
+    "drop_clerk": _call(f"DROP ROLE {CLERK}", "UPDATE access SET password = NULL"),
+    "add_extra": _ddl("ALTER TABLE forms ADD COLUMN extra BIGINT DEFAULT 7"),
+    "add_other": _ddl("ALTER TABLE forms ADD COLUMN other BIGINT"),
+    "drop_extra": _ddl("ALTER TABLE forms DROP COLUMN extra"),
+    "drop_other": _ddl("ALTER TABLE forms DROP COLUMN other"),
+    "rename_extra": _ddl("ALTER TABLE forms RENAME COLUMN extra TO other"),
+    "truncate": _call("TRUNCATE forms", "DELETE FROM forms"),
+    "drop_forms": _ddl("DROP TABLE forms"),
+    "create_forms": _ddl(f"CREATE TABLE forms {_FORM_COLUMNS}"),
+    "forms_to_spare": _ddl("ALTER TABLE forms RENAME TO spare"),
+    "drafts_to_forms": _ddl("ALTER TABLE drafts RENAME TO forms"),
+    "spare_to_drafts": _ddl("ALTER TABLE spare RENAME TO drafts"),
+    "file_form": Statement(
+        "INSERT INTO forms (id, value) VALUES ($1, $2)"
+        " ON CONFLICT (id) DO UPDATE SET value = forms.value + excluded.value"
+    ),
+    "raise_extra": Statement("UPDATE forms SET extra = extra + $2 WHERE id = $1"),
+    "forms": _in_key_order("SELECT * FROM forms {at}"),
+    "overdose": Statement("UPDATE doses SET mg = 1000 WHERE id = $1"),
+    "blank_dose": Statement("UPDATE doses SET mg = NULL WHERE id = $1"),
+    "move_dose": Statement("UPDATE doses SET ward = $2 WHERE id = $1"),
+    "recode_dose": Statement("UPDATE doses SET code = $2 WHERE id = $1"),
+    "mend_dose": Statement(
+        f"UPDATE doses SET mg = $2, ward = id % {WARDS}, code = id WHERE id = $1"
+    ),
+    "close_ward": Statement("DELETE FROM wards WHERE id = $1"),
+    "open_ward": Statement("INSERT INTO wards (id) VALUES ($1) ON CONFLICT DO NOTHING"),
+    "doses_coded": _in_key_order("SELECT id, mg FROM doses {at} WHERE code = $1"),
+}
+for _name, _constraint in CONSTRAINTS.items():
+    STATEMENTS[f"add_{_name}"] = _call(_constraint.add, _NOTHING)
+    STATEMENTS[f"drop_{_name}"] = _call(_constraint.drop, _NOTHING)
+    STATEMENTS[f"breaking_{_name}"] = Statement(f"{_constraint.broken} LIMIT 1")
+STATEMENTS |= {
     f"all_{table}": _in_key_order(f"SELECT {columns}, _position FROM {table} {{at}}")
     for table, columns in TABLES.items()
 }

@@ -10,8 +10,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from chain import decode, extend
-from checker import check
+from chain import HORIZON_KEY, decode, extend
+from checker import check, stages
 from findings import Findings, Rule
 from history import History
 from record import (
@@ -19,6 +19,7 @@ from record import (
     HEALED,
     OK,
     POWER_LOSS,
+    Login,
     LogRow,
     Mark,
     Operation,
@@ -28,7 +29,7 @@ from record import (
     Step,
     load,
 )
-from statements import AUDITOR
+from statements import AUDITOR, FIRST_PASSWORD
 
 SLACK = 30
 Doctor = Callable[[Record], None]
@@ -269,6 +270,65 @@ def answered_without_a_grant(record: Record) -> None:
     record.operations.append(read)
 
 
+def log_in_at_end(record: Record, password: str, outcome: str) -> None:
+    moment = last_moment(record) + 1
+    record.logins.append(Login("", password, moment, moment, outcome))
+
+
+@caught_by(Rule.LOGIN)
+def old_password_accepted(record: Record) -> None:
+    log_in_at_end(record, FIRST_PASSWORD, OK)
+
+
+@caught_by(Rule.LOGIN)
+def right_password_refused(record: Record) -> None:
+    record.logins.append(Login("", FIRST_PASSWORD, 0, 0, "28P01"))
+
+
+def constrain_at(record: Record, name: str, position: int) -> None:
+    add = Operation([Step(f"add_{name}")], outcome=OK, results=["0:"], position=position)
+    record.operations.append(add)
+
+
+@caught_by(Rule.CONSTRAINT)
+def constraint_added_over_a_row_that_breaks_it(record: Record) -> None:
+    constrain_at(record, "check", find(record, "overdose").position)
+
+
+@caught_by(Rule.CONSTRAINT)
+def parent_deleted_under_a_foreign_key(record: Record) -> None:
+    closings = [o for o in record.operations if o.steps[0].name == "close_ward"]
+    constrain_at(
+        record, "foreign_key", next(o for o in closings if o.results == ["1:"]).position - 1
+    )
+
+
+@caught_by(Rule.REFUSAL)
+def constraint_enforced_before_anyone_added_it(record: Record) -> None:
+    moment = record.operations[0].ended + 0.001
+    write = Operation([Step("overdose", [1])], tag="early", began=moment, ended=moment)
+    record.operations.append(replace(write, outcome="23514"))
+
+
+@caught_by(Rule.ANSWER)
+def past_shown_with_other_columns(record: Record) -> None:
+    find(record, "forms").results[0] += "|7"
+
+
+@caught_by(Rule.SAVED)
+def acknowledged_schema_change_lost(record: Record) -> None:
+    last = add_at_end(record, find(record, "all_accounts"))
+    last.steps, last.tag = [Step("drop_forms"), Step("create_forms")], "lost"
+
+
+@caught_by(Rule.RETENTION)
+def horizon_moved_inside_the_period(record: Record) -> None:
+    *_, last = record.log
+    write = bytes([1, len(HORIZON_KEY)]) + HORIZON_KEY + b"\x08" + last.position.to_bytes(8, "big")
+    mark = last.time.to_bytes(8, "little") + b"\x04" + bytes(3) + write
+    add_entry(record, replace(last, actor="", request_id="", bytes=mark.hex()))
+
+
 @caught_by(Rule.REFUSAL)
 def committed_position_called_future(record: Record) -> None:
     refuse(add_at_end(record, find(record, mode="position")), "YD001")
@@ -350,6 +410,25 @@ def stayed_behind_after_healing(record: Record) -> None:
     record.samples.append(replace(sample, began=late, ended=late, position=1, apply_rate=10**5))
 
 
+@caught_by(Rule.BYSTANDER)
+def timed_out_for_another_nodes_fault(record: Record) -> None:
+    read = add_at_end(record, find(record, "balance"), after=2)
+    record.marks += [Mark(read.began - 1, "starve", [], "log1"), Mark(read.ended + 1, HEALED, [])]
+    read.wait_limit = SLACK + 1
+    refuse(read, "YD003")
+
+
+@caught_by(Rule.CATCH_UP)
+def slowness_hidden_by_a_low_report(record: Record) -> None:
+    """It replays its log in a second, and then sits idle for all that the reported rate allows."""
+    end, sample = last_moment(record), newest_sample(record)
+    record.marks += [Mark(end + 1, "wipe", [sample.name]), Mark(end + 2, HEALED, [])]
+    replaying = replace(sample, state="recovering", position=None, hash=None, apply_rate=1)
+    for tenth in (*range(1, 10), 10 * (SLACK + 5)):
+        moment, replayed = end + 2 + tenth / 10, (sample.position or 0) * tenth // 10
+        record.samples.append(replace(replaying, began=moment, ended=moment, replayed=replayed))
+
+
 @caught_by(Rule.AVAILABLE)
 def timed_out_with_no_fault(record: Record) -> None:
     read = add_at_end(record, find(record, "balance"), after=SLACK + 2)
@@ -423,9 +502,9 @@ def read_that_nobody_sent(record: Record) -> None:
 
 
 def test_the_real_record_passes_and_exercises_the_rules(original: bytes) -> None:
-    findings = check(pickle.loads(original), SLACK)
+    findings = check(pickle.loads(original), SLACK, SLACK)
     assert not findings.violations
-    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED}
+    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED, Rule.BYSTANDER}
 
 
 def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:
@@ -437,7 +516,7 @@ def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:
 def test_a_late_repair_may_cut_off_a_write(original: bytes) -> None:
     record = pickle.loads(original)
     unknown_outcome_at_end(record, damaged=True, state="recovering")
-    assert not {Rule.AVAILABLE, Rule.REFUSAL} & set(check(record, SLACK).violations)
+    assert not {Rule.AVAILABLE, Rule.REFUSAL} & set(check(record, SLACK, SLACK).violations)
 
 
 def test_every_rule_has_a_doctored_record() -> None:
@@ -448,4 +527,4 @@ def test_every_rule_has_a_doctored_record() -> None:
 def test_doctoring_is_caught(original: bytes, rule: Rule, doctor: Doctor) -> None:
     record = pickle.loads(original)
     doctor(record)
-    assert rule in check(record, SLACK).violations
+    assert any(rule in findings.violations for findings in stages(record, SLACK, SLACK))

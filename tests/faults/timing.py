@@ -6,22 +6,24 @@ from collections.abc import Iterator
 
 from findings import Findings, Rule
 from history import History
-from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation, Sample
-from statements import NOTES_AT_ONCE
+from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation
+from statements import NOTES_AT_ONCE, is_phased
 
 STALE_AFTER_SECONDS = 10
 #: A commit may wait a second longer for each this many bytes of its entry.
 BYTES_A_SECOND = 2 << 20
 #: A sample that took this long shows a node that was paused or out of the client's reach.
 STALLED_SECONDS = 0.5
-#: A projection is current if it has all that was shown anywhere this long before.
-IN_FLIGHT_SECONDS = 0.1
+#: These wait for every projection to apply them, or to stop answering.
+_EVERYWHERE = ("advance_horizon", "revoke", "set_password", "drop_clerk")
 
 
 def wait_limits(history: History, findings: Findings, slack: float) -> None:
     for operation in history.operations:
+        if is_phased(operation):
+            continue  # The limit is for each of its commits.
         limit = operation.wait_limit + slack
-        if operation.steps[0].name in ("advance_horizon", "revoke"):
+        if operation.steps[0].name in _EVERYWHERE:
             limit += STALE_AFTER_SECONDS
         for name, params in operation.steps:
             if name == "write_notes":
@@ -51,7 +53,7 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
 
 
-def _calm_periods(history: History) -> Iterator[tuple[float, float]]:
+def calm_periods(history: History) -> Iterator[tuple[float, float]]:
     """From the start or a healing, to the next fault. Maintenance is no fault."""
     start: float | None = min((samples[0].began for samples in history.samples.values()), default=0)
     for mark in history.marks:
@@ -64,51 +66,10 @@ def _calm_periods(history: History) -> Iterator[tuple[float, float]]:
         yield start, math.inf
 
 
-def _is_current(history: History, sample: Sample) -> bool:
-    shown = history.known.before(sample.began - IN_FLIGHT_SECONDS)
-    return sample.state == "serving" and (sample.position or 0) >= shown
-
-
-def _bound(history: History, samples: list[Sample], healed: float) -> float:
-    """1 s + B / (A - w), from one projection's samples up to the moment that is judged."""
-    last = samples[-1]
-    had = next((s for s in reversed(samples) if s.ended < healed and s.durable is not None), None)
-    kept = 0
-    if had and not history.disk_was_hurt(had.name, had.began, healed):
-        kept = had.durable or 0
-    shown = history.known.before(healed)
-    arriving = (history.known.before(last.ended) - shown) / max(last.ended - healed, 1)
-    rate = next((sample.apply_rate for sample in reversed(samples) if sample.apply_rate), 0)
-    return 1 + max(0, shown - kept) / (rate - arriving) if rate > arriving else math.inf
-
-
-def catch_up(history: History, findings: Findings, slack: float) -> None:
-    projections = [s for s in history.samples.values() if any(sample.hash for sample in s)]
-    results = []
-    for healed, until in _calm_periods(history):
-        for samples in projections:
-            first, end = (bisect_left(samples, t, key=lambda s: s.began) for t in (healed, until))
-            if first == end or not any(sample.name for sample in samples[:first]):
-                continue
-            current = (i for i in range(first, end) if _is_current(history, samples[i]))
-            index = next(current, end - 1)
-            took = samples[index].began - healed
-            bound = _bound(history, samples[: index + 1], healed)
-            problem = f"behind for {took:.2f} s after {healed:.2f}, against {bound:.2f} s:"
-            findings.expect(Rule.CATCH_UP, took <= bound + slack, problem, samples[index])
-            results.append((took, bound))
-    if results:
-        findings.notes.append(
-            f"catching up: longest {max(took for took, _ in results):.2f} s;"
-            f" {sum(took > bound for took, bound in results)} of {len(results)} needed the slack;"
-            f" {sum(bound == math.inf for _, bound in results)} had no bound, since A <= w"
-        )
-
-
 def available(history: History, findings: Findings, slack: float) -> None:
     """Without a fault nothing times out, and every projection answers at the end."""
     operations = history.operations
-    for healed, until in _calm_periods(history):
+    for healed, until in calm_periods(history):
         first = bisect_left(operations, healed + 1 + slack, key=lambda o: o.began)
         for operation in operations[first : bisect_left(operations, until, key=lambda o: o.began)]:
             if operation.ended < until and operation.wait_limit > slack:
@@ -117,6 +78,24 @@ def available(history: History, findings: Findings, slack: float) -> None:
                 findings.expect(Rule.AVAILABLE, answered or excused, "with no fault:", operation)
     for operation in filter(_is_final_read, operations):
         findings.expect(Rule.AVAILABLE, operation.outcome == OK, "at the end:", operation)
+
+
+def bystanders(history: History, findings: Findings, slack: float) -> None:
+    """While one node is at fault, and as it returns, nothing times out on the other projections."""
+    operations, calm = history.operations, list(calm_periods(history))
+    addresses = {s.name: s.address for samples in history.samples.values() for s in samples}
+    for mark in (mark for mark in history.marks if mark.alone):
+        healed, until = next(((s, e) for s, e in calm if s > mark.time), (mark.time, mark.time))
+        first, end = (
+            bisect_left(operations, moment, key=lambda o: o.began)
+            for moment in (mark.time, healed + 1 + slack)
+        )
+        for operation in operations[first:end]:
+            elsewhere = operation.address != addresses.get(mark.alone)
+            if elsewhere and operation.ended < until and operation.wait_limit > slack:
+                answered = operation.outcome not in ("YD003", "40003", GAVE_UP)
+                excused = not answered and _met_a_late_repair(history, operation)
+                findings.expect(Rule.BYSTANDER, answered or excused, "during", mark, operation)
 
 
 def _met_a_late_repair(history: History, operation: Operation) -> bool:

@@ -278,13 +278,13 @@ def crowd(shared: Shared, name: str, rate: float, seed: int) -> None:
     """Runs a crowd, at up to `rate` operations a second, until `shared.stop` is set."""
     period = CROWD * BURST / rate
     rushers = (Rusher(shared, f"{name}.{number}", seed) for number in range(CROWD))
-    _run_all(
+    run_all(
         partial(rusher.run, partial(rusher.rush, period, int(number % 3 == 0)), 0)
         for number, rusher in enumerate(rushers)
     )
 
 
-def _run_all(jobs: Iterable[Callable[[], None]]) -> None:
+def run_all(jobs: Iterable[Callable[[], None]]) -> None:
     threads = [threading.Thread(target=job) for job in jobs]
     for thread in threads:
         thread.start()
@@ -303,4 +303,4 @@ def clients(shared: Shared, name: str, count: int, pause: float, seed: int) -> N
         for number in range(3)
     ]
     jobs.append((Client(shared, f"{name}.steward", seed), Client.steward, 0.6))
-    _run_all(partial(client.run, partial(action, client), wait) for client, action, wait in jobs)
+    run_all(partial(client.run, partial(action, client), wait) for client, action, wait in jobs)

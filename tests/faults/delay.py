@@ -1,0 +1,30 @@
+"""A network device that gives back each packet a little later. Not every kernel has `netem`."""
+
+import fcntl
+import os
+import select
+import struct
+import threading
+import time
+from collections import deque
+
+DEVICE = "delay"
+SECONDS = 0.03
+#: From linux/if_tun.h.
+_TUNSETIFF, _IFF_TUN, _IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+
+
+def start() -> None:
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH", DEVICE.encode(), _IFF_TUN | _IFF_NO_PI))
+    threading.Thread(target=_relay, args=(device,), daemon=True).start()
+
+
+def _relay(device: int) -> None:
+    held: deque[tuple[float, bytes]] = deque()
+    while True:
+        wait = max(0.0, held[0][0] - time.monotonic()) if held else None
+        if select.select([device], [], [], wait)[0]:
+            held.append((time.monotonic() + SECONDS, os.read(device, 1 << 16)))
+        while held and held[0][0] <= time.monotonic():
+            os.write(device, held.popleft()[1])

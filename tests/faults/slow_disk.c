@@ -1,0 +1,14 @@
+/* Preloaded into each node. While the file $SLOW_DISK exists, every sync takes 0.4 s longer,
+ * which is what a disk of 20 operations a second does to one. */
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int sync_slowly(long call, int file) {
+  const char *flag = getenv("SLOW_DISK");
+  if (flag && access(flag, F_OK) == 0) usleep(400000);
+  return syscall(call, file);
+}
+
+int fsync(int file) { return sync_slowly(SYS_fsync, file); }
+int fdatasync(int file) { return sync_slowly(SYS_fdatasync, file); }
