@@ -119,3 +119,10 @@ the same reading found about privileges.
 | What happened | Cause | Why the tests missed it | Fix |
 |---|---|---|---|
 | With node-postgres, `AS OF TIME` of a version's own `_time` gave the version before | JavaScript keeps milliseconds, and entries had microseconds | Every test handed times back as text, or through a driver with microseconds | Whole milliseconds: [entry-times.md](entry-times.md) |
+## Files
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| Five tab-separated lines loaded as three rows | Quotes always enclosed a field | Every test file was a CSV file with its separator changed, so its writer always quoted |
+| Three codes became one number; `5.92E+10` became a drug's code | A value was checked against its column, never against its neighbours or its own precision | The tests asked whether each value survived alone |
+| PostgreSQL stopped at `\.`, and read `\N` as text | The export was written for our own import | No other reader had been given an export. `COPY` now is |

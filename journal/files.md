@@ -120,3 +120,14 @@ Two changes were built and dropped. These are the first of four loads of 300,000
 
 Rows of long text load only 1.4 to 1.8 times as fast as into PostgreSQL. Their profile is hashing and copying, hop after
 hop. Passing an entry on while it is still arriving would overlap the hops; that was not built.
+
+## A row of NULLs, or a gap
+
+In CSV both are `,,`. Export used to start such a row with `\N`, which only our import understood.
+
+| Option | Verdict |
+|---|---|
+| Keep `\N`, and drop it only under `--raw-text` | The default would still give PostgreSQL a wrong value |
+| Mark the header when the file has such a row | The header has left before the row is seen. Always marking it changes every export, and one column leaves no room for a mark |
+| Load `,,` as NULLs whenever the table allows | A spreadsheet's gaps would become rows, silently |
+| **Ask, only when both readings are possible** | Chosen. A key or a `NOT NULL` column settles it, as do CRLF and a byte order mark, so few files are asked |

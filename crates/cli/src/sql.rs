@@ -3,9 +3,8 @@
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, ensure};
-use csv::{QuoteStyle, WriterBuilder};
 use daybook_client::Rows;
-use daybook_files::formula;
+use daybook_files::export::csv_line;
 
 use crate::common::{UrlArg, block_on};
 
@@ -70,16 +69,10 @@ pub fn to_columns(result: &Rows) -> String {
 }
 
 fn to_csv(result: &Rows, guards_formulas: bool) -> anyhow::Result<Vec<u8>> {
-    let cells = result.rows.iter().flatten().flatten();
-    let quotes_all =
-        guards_formulas && result.columns.iter().chain(cells).any(|text| formula::hides_one(text));
-    let quoting = if quotes_all { QuoteStyle::Always } else { QuoteStyle::Necessary };
-    let mut csv = WriterBuilder::new().quote_style(quoting).from_writer(Vec::new());
-    let field =
-        |text: &str| if guards_formulas { formula::guard(text) } else { text.into() }.into_owned();
-    csv.write_record(result.columns.iter().map(|name| field(name)))?;
+    let mut csv = Vec::new();
+    csv_line(&mut csv, result.columns.iter().map(|name| Some(&**name)), guards_formulas)?;
     for row in &result.rows {
-        csv.write_record(row.iter().map(|cell| field(cell.as_deref().unwrap_or_default())))?;
+        csv_line(&mut csv, row.iter().map(Option::as_deref), guards_formulas)?;
     }
-    Ok(csv.into_inner()?)
+    Ok(csv)
 }

@@ -4,7 +4,7 @@
 //! PostgreSQL's binary format. So no value from a file is ever part of a statement's text.
 
 pub mod export;
-pub mod formula;
+mod formula;
 pub mod import;
 
 use daybook_client::postgres::Statement;
@@ -12,6 +12,9 @@ use daybook_value::{SqlError, Type, quote_identifier};
 
 /// Stands for NULL in an unquoted CSV field, as an empty field does.
 const NULL_MARK: &str = "\\N";
+
+/// Alone on a line and unquoted, it ends the data for PostgreSQL's `COPY`.
+const END_MARK: &str = "\\.";
 
 /// Whether a row that starts so may be the sum of the others.
 fn is_totals_label(text: &str) -> bool {

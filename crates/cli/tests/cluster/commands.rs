@@ -44,9 +44,10 @@ async fn up_reports_a_death_stops_on_sigterm_and_reopens_elsewhere() {
     let csv = cluster.command("sql --csv").arg("SELECT * FROM t").output().await.unwrap();
     assert_eq!(String::from_utf8(csv.stdout).unwrap(), "k,v\n1,\"one, \"\"two\"\"\"\n2,\n");
     for (command, values, line) in [
-        ("sql --csv", "'=1+1', -2.5", "'=1+1,-2.5"),
-        ("sql --csv", "'x;=y', 1", r#""x;=y","1""#),
-        ("sql --csv --raw-text", "'=1+1', 'x;=y'", "=1+1,x;=y"),
+        ("sql --csv", "'=1+1', -2.5", r#""'=1+1",-2.5"#),
+        ("sql --csv", "'x;=y', 1", r#""x;=y",1"#),
+        ("sql --csv --raw-text", "'=1+1', 'x;=y'", r#"=1+1,"x;=y""#),
+        ("sql --csv", "NULL, ''", r#","""#),
     ] {
         let csv = cluster.command(command).arg(format!("SELECT {values}")).output().await.unwrap();
         assert_eq!(String::from_utf8(csv.stdout).unwrap().lines().nth(1), Some(line));

@@ -38,9 +38,14 @@ async fn an_export_imports_back_to_the_same_rows_and_holds_no_formula() {
     let text = fs::read_to_string(cluster.scratch().join("a.csv")).unwrap();
     assert!(text.starts_with("\"'=t\",n,b,d,z,y,j\n\"\",-1.250,true,\"'-infinity\","), "{text}");
     assert!(text.contains("\n\"'=1+1\",") && text.contains("\n\"' @x\","), "{text}");
-    cluster.run("import --table b a.csv").await;
+    cluster.expect_refusal("import --table b a.csv", "--empty-rows null").await;
+    cluster.run("import --table b --empty-rows null a.csv").await;
     let all = async |table| cluster.sql("proj1", &format!("SELECT * FROM {table}")).await;
     assert_eq!(all("a").await, all("b").await);
+
+    cluster.sql("proj1", "CREATE TABLE keyed (k INT PRIMARY KEY, v TEXT)").await;
+    save(&cluster, "gaps.csv", "k,v\n1,a\n,\n2,b\n");
+    assert!(cluster.run("import --table keyed gaps.csv").await.starts_with("loaded 2 rows"));
 
     let lines = cluster.run("export --table a --format jsonl").await;
     assert_eq!(

@@ -28,6 +28,11 @@ async fn unpack(record: &Path) -> Cluster {
     cluster
 }
 
+fn fields(csv: &str) -> Vec<csv::StringRecord> {
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(csv.as_bytes());
+    reader.records().map(Result::unwrap).collect()
+}
+
 /// `answers.txt` has blocks of `ROLE> SQL` and then the CSV, or the SQLSTATE in brackets.
 async fn check_answers(cluster: &Cluster, record: &Path) {
     let admin_url = fs::read_to_string(cluster.home().admin_url_path()).unwrap();
@@ -47,7 +52,7 @@ async fn check_answers(cluster: &Cluster, record: &Path) {
         if expected.starts_with('(') {
             assert!(!output.status.success() && notes.contains(expected), "{question}: {notes}");
         } else {
-            assert_eq!(rows, format!("{expected}\n"), "{question}: {notes}");
+            assert_eq!(fields(&rows), fields(expected), "{question}: {notes}");
         }
     }
 }

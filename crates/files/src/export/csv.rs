@@ -1,11 +1,12 @@
-//! CSV that `import` reads back exactly: NULL is an empty field, and empty text is `""`.
+//! CSV that `import` and PostgreSQL's `COPY` read back exactly: NULL is an empty field, and empty
+//! text is `""`.
 
 use std::io::{self, Write};
 
 use daybook_value::Value;
 
 use super::{ExportError, Sink, is_number, spell};
-use crate::{Column, NULL_MARK, formula, is_totals_label};
+use crate::{Column, END_MARK, NULL_MARK, formula, is_totals_label};
 
 pub struct Csv<'a, W> {
     pub out: W,
@@ -16,21 +17,13 @@ pub struct Csv<'a, W> {
 
 impl<'a, W: Write> Csv<'a, W> {
     pub fn new(mut out: W, columns: &'a [Column], guards_formulas: bool) -> io::Result<Self> {
-        for (place, column) in columns.iter().enumerate() {
-            out.write_all(if place > 0 { b"," } else { b"" })?;
-            field(&mut out, &column.name, guards_formulas, false)?;
-        }
-        out.write_all(b"\n")?;
+        csv_line(&mut out, columns.iter().map(|column| Some(&*column.name)), guards_formulas)?;
         Ok(Self { out, columns, guards_formulas, scratch: Vec::new() })
     }
 }
 
 impl<W: Write> Sink for Csv<'_, W> {
     fn row(&mut self, values: &[Value]) -> Result<(), ExportError> {
-        // A row of empty fields would be taken for a gap between rows.
-        if values.iter().all(Value::is_null) {
-            self.out.write_all(NULL_MARK.as_bytes())?;
-        }
         for (place, (value, column)) in values.iter().zip(self.columns).enumerate() {
             self.out.write_all(if place > 0 { b"," } else { b"" })?;
             if !value.is_null() {
@@ -49,13 +42,29 @@ impl<W: Write> Sink for Csv<'_, W> {
     }
 }
 
+/// Writes one row of texts whose types are not known. A negative number needs no guard.
+pub fn csv_line<'a>(
+    out: &mut impl Write,
+    texts: impl Iterator<Item = Option<&'a str>>,
+    guards_formulas: bool,
+) -> io::Result<()> {
+    for (place, text) in texts.enumerate() {
+        out.write_all(if place > 0 { b"," } else { b"" })?;
+        if let Some(text) = text {
+            let is_negative = text.starts_with('-') && text.parse().is_ok_and(f64::is_finite);
+            field(out, text, guards_formulas && !is_negative, false)?;
+        }
+    }
+    out.write_all(b"\n")
+}
+
 fn field(out: &mut impl Write, text: &str, may_guard: bool, must_quote: bool) -> io::Result<()> {
     let is_guarded = may_guard && formula::is_risky(text);
     // Any separator is quoted, since a spreadsheet splits at its own.
     let is_special = |byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b'"' | b'\n' | b'\r');
     let is_padded = text.starts_with(' ') || text.ends_with(' ');
-    let is_null_like = text.is_empty() || text == NULL_MARK;
-    if !(must_quote || is_guarded || is_padded || is_null_like || text.bytes().any(is_special)) {
+    let is_mark = ["", NULL_MARK, END_MARK].contains(&text);
+    if !(must_quote || is_guarded || is_padded || is_mark || text.bytes().any(is_special)) {
         return out.write_all(text.as_bytes());
     }
     out.write_all(b"\"")?;

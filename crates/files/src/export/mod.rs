@@ -15,7 +15,7 @@ use daybook_client::{ClientError, Target, run};
 use daybook_value::{Context, SqlError, Type, Value, binary, text};
 use futures_util::TryStreamExt;
 
-pub use self::csv::Csv;
+pub use self::csv::{Csv, csv_line};
 use crate::{Column, columns_of, shown};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

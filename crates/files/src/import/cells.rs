@@ -19,6 +19,8 @@ pub struct Reading {
     pub order: Option<Dates>,
     /// Commas separate the fields, so `1.234` means what it does in SQL.
     pub has_commas_between: bool,
+    /// Nobody has said that it holds fractions, so its numbers may be identifiers.
+    pub may_hold_codes: bool,
 }
 
 impl Reading {
@@ -67,6 +69,9 @@ impl Reading {
             Decimal::Comma => ValueProblem::Not("a number with a decimal comma"),
         })?;
         let ty = self.column.ty;
+        if self.may_hold_codes && number.is_cut_short(mark) && !options.round {
+            return Err(ValueProblem::CutShort);
+        }
         if ty == Type::NUMERIC || (ty.is_integer() && number.is_whole(mark)) {
             return Ok(as_sql(ty, plain)?);
         }
@@ -85,7 +90,7 @@ impl Reading {
     }
 
     fn moment(&self, field: &str, options: &Options) -> Result<Value, ValueProblem> {
-        let moment = match dates::Spelling::of(field) {
+        let moment = match dates::Spelling::of(field).or_else(|| dates::Spelling::compact(field)) {
             Some(spelling) => spelling.resolve(self.order, options.years_from)?,
             None => match dates::refusal(field) {
                 Some(ValueProblem::MaybeSerial) if self.order == Some(Dates::Serial) => {

@@ -161,6 +161,23 @@ impl Spelling {
         })
     }
 
+    /// `20240625`, which is a date only where one is expected. With the year last, its month would
+    /// read as 18 or more, so the order is not in doubt.
+    pub fn compact(text: &str) -> Option<Self> {
+        let number: u32 = text.parse().ok().filter(|_| text.len() == 8)?;
+        let (year, month, day) = (number / 10_000, number / 100 % 100, number % 100);
+        let is_possible = (1800..2200).contains(&year) && (1..=12).contains(&month);
+        (is_possible && (1..=31).contains(&day)).then_some(Self {
+            year,
+            is_year_short: false,
+            month,
+            day,
+            is_order_open: false,
+            time: None,
+            offset: None,
+        })
+    }
+
     /// The order that it shows to be in use.
     pub fn proves(&self) -> Option<Dates> {
         match (self.is_order_open, self.month, self.day) {

@@ -9,6 +9,9 @@ use daybook_value::SqlError;
 use super::Loaded;
 use crate::shown;
 
+const QUOTING: &str = "a quote inside a quoted field is written twice, and a file that quotes \
+                       no fields needs --quotes none";
+
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     #[error("cannot read the file: {0}")]
@@ -65,10 +68,20 @@ pub enum LineProblem {
          order mark, add --encoding utf-16le"
     )]
     Nul,
-    #[error("a quote opens here and never closes; a quote inside a quoted field is written twice")]
+    #[error("a quote opens here and never closes; {QUOTING}")]
     UnclosedQuote,
-    #[error("text follows a closing quote; a quote inside a quoted field is written twice")]
+    #[error("text follows a closing quote; {QUOTING}")]
     AfterQuote,
+    #[error(
+        "the quotation marks around {} could enclose a field, or be part of the text; add \
+         --quotes csv or --quotes none", shown(.0)
+    )]
+    QuotesOrText(String),
+    #[error(
+        "it is empty, and could be a gap or a row of NULLs; add --empty-rows skip or \
+         --empty-rows null"
+    )]
+    GapOrNulls,
     #[error("the row is over the limit of {0} MiB; is a quote left open?")]
     TooLong(usize),
     #[error("the row is over the limit of {0} fields")]
@@ -84,7 +97,8 @@ pub enum LineProblem {
     HeaderIsData(String),
     #[error(
         "{} makes {found} field(s), but there are {expected} columns. Quote values that hold the \
-         separator, leave the line out with --skip-lines, or set --separator or --header-line",
+         separator, leave the line out with --skip-lines, or set --separator, --quotes or \
+         --header-line",
         shown(.start)
     )]
     Width { start: String, found: usize, expected: usize },
@@ -162,6 +176,16 @@ pub enum ValueProblem {
     LosesZeros,
     #[error("has more decimal places than the column keeps; widen the column, or add --round")]
     NeedsRounding,
+    #[error(
+        "may be a longer number that a spreadsheet cut short. Save the file again with that \
+         column as text, or add --round if it is exact"
+    )]
+    CutShort,
+    #[error(
+        "is in another currency than {} on line {line}; make them agree, or make the column text",
+        shown(.other)
+    )]
+    OtherCurrency { other: String, line: u64 },
     #[error("is empty, and a key cannot be; choose another --key, or none for a hidden one")]
     EmptyKey,
     #[error("does not fit the column: {}", .0.message.escape_debug())]

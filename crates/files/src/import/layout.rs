@@ -36,6 +36,10 @@ pub struct Layout {
     pub has_title: bool,
     /// The writer quoted even the plain names, so quotes do not tell empty text from NULL.
     pub quotes_everything: bool,
+    /// Nothing has shown that its writer quotes fields, and files with this separator often do not.
+    pub may_lack_quoting: bool,
+    /// It starts as a database writes CSV: a header with commas, no byte order mark, and LF.
+    pub is_plain: bool,
 }
 
 /// The first rows, split at one separator.
@@ -50,12 +54,14 @@ struct Sample {
 impl Layout {
     /// `table` has the columns to look for, and is empty for a new table.
     pub fn find(file: &File, options: &Options, table: &[Column]) -> Result<Self, ImportError> {
-        let mut start = [0; 8];
+        let mut start = vec![0; 64 << 10];
         let count = file.read_at(&mut start, 0)?;
+        let starts_plainly = encoding_rs::Encoding::for_bom(&start).is_none()
+            && start.iter().find(|byte| b"\r\n".contains(byte)) == Some(&b'\n');
         if let Some((_, format)) = OTHER_FORMATS.iter().find(|f| start[..count].starts_with(f.0)) {
             return Err(ImportError::NotCsv(format));
         }
-        let mut records = Records::new(file, options.encoding, b',');
+        let mut records = Records::new(file, options, b',');
         let first = records.skip_line()?.ok_or(ImportError::Empty)?.trim_matches('"');
         // Excel's way to name the separator.
         let named = match first.as_bytes() {
@@ -69,10 +75,17 @@ impl Layout {
             None => Sample::best(SEPARATORS.map(sample))?,
         };
         let separator = sample.separator;
+        let may_lack_quoting = options.quotes.is_none() && !b",;".contains(&separator);
         if !options.columns.is_empty() {
-            let (names, header_line) = (options.columns.clone(), first_line - 1);
-            let quotes_everything = false;
-            return Ok(Self { separator, names, header_line, has_title: false, quotes_everything });
+            return Ok(Self {
+                separator,
+                names: options.columns.clone(),
+                header_line: first_line - 1,
+                has_title: false,
+                quotes_everything: false,
+                may_lack_quoting,
+                is_plain: false,
+            });
         }
         if sample.rows.is_empty() {
             let missing = options.header_line.map(|line| LineProblem::NoHeader.at(line));
@@ -94,6 +107,8 @@ impl Layout {
             has_title: place > 0,
             quotes_everything: fields().all(|field| field.is_quoted)
                 && header.filled().any(|name| is_plain(name) && name == name.trim()),
+            may_lack_quoting: may_lack_quoting && !fields().any(|field| field.is_quoted),
+            is_plain: separator == b',' && header.line == 1 && starts_plainly,
         })
     }
 }
@@ -102,7 +117,7 @@ impl Sample {
     fn take(file: &File, options: &Options, separator: u8, first_line: u64) -> Self {
         let mut rows = Vec::new();
         let mut read = || {
-            let mut records = Records::new(file, options.encoding, separator);
+            let mut records = Records::new(file, options, separator);
             while records.line() < first_line && records.skip_line()?.is_some() {}
             let mut record = Record::default();
             while rows.len() < SAMPLE_ROWS && (records.offset < SAMPLE_BYTES || rows.len() < 2) {

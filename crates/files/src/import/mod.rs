@@ -5,6 +5,7 @@
 //! nothing at any size, and only the table's constraints or an outage can stop it part way.
 
 mod cells;
+mod codes;
 mod dates;
 mod error;
 mod layout;
@@ -80,7 +81,8 @@ pub async fn import(
             return Err(ImportError::NoTable(options.table));
         }
         let (is_dry_run, table) = (options.dry_run, table.unwrap_or_default());
-        let plan = Plan::make(file, options, &table, Arc::clone(&watcher))?;
+        let required = if table.is_empty() { Vec::new() } else { server.required().await? };
+        let plan = Plan::make(file, options, (&table, &required), Arc::clone(&watcher))?;
         if table.is_empty() {
             watcher(Event::Note(plan.create_statement()));
         } else if plan.converter.source.options.create {

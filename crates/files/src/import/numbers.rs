@@ -5,12 +5,17 @@ use super::options::Decimal;
 /// Marks that only ever stand between thousands.
 const GAPS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 
+const CURRENCIES: [char; 5] = ['$', '€', '£', '¥', '₹'];
+/// Spreadsheets shorten a number to a power of ten only from a million up.
+const LEAST_SHORTENED_POWER: i16 = 6;
+
 /// Text that is a number under at least one decimal mark.
 #[derive(Clone, Copy, Debug)]
 pub struct Spelling<'a> {
     is_negative: bool,
     /// Its sign is a plus, brackets or a minus at the end.
     has_odd_sign: bool,
+    pub currency: Option<char>,
     /// Digits and marks.
     body: &'a str,
     /// With its `e`, or empty.
@@ -30,6 +35,7 @@ impl Decimal {
 
 impl<'a> Spelling<'a> {
     pub fn of(text: &'a str) -> Option<Self> {
+        let (text, outer) = without_currency(text);
         let odd_minus =
             || text.strip_suffix('-').or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
         let (rest, is_negative, has_odd_sign) = match text.strip_prefix(['-', '−', '–']) {
@@ -39,6 +45,7 @@ impl<'a> Spelling<'a> {
                 None => odd_minus().map_or((text, false, false), |rest| (rest, true, true)),
             },
         };
+        let (rest, currency) = if outer.is_some() { (rest, outer) } else { without_currency(rest) };
         if !rest.starts_with(|c: char| c.is_ascii_digit() || c == '.' || c == ',') {
             return None;
         }
@@ -53,7 +60,7 @@ impl<'a> Spelling<'a> {
             (None, Some(_)) => Some(Decimal::Comma),
             (Some(_), Some(_)) => None,
         };
-        Some(Self { is_negative, has_odd_sign, body, exponent, needs })
+        Some(Self { is_negative, has_odd_sign, currency, body, exponent, needs })
     }
 
     /// The decimal mark that it shows to be in use. `192.168.100.200` shows none.
@@ -70,6 +77,19 @@ impl<'a> Spelling<'a> {
         self.exponent.is_empty() && !self.body.contains(mark.marks().0)
     }
 
+    /// The digits after the decimal mark.
+    pub fn fraction(&self, mark: Decimal) -> &'a str {
+        parts(self.body, mark).map_or("", |(_, fraction)| fraction)
+    }
+
+    /// Whether reading it would make up zeros, where a spreadsheet may have dropped other digits.
+    pub fn is_cut_short(&self, mark: Decimal) -> bool {
+        let power = self.exponent.get(1..).and_then(|power| power.parse::<i16>().ok());
+        power.is_some_and(|power| {
+            power >= LEAST_SHORTENED_POWER && power as usize > self.fraction(mark).len()
+        })
+    }
+
     pub fn has_leading_zero(&self) -> bool {
         matches!(self.body.as_bytes(), [b'0', b'0'..=b'9', ..])
     }
@@ -79,7 +99,9 @@ impl<'a> Spelling<'a> {
     pub fn may_be_code(&self) -> bool {
         let is_bare_power = self.exponent.len() > 1 && self.exponent.as_bytes()[1].is_ascii_digit();
         self.has_leading_zero()
-            || !self.has_mark() && (self.has_odd_sign || is_bare_power || self.body.contains(' '))
+            || !self.has_mark()
+                && self.currency.is_none()
+                && (self.has_odd_sign || is_bare_power || self.body.contains(' '))
     }
 
     /// Appends it as SQL writes it. `None` if it is no number under this mark.
@@ -89,6 +111,15 @@ impl<'a> Spelling<'a> {
         out.extend(whole.chars().filter(char::is_ascii_digit));
         out.extend([if fraction.is_empty() { "" } else { "." }, fraction, self.exponent]);
         Some(())
+    }
+}
+
+fn without_currency(text: &str) -> (&str, Option<char>) {
+    let [first, last] = [text.chars().next(), text.chars().next_back()];
+    match (text.strip_prefix(CURRENCIES), text.strip_suffix(CURRENCIES)) {
+        (Some(rest), _) => (rest.trim_start(), first),
+        (_, Some(rest)) => (rest.trim_end(), last),
+        _ => (text, None),
     }
 }
 

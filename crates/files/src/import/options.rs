@@ -39,6 +39,12 @@ pub struct Options {
     /// The character between fields, or "tab" [default: found from the file]
     #[arg(long, value_name = "CHAR", value_parser = separator, help_heading = "Layout")]
     pub separator: Option<u8>,
+    /// What quotation marks mean [default: csv, unless the file leaves that open]
+    #[arg(long, value_name = "STYLE", help_heading = "Layout")]
+    pub quotes: Option<Quotes>,
+    /// What a row of empty fields is [default: a gap, unless the file leaves that open]
+    #[arg(long, value_name = "MEANING", help_heading = "Layout")]
+    pub empty_rows: Option<EmptyRows>,
     /// The line with the columns' names [default: found from the file]
     #[arg(long, value_name = "LINE", help_heading = "Layout")]
     pub header_line: Option<u64>,
@@ -75,7 +81,7 @@ pub struct Options {
     /// One more spelling of NULL, such as n/a
     #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true, help_heading = "Values")]
     pub nulls: Vec<String>,
-    /// Round values that have more decimal places than their column keeps
+    /// Round values that have more decimal places than their column keeps, and take 5.92E+10 as exact
     #[arg(long, help_heading = "Values")]
     pub round: bool,
     /// Let numbers lose their leading zeros in a numeric column
@@ -102,6 +108,22 @@ pub enum Dates {
     Mdy,
     /// 45322: a spreadsheet's days since 1899-12-30
     Serial,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Quotes {
+    /// They enclose a field, which may then hold separators and line breaks
+    Csv,
+    /// They are text like any other
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum EmptyRows {
+    /// A gap between rows
+    Skip,
+    /// A row of NULLs
+    Null,
 }
 
 fn pair(text: &str) -> Result<(String, String), String> {

@@ -19,11 +19,12 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Reads the whole file twice. `table` is empty for a new table.
+    /// Reads the whole file twice. `table` is empty for a new table, and `required` names its
+    /// columns that refuse NULL.
     pub fn make(
         file: File,
         options: Options,
-        table: &[Column],
+        (table, required): (&[Column], &[String]),
         watcher: Watcher,
     ) -> Result<Self, ImportError> {
         let layout = Layout::find(&file, &options, table)?;
@@ -41,7 +42,9 @@ impl Plan {
         }
         let key =
             options.key.iter().map(|name| index_of("--key", name)).collect::<Result<_, _>>()?;
-        let source = Source { file, options, layout, watcher };
+        let takes_null_rows =
+            !table.is_empty() && !mapped.iter().any(|column| required.contains(&column.name));
+        let source = Source { file, options, layout, watcher, takes_null_rows };
         let readings = survey::survey(&source, &mapped, &types)?;
         let converter = Converter { source, readings, key };
         let plan = Self { checked: converter.check()?, converter };

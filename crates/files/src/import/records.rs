@@ -9,9 +9,10 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use encoding_rs::{Decoder, DecoderResult, Encoding};
+use encoding_rs::{Decoder, DecoderResult};
 
 use super::error::{ImportError, LineProblem};
+use super::options::{Options, Quotes};
 
 const MAX_RECORD_BYTES: usize = 33 << 20;
 const MAX_FIELDS: usize = 20_000;
@@ -60,7 +61,8 @@ impl Record {
 
     /// Reads the record that `input` starts with, and gives its length and its line breaks.
     /// `None` if more input is needed to tell.
-    fn split(&mut self, input: &str, separator: u8, is_all: bool) -> Split {
+    fn split(&mut self, input: &str, syntax: Syntax, is_all: bool) -> Split {
+        let Syntax { separator, has_quotes } = syntax;
         let bytes = input.as_bytes();
         let is_padding = |byte: u8| byte == b' ' || (byte == b'\t' && separator != b'\t');
         let past_padding =
@@ -70,7 +72,7 @@ impl Record {
         self.fields.clear();
         loop {
             at = past_padding(at);
-            let (start, is_quoted) = (self.text.len(), bytes.get(at) == Some(&b'"'));
+            let (start, is_quoted) = (self.text.len(), has_quotes && bytes.get(at) == Some(&b'"'));
             if is_quoted {
                 let Some(length) = self.unquote(&input[at + 1..]) else {
                     return if is_all { Err(LineProblem::UnclosedQuote) } else { Ok(None) };
@@ -111,6 +113,12 @@ impl Record {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Syntax {
+    separator: u8,
+    has_quotes: bool,
+}
+
 type Split = Result<Option<(usize, u64)>, LineProblem>;
 
 fn line_breaks(bytes: &[u8]) -> u64 {
@@ -124,7 +132,7 @@ pub struct Records<'a> {
     /// How much of the file has been decoded.
     pub offset: u64,
     decoder: Decoder,
-    separator: u8,
+    syntax: Syntax,
     text: String,
     /// Invariant: `text[at..]` starts at the beginning of `line`.
     at: usize,
@@ -135,14 +143,14 @@ pub struct Records<'a> {
 }
 
 impl<'a> Records<'a> {
-    /// A byte order mark overrides `encoding`.
-    pub fn new(file: &'a File, encoding: &'static Encoding, separator: u8) -> Self {
-        let (decoder, text) = (encoding.new_decoder(), String::new());
+    /// A byte order mark overrides the encoding.
+    pub fn new(file: &'a File, options: &Options, separator: u8) -> Self {
+        let (decoder, text) = (options.encoding.new_decoder(), String::new());
         Self {
             file,
             offset: 0,
             decoder,
-            separator,
+            syntax: Syntax { separator, has_quotes: options.quotes != Some(Quotes::None) },
             text,
             at: 0,
             line: 1,
@@ -159,7 +167,7 @@ impl<'a> Records<'a> {
     /// False at the end of the file.
     pub fn next(&mut self, record: &mut Record) -> Result<bool, ImportError> {
         while !(self.is_all && self.at == self.text.len()) {
-            let split = record.split(&self.text[self.at..], self.separator, self.is_all);
+            let split = record.split(&self.text[self.at..], self.syntax, self.is_all);
             if let Some((length, breaks)) = split.map_err(|problem| problem.at(self.line))? {
                 record.line = self.line;
                 (self.at, self.line) = (self.at + length, self.line + breaks);

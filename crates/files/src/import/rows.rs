@@ -4,7 +4,7 @@ use std::fs::File;
 
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::layout::Layout;
-use super::options::Options;
+use super::options::{EmptyRows, Options};
 use super::records::{Field, Record, Records};
 use super::{Event, Stage, Watcher};
 use crate::{NULL_MARK, formula, is_totals_label};
@@ -15,6 +15,8 @@ pub struct Source {
     pub options: Options,
     pub layout: Layout,
     pub watcher: Watcher,
+    /// The table exists, and would accept a row of NULLs.
+    pub takes_null_rows: bool,
 }
 
 pub struct Row<'a> {
@@ -29,8 +31,8 @@ impl Source {
         stage: Option<Stage>,
         mut visit: impl FnMut(&Row<'_>, u64) -> Result<(), E>,
     ) -> Result<u64, E> {
-        let Self { file, options, layout, watcher } = self;
-        let mut records = Records::new(file, options.encoding, layout.separator);
+        let Self { file, options, layout, watcher, .. } = self;
+        let mut records = Records::new(file, options, layout.separator);
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
         loop {
@@ -41,10 +43,11 @@ impl Source {
             if !records.next(&mut record)? {
                 break;
             }
-            if record.extent() == 0 && !record.fields().any(|field| self.is_literal(field)) {
+            if self.is_gap(&record)? {
                 blanks += 1;
                 continue;
             }
+            self.check_quotes(&record)?;
             self.check_shape(&record)?;
             totals = self.totals_label(&record).map(|label| (label.to_owned(), record.line));
             visit(&Row { source: self, record: &record }, records.offset)?;
@@ -67,12 +70,54 @@ impl Source {
         }
     }
 
+    fn is_gap(&self, record: &Record) -> Result<bool, ImportError> {
+        if record.extent() > 0 || record.fields().any(|field| self.is_literal(field)) {
+            return Ok(false);
+        }
+        match self.options.empty_rows {
+            _ if record.width() != self.layout.names.len() => Ok(true),
+            Some(meaning) => Ok(meaning == EmptyRows::Skip),
+            None if self.layout.is_plain && self.takes_null_rows => {
+                Err(LineProblem::GapOrNulls.at(record.line))
+            }
+            None => Ok(true),
+        }
+    }
+
+    /// Refuses a record that a writer who never quotes could have meant otherwise: as whole rows,
+    /// or as text with quotation marks that no field would need.
+    fn check_quotes(&self, record: &Record) -> Result<(), ImportError> {
+        let mut quoted = record.fields().filter(|field| field.is_quoted).peekable();
+        if !self.layout.may_lack_quoting || quoted.peek().is_none() {
+            return Ok(());
+        }
+        let separator = char::from(self.layout.separator);
+        let joined = self.joined(record);
+        let lines = || joined.split(['\r', '\n']).filter(|line| !line.is_empty());
+        let is_whole_row = |line: &str| line.split(separator).count() == self.layout.names.len();
+        let may_be_rows = lines().count() > 1 && lines().all(is_whole_row);
+        let needs_quotes = |text: &str| {
+            let is_padded_or_empty = text.is_empty() || text.trim() != text;
+            is_padded_or_empty
+                || text.contains([separator, ',', ';', '"', '\r', '\n'])
+                || formula::unguard(text).is_some()
+        };
+        match quoted.find(|field| may_be_rows || !needs_quotes(field.text)) {
+            Some(field) => Err(LineProblem::QuotesOrText(field.text.into()).at(record.line)),
+            None => Ok(()),
+        }
+    }
+
+    /// Its fields with separators between them, and no quotes.
+    fn joined(&self, record: &Record) -> String {
+        let separator = char::from(self.layout.separator).to_string();
+        record.fields().map(|field| field.text).collect::<Vec<_>>().join(&separator)
+    }
+
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {
         let (names, line) = (&self.layout.names, record.line);
         if record.width() < names.len() || record.extent() > names.len() {
-            let separator = char::from(self.layout.separator).to_string();
-            let start = record.fields().map(|f| f.text).collect::<Vec<_>>().join(&separator);
-            let (found, expected) = (record.width(), names.len());
+            let (start, found, expected) = (self.joined(record), record.width(), names.len());
             return Err(LineProblem::Width { start, found, expected }.at(line));
         }
         let is_name =

@@ -65,6 +65,14 @@ impl Server {
         }
     }
 
+    /// The names of the columns that refuse NULL.
+    pub async fn required(&self) -> Result<Vec<String>, ImportError> {
+        let sql = "SELECT attname::text FROM pg_catalog.pg_attribute \
+                   WHERE attrelid = $1::text::regclass AND attnum > 0 AND attnotnull";
+        let rows = self.client.query(sql, &[&self.table]).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
     /// Tells this table from any other that has had its name.
     pub async fn identity(&self, name: &str) -> Result<String, ClientError> {
         let sql = format!("SELECT daybook.table_id({})", quote_literal(name));

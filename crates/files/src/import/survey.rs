@@ -7,6 +7,7 @@ use daybook_value::Type;
 use unicode_normalization::is_nfc;
 
 use super::cells::Reading;
+use super::codes::{self, Padding};
 use super::error::{ImportError, ValueProblem};
 use super::mapping::Mapped;
 use super::options::{Dates, Decimal};
@@ -76,6 +77,11 @@ struct Facts {
     has_fraction: [bool; 2],
     has_long_number: bool,
     has_non_serial: bool,
+    has_non_compact_date: bool,
+    /// The first amount with a currency's sign, and the first with another.
+    currency: Option<char>,
+    currencies: Evidence,
+    padding: [Padding; 2],
     has_time: bool,
     has_offset: bool,
 }
@@ -92,6 +98,10 @@ impl Facts {
             Kind::Date
         } else if let Some(number) = numbers::Spelling::of(text) {
             self.see_number(number, text);
+            if let Some(sign) = number.currency {
+                let is_other = *self.currency.get_or_insert(sign) != sign;
+                self.currencies.0[usize::from(is_other)].see(line, text);
+            }
             number.proves().inspect(|&mark| self.decimal.0[mark as usize].see(line, text));
             Kind::Number
         } else if is_any(&["true", "false"]) {
@@ -110,8 +120,10 @@ impl Facts {
         self.has_code |= number.may_be_code();
         for mark in [Decimal::Point, Decimal::Comma] {
             self.has_fraction[mark as usize] |= !number.is_whole(mark);
+            self.padding[mark as usize].see(number.fraction(mark));
         }
         self.has_long_number |= text.len() > 18 && text.parse::<i64>().is_err();
+        self.has_non_compact_date |= dates::Spelling::compact(text).is_none();
         self.has_non_serial =
             self.has_non_serial || dates::serial(text).is_none_or(|day| day < 1000.0);
     }
@@ -122,7 +134,8 @@ impl Facts {
         let all: u64 = self.kinds.iter().map(|kind| kind.0).sum();
         let (kind, name) = *TYPED_KINDS.iter().max_by_key(|kind| count(kind.0)).expect("not empty");
         let is_nearly_all = count(kind) * 10 >= (all - count(Kind::Placeholder)) * 9;
-        if count(kind) == 0 || !is_nearly_all || (kind == Kind::Number && self.has_code) {
+        let is_more_than_number = self.has_code || self.currencies.0[1].0.is_some();
+        if count(kind) == 0 || !is_nearly_all || (kind == Kind::Number && is_more_than_number) {
             return Ok(Kind::Text);
         }
         let others = self.kinds.iter().enumerate().filter(|(k, o)| *k != kind as usize && o.0 > 0);
@@ -147,6 +160,10 @@ fn kind_of(ty: Type) -> Kind {
         Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => Kind::Date,
         _ => Kind::Text,
     }
+}
+
+fn keeps_no_fraction(ty: Type) -> bool {
+    ty.is_integer() || matches!(ty, Type::Numeric(Some(limits)) if limits.scale == 0)
 }
 
 /// Text that is stored in a way that its writer may not expect.
@@ -212,7 +229,9 @@ pub fn survey(
     })?;
     remarks.tell(source);
     if blanks > 0 {
-        source.note(format!("passed over {blanks} empty row(s)"));
+        source.note(format!(
+            "passed over {blanks} empty row(s); --empty-rows null loads them as NULLs"
+        ));
     }
     Survey { source, mapped, facts }.readings(types)
 }
@@ -246,6 +265,9 @@ impl Survey<'_> {
         let reading = |(index, Mapped { place, name }): (usize, &Mapped)| {
             let (decimal, order) = (decimals[index], orders[index]);
             let ty = types[index].map_or_else(|| self.infer(index, kinds[index], decimal), Ok)?;
+            if kind_of(ty) == Kind::Number {
+                self.check_currency(index)?;
+            }
             let column = Column { name: name.clone(), ty };
             Ok(Reading {
                 place: *place,
@@ -253,9 +275,42 @@ impl Survey<'_> {
                 decimal,
                 order,
                 has_commas_between: layout.separator == b',',
+                may_hold_codes: types[index].is_none_or(keeps_no_fraction),
             })
         };
         self.mapped.iter().enumerate().map(reading).collect()
+    }
+
+    fn check_currency(&self, index: usize) -> Result<(), ImportError> {
+        let [first, other] = &self.facts[index].currencies.0;
+        let Some((line, text)) = first.0.clone() else { return Ok(()) };
+        if other.0.is_some() {
+            return Err(self.refusal(
+                index,
+                other,
+                ValueProblem::OtherCurrency { other: text, line },
+            ));
+        }
+        let text = shown(&text);
+        self.source.note(format!("line {line}: {text} loses its currency, as do others like it"));
+        Ok(())
+    }
+
+    /// Whether numbers would make equal what the column's text keeps apart.
+    fn has_twins(&self, index: usize, mark: Decimal) -> Result<bool, ImportError> {
+        let Mapped { place, name } = &self.mapped[index];
+        if !self.facts[index].padding[mark as usize].is_uneven() {
+            return Ok(false);
+        }
+        let twin = codes::first_twin(self.source, *place, mark)?;
+        let tell = |(line, text): &(u64, String)| {
+            self.source.note(format!(
+                "line {line}: {} differs from an earlier value only in zeros at its end, as codes \
+                 may, so the column is text; --type {name}=numeric makes them equal",
+                shown(text)
+            ));
+        };
+        Ok(twin.inspect(tell).is_some())
     }
 
     /// Which of two `ways` each column of one kind is spelt.
@@ -293,10 +348,11 @@ impl Survey<'_> {
         decimal: Option<Decimal>,
     ) -> Result<Type, ImportError> {
         let (facts, options) = (&self.facts[index], &self.source.options);
-        let has_fraction = facts.has_fraction[decimal.unwrap_or(Decimal::Point) as usize];
+        let mark = decimal.unwrap_or(Decimal::Point);
+        let has_fraction = facts.has_fraction[mark as usize];
         let is_date_word = |word: &str| word.ends_with("date") || ["datum", "dob"].contains(&word);
-        let may_be_serial =
-            !facts.has_non_serial && self.mapped[index].name.split('_').any(is_date_word);
+        let is_named_date = self.mapped[index].name.split('_').any(is_date_word);
+        let may_be_serial = is_named_date && !facts.has_non_serial;
         let timestamp =
             if options.time_zone.is_some() { Type::TIMESTAMPTZ } else { Type::TIMESTAMP };
         Ok(match kind {
@@ -306,6 +362,8 @@ impl Survey<'_> {
             }
             Kind::Number if may_be_serial && has_fraction => timestamp,
             Kind::Number if may_be_serial => Type::Date,
+            Kind::Number if is_named_date && !facts.has_non_compact_date => Type::Date,
+            Kind::Number if self.has_twins(index, mark)? => Type::Text,
             Kind::Number if has_fraction || facts.has_long_number => Type::NUMERIC,
             Kind::Number => Type::Int8,
             Kind::Date if facts.has_offset => Type::TIMESTAMPTZ,

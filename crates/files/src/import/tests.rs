@@ -20,10 +20,12 @@ fn read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> String {
     let words = ["import", "--table", "t", "--create"].into_iter().chain(flags.split_whitespace());
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(bytes.as_ref()).unwrap();
-    let plan = match Plan::make(file, Options::parse_from(words), &table, Arc::new(drop)) {
-        Ok(plan) => plan,
-        Err(error) => return error.to_string(),
-    };
+    let required = ["zip".to_owned()];
+    let plan =
+        match Plan::make(file, Options::parse_from(words), (&table, &required), Arc::new(drop)) {
+            Ok(plan) => plan,
+            Err(error) => return error.to_string(),
+        };
     let columns = plan.columns();
     let heading: Vec<_> =
         columns.iter().map(|c| format!("{} {}", c.name, c.ty.catalog_name())).collect();
@@ -77,6 +79,9 @@ fn a_file_as_people_save_it_reads_like_a_clean_one() {
         european,
         CLEAN.replace("1234.50", "\"1,234.50\"").replace("-7.00", "(7.00)"),
         CLEAN.replace("1234.50", "1.23450e3").replace("-7.00", "−7.00"),
+        CLEAN.replace("1234.50", "\"$1,234.50\"").replace("-7.00", "($7.00)"),
+        CLEAN.replace("1234.50", "1234.50 €").replace("-7.00", "-€7.00"),
+        CLEAN.replace(',', "\t").replace("zip", "\"zip\"").replace("aspirin", "\"aspirin\""),
         dates("31/01/2024", "03/02/2024"),
         dates("1/31/2024", "2/3/2024"),
         dates("31.01.2024", "3.2.2024"),
@@ -110,6 +115,15 @@ fn what_a_file_leaves_open_is_refused_until_an_option_settles_it() {
         ("b\n1.005", "b numeric(5,2)", "1.005", "--round", "1.01"),
         ("b\n007", "b integer", "007", "--drop-zeros", "7"),
         ("a,b\nx,n/a\ny,2", "", "n/a", "--null n/a", "x|NULL\ny|2"),
+        ("a\tb\nx\t\"Bob\"", "", "Bob", "--quotes none", "x|\"Bob\""),
+        ("a|b\nx|\"Bob\"", "", "Bob", "--quotes csv", "x|Bob"),
+        ("a\tb\nx\t\"A\" pad", "", "closing quote", "--quotes none", "x|\"A\" pad"),
+        ("a\tb\nx\t\"pad\ny\tz\nw\t5\"", "", "pad", "--quotes none", "x|\"pad\ny|z\nw|5\""),
+        ("a,b\n,\nx,y", "a text, b text", "empty", "--empty-rows null", "NULL|NULL\nx|y"),
+        ("a\n\nx", "a text", "empty", "--empty-rows skip", "x"),
+        ("b\n5.92E+10", "b bigint", "5.92E+10", "--round", "59200000000"),
+        ("b\n5.92E+10", "b numeric(11,0)", "5.92E+10", "--round", "59200000000"),
+        ("b\n5.92E+10\n1", "", "5.92E+10", "--round", "59200000000\n1"),
         ("a,b\nTotal,3", "", "Total", "--keep-last-row", "Total|3"),
         ("a,b\nmg\nx,3", "", "mg", "--skip-lines 2", "x|3"),
     ];
@@ -166,6 +180,33 @@ fn codes_stay_text_and_numbers_keep_every_digit() {
         "a text, b text, c text, d numeric, e numeric, f bool, g text, h timestamptz\n\
          +15551234|12E3|555 123 456|99999999999999999999|0.10|t|1.2.3|2024-01-31 15:30:00.5+00"
     );
+}
+
+#[test]
+fn values_that_differ_stay_different() {
+    assert_eq!(read("a\n345.1\n345.10\n345.100", "", ""), "a text\n345.1\n345.10\n345.100");
+    assert_eq!(read("a;b\n345;1\n345,0;1", "", ""), "a text, b int8\n345|1\n345,0|1");
+    assert_eq!(read("a\n12.5\n7.00\n12.5\n70", "", ""), "a numeric\n12.5\n7.00\n12.5\n70");
+    assert_eq!(read("a\n$5\n£5", "", ""), "a text\n$5\n£5");
+    refused("a\n$5\n£5", "a numeric", "", &["line 3", "currency", "line 2"]);
+    assert_eq!(read("a\n6.02E+23", "a numeric", ""), "a numeric\n602000000000000000000000");
+}
+
+#[test]
+fn eight_digits_are_a_date_only_where_one_is_expected() {
+    assert_eq!(read("a\n20240625", "a date", ""), "a date\n2024-06-25");
+    assert_eq!(
+        read("a,fill date\n20240625,20240625", "", ""),
+        "a int8, fill_date date\n20240625|2024-06-25"
+    );
+    refused("a\n20122012", "a date", "", &["not a date"]);
+    refused("a\n20230229", "a date", "", &["calendar"]);
+}
+
+#[test]
+fn a_spreadsheets_tabs_keep_their_quoted_line_breaks() {
+    let file = "a\tb\tc\r\nx\t\"one\ntwo\"\t\"5\"\" pad\"\r\n\t\t\r\n";
+    assert_eq!(read(file, "", ""), "a text, b text, c text\nx|one\ntwo|5\" pad");
 }
 
 #[test]
