@@ -1,10 +1,10 @@
-"""The read log's promise: each answered read has one true record, unless a disk forgot it."""
+"""The read log's promise: each answered read has one true record, unless its disk was lost."""
 
 from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History
-from record import DAMAGE, OK, ReadRow
+from record import DAMAGE, OK, POWER_LOSS, ReadRow
 
 #: A record has committed this long after its read, if the log is keeping up.
 BATCH_SECONDS = 0.3
@@ -23,10 +23,10 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.READ_LOG, len(found) <= 1, "recorded twice:", read, found)
             continue
         until = read.ended + BATCH_SECONDS + slack
-        if not found and history.faults_on(name, read.began, until) - {DAMAGE}:
+        if not found and history.faults_on(name, read.began, until) - {DAMAGE, POWER_LOSS}:
             excused += 1
             continue
         true = found == [ReadRow(trace, read.role, name, read.position)]
         findings.expect(Rule.READ_LOG, true, "the read log has", found, "for", read)
     findings.expect(Rule.READ_LOG, not rows, "nobody sent", list(rows)[:3])
-    findings.notes.append(f"read log: {excused} traced reads went with a disk or its power")
+    findings.notes.append(f"read log: {excused} traced reads went with a disk")

@@ -487,6 +487,13 @@ def read_not_recorded(record: Record) -> None:
 
 
 @caught_by(Rule.READ_LOG)
+def read_lost_with_the_power(record: Record) -> None:
+    moment = max(mark.time for mark in record.marks) + 0.001
+    record.marks.append(Mark(moment, POWER_LOSS, [last_read(record).projection]))
+    record.reads.remove(last_read(record))
+
+
+@caught_by(Rule.READ_LOG)
 def read_recorded_twice(record: Record) -> None:
     record.reads.append(last_read(record))
 
