@@ -14,6 +14,7 @@ pub mod probe;
 mod proposal;
 mod proposals;
 pub mod protocol;
+pub mod pull;
 mod rebase;
 pub mod row;
 mod time;

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::pull::{Piece, Pull, WantedEntries};
 use crate::{
     Batch, Hash, LinkName, LogId, Position, Proposals, Reads, Refusal, Term, Timestamp, Tip,
     TurnKind,
@@ -19,6 +20,8 @@ pub enum ToLog {
     Follow { feed: u64, after: Position },
     /// Ends a feed. One that hears no `Follow` for a second ends by itself.
     Unfollow { feed: u64 },
+    /// To any replica: part of a fetch of old entries.
+    Pull(Pull<WantedEntries>),
     /// To the leader: append a [`crate::Kind::Link`] entry, unless this term has one with the
     /// same process and this count or a higher one. The projection learns of it by applying it.
     OpenLink(LinkName),
@@ -66,6 +69,7 @@ pub enum FromLog {
         commit: Position,
         leader: Leadership,
     },
+    Piece(Piece),
     /// Answers a message that only the leader can act on.
     NotLeader(Leadership),
     /// The leader does not know this link, or it has ended. Open another.
@@ -100,6 +104,13 @@ pub enum FromLog {
         ask: u64,
         answer: Answer,
     },
+}
+
+impl FromLog {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Piece(_) | Self::Answer { .. })
+    }
 }
 
 /// Who leads, as far as the sender knows.

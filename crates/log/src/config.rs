@@ -47,6 +47,13 @@ impl Config {
         (0..self.replicas as u8).map(LogId).filter(move |&peer| peer != id)
     }
 
+    /// The peers to fetch from. Each replica starts with another.
+    pub(crate) fn sources(&self) -> Vec<LogId> {
+        let mut peers: Vec<_> = self.peers().collect();
+        peers.rotate_left(self.id.index());
+        peers
+    }
+
     pub(crate) fn majority(&self) -> usize {
         self.replicas / 2 + 1
     }
@@ -96,6 +103,8 @@ pub struct Sizes {
     pub follower_window_bytes: usize,
     /// Entries sent on one feed that the projection has not yet reported.
     pub feed_window_bytes: usize,
+    /// With more committed entries than this to be sent, a receiver fetches them instead.
+    pub near_bytes: usize,
     /// Recent entries kept in memory.
     pub cache_bytes: usize,
     /// With this much uncommitted, the leader refuses proposals as busy.
@@ -117,6 +126,7 @@ impl Default for Sizes {
             message_bytes: 1 << 20,
             follower_window_bytes: 16 << 20,
             feed_window_bytes: 8 << 20,
+            near_bytes: 2 << 20,
             cache_bytes: 64 << 20,
             uncommitted_bytes: 32 << 20,
             unwritten_bytes: 256 << 20,
@@ -136,6 +146,7 @@ impl Sizes {
             message_bytes: 2 << 10,
             follower_window_bytes: 8 << 10,
             feed_window_bytes: 8 << 10,
+            near_bytes: 4 << 10,
             cache_bytes: 8 << 10,
             uncommitted_bytes: 16 << 10,
             unwritten_bytes: 64 << 10,

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use daybook_format::LogId;
 use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
+use daybook_format::pull::{Pull, WantedEntries};
 
 use crate::job::Work;
-use crate::message::{Found, Message};
-use crate::storage::Reader;
+use crate::message::Message;
 use crate::{Done, Job, PeerMessage};
 
 /// The longest that a driver should leave between steps.
@@ -101,19 +101,14 @@ impl Outbox {
         self.0.push(Effect::SendClient { to, message });
     }
 
-    /// Answers a query or a fetch with its entries, or says that they cannot be read.
-    pub fn answer(&mut self, reader: Reader, stretch: Option<Stretch>) {
-        match reader {
-            Reader::Query { client, ask } => {
-                let answer = stretch.map_or(Answer::Unavailable, Answer::Entries);
-                self.client(client, FromLog::Answer { ask, answer });
-            }
-            Reader::Fetch { peer, ask } => {
-                let found = stretch.map_or(Found::Damaged, Found::Entries);
-                self.peer(peer, Message::Fetched { ask, found });
-            }
-            _ => unreachable!("{reader:?} asked no question"),
-        }
+    pub fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>) {
+        self.peer(to, Message::Pull(pull));
+    }
+
+    /// Answers a query with its entries, or says that they cannot be read.
+    pub fn answer(&mut self, client: ClientId, ask: u64, stretch: Option<Stretch>) {
+        let answer = stretch.map_or(Answer::Unavailable, Answer::Entries);
+        self.client(client, FromLog::Answer { ask, answer });
     }
 
     pub fn run(&mut self, work: Work) {

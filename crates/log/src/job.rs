@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use daybook_format::{LogId, Position, Timestamp, Tip};
+use daybook_format::Timestamp;
 
-use crate::storage::sealed::Packed;
 use crate::storage::{
-    Check, Checked, Chore, ChoreDone, LendJob, ReadDone, ReadJob, WriteDone, WriteJob, Writing,
-    Written,
+    Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, WriteDone, WriteJob,
+    Writing, Written,
 };
 
 /// Blocking disk work. It is `Send`.
@@ -33,8 +32,8 @@ pub(crate) enum Outcome {
     Write(WriteDone),
     Read(ReadDone),
     Chore(ChoreDone),
-    Lent { peer: LogId, after: Position, blocks: Vec<Packed> },
-    Checked((Tip, Tip), Option<Checked>),
+    Lent(Lent),
+    Checked(Checked),
     Refilled(Written),
 }
 
@@ -43,7 +42,7 @@ pub(crate) enum Outcome {
 pub enum Lane {
     /// Appends and syncs. One at a time; commits wait for it.
     Write,
-    /// Old entries for followers, feeds and queries, and checking a refill's. Several may be out at once.
+    /// Old entries for fetches and queries, and checking fetched ones. Several may be out at once.
     Read,
     /// Sealing, repair, preallocation, the scrub, and writing a refill.
     Background,
@@ -79,10 +78,8 @@ impl Job {
             Work::Write(job) => Outcome::Write(job.run()),
             Work::Read(job) => Outcome::Read(job.run()),
             Work::Chore(chore) => Outcome::Chore(chore.run()),
-            Work::Lend(job) => {
-                Outcome::Lent { peer: job.peer, after: job.after, blocks: job.run() }
-            }
-            Work::Check(check) => Outcome::Checked(check.tips, check.run()),
+            Work::Lend(job) => Outcome::Lent(job.run()),
+            Work::Check(check) => Outcome::Checked(check.run()),
             Work::Refill(writing) => Outcome::Refilled(writing.run()),
         }))
     }

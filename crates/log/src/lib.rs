@@ -13,7 +13,6 @@ mod config;
 mod core;
 mod driver;
 mod error;
-mod fetch;
 mod job;
 mod mend;
 mod message;

@@ -6,25 +6,30 @@
 
 use std::collections::BTreeMap;
 
+use daybook_fetch::{Demand, EntryFetch, Found};
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
+use daybook_format::pull::WantedEntries;
 use daybook_format::{LogId, Position, Term, Time, Tip};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::driver::Outbox;
-use crate::fetch::Fetcher;
-use crate::job::{Outcome, Work};
-use crate::message::{Fetch, Found, Message, Says};
+use crate::job::Outcome;
+use crate::message::Message;
+use crate::serve::Loans;
 use crate::storage::frame::Slice;
-use crate::storage::{Hole, ReadDone, Reader, Scan, is_chained};
-use crate::{Config, Input, LogError, PeerMessage};
+use crate::storage::{Borrower, Hole, Scan, Shelf, is_chained};
+use crate::{Config, Input, LogError, PeerMessage, Sizes};
 
 #[derive(Debug)]
 pub struct Mending {
     pub config: Config,
     pub scan: Scan,
     pub rng: ChaCha8Rng,
+    /// Peers may be mending too, with their damage in other places.
+    pub loans: Loans,
+    fetch: EntryFetch,
     /// About the first hole.
     question: Option<Question>,
 }
@@ -33,38 +38,39 @@ pub struct Mending {
 struct Question {
     /// The hole is filled up to here.
     filled: Tip,
-    fetcher: Fetcher,
     /// The peers that could not help, with where its log ends for each that lacks the entries.
     refusals: BTreeMap<LogId, Option<Position>>,
 }
 
+impl Question {
+    fn after(filled: Tip) -> Self {
+        Self { filled, refusals: BTreeMap::new() }
+    }
+}
+
 impl Mending {
-    pub fn new(config: Config, scan: Scan, rng: ChaCha8Rng) -> Self {
-        Self { config, scan, rng, question: None }
+    pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng) -> Self {
+        let (loans, fetch) = (Loans::default(), EntryFetch::new(rng.random()));
+        Self { config, scan, rng, loans, fetch, question: None }
     }
 
     pub fn is_finished(&self) -> bool {
         self.scan.holes.is_empty()
     }
 
-    pub fn handle(&mut self, input: Input, out: &mut Outbox) -> Result<(), LogError> {
+    pub fn handle(&mut self, now: Time, input: Input) -> Result<(), LogError> {
         match input {
-            Input::Peer { from, message: PeerMessage(Message::Fetch(fetch)) } => {
-                self.serve(from, fetch, out);
+            Input::Peer { from, message: PeerMessage(Message::Pull(pull)) } => {
+                self.loans.hear(now, Borrower::Peer(from), pull);
             }
-            Input::Peer { from, message: PeerMessage(Message::Fetched { ask, found }) } => {
-                return self.take_answer(from, ask, found);
-            }
-            // There is no leader, and the election may be waiting for this replica.
-            Input::Peer {
-                message: PeerMessage(Message::Raft { says: Says::RequestVote(_), .. }),
-                ..
-            } => {
-                self.question.iter_mut().for_each(|it| it.fetcher.hurry(&self.config));
+            Input::Peer { from, message: PeerMessage(Message::Piece(piece)) } => {
+                for found in self.fetch.take(now, from, piece) {
+                    self.take_answer(from, found)?;
+                }
             }
             Input::Done(done) => {
-                if let Outcome::Read(ReadDone { reader, result }) = *done.0 {
-                    out.answer(reader, result.ok());
+                if let Outcome::Lent(lent) = *done.0 {
+                    self.loans.finish_read(lent);
                 }
             }
             _ => {}
@@ -72,55 +78,33 @@ impl Mending {
         Ok(())
     }
 
-    pub fn ask_if_due(&mut self, now: Time, out: &mut Outbox) {
-        let Some(&hole) = self.scan.holes.front() else { return };
-        if self.question.is_none() {
-            self.ask_from(hole.before, hole);
+    pub fn end_step(&mut self, now: Time, out: &mut Outbox) {
+        if let Some(hole) = self.scan.holes.front() {
+            let after = self.question.get_or_insert(Question::after(hole.before)).filled.position;
+            let wanted =
+                WantedEntries { after, last: hole.last.position, hash: Some(hole.last.hash) };
+            // There may be no leader until this replica takes part.
+            let (sources, least_rate) = (&self.config.sources(), f64::INFINITY);
+            self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room: true });
         }
-        if let Some(question) = &mut self.question {
-            question.fetcher.ask_if_due(now, &self.config, out);
-        }
+        self.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
+        self.loans.advance(now, out, |wanted| shelf(&self.scan, wanted, self.config.sizes));
     }
 
-    fn ask_from(&mut self, filled: Tip, hole: Hole) {
-        let (after, last, hash) = (filled.position, hole.last.position, Some(hole.last.hash));
-        let fetcher = Fetcher::new(Fetch { ask: self.rng.random(), after, last, hash });
-        self.question = Some(Question { filled, fetcher, refusals: BTreeMap::new() });
-    }
-
-    /// Peers may be mending too, with their damage in other places.
-    fn serve(&self, peer: LogId, fetch: Fetch, out: &mut Outbox) {
-        let holds = match fetch.hash {
-            Some(hash) if fetch.last > self.scan.commit => {
-                self.scan.holds(Tip { position: fetch.last, hash })
-            }
-            _ => Some(false),
-        };
-        let last = if holds == Some(true) { fetch.last } else { fetch.last.min(self.scan.commit) };
-        if last > fetch.after {
-            let reader = Reader::Fetch { peer, ask: fetch.ask };
-            let max_bytes = self.config.sizes.message_bytes;
-            return out.run(Work::Read(self.scan.catalog.job(
-                reader,
-                fetch.after,
-                last,
-                max_bytes,
-            )));
-        }
-        let absent =
-            Found::Absent { committed_term: Term::default(), last: self.scan.last.position };
-        let found = holds.map_or(Found::Damaged, |_| absent);
-        out.peer(peer, Message::Fetched { ask: fetch.ask, found });
-    }
-
-    fn take_answer(&mut self, from: LogId, ask: u64, found: Found) -> Result<(), LogError> {
-        let question = self.question.as_mut().filter(|it| it.fetcher.fetch.ask == ask);
-        let (Some(question), Some(&hole)) = (question, self.scan.holes.front()) else {
+    fn take_answer(&mut self, from: LogId, found: Found) -> Result<(), LogError> {
+        let (Some(question), Some(&hole)) = (&mut self.question, self.scan.holes.front()) else {
             return Ok(());
         };
         let filled = question.filled;
         let is_superseded = match found {
-            Found::Entries(patch) => return self.take_patch(filled, hole, &patch),
+            Found::Blocks(blocks) => {
+                let patches = blocks.iter().map(|block| block.unpack().filter(is_chained));
+                let Some(patches) = patches.collect::<Option<Vec<_>>>() else {
+                    self.fetch.pass_over(from);
+                    return Ok(());
+                };
+                return patches.iter().try_for_each(|patch| self.take_patch(hole, patch));
+            }
             Found::Absent { committed_term, last } => {
                 question.refusals.insert(from, Some(last));
                 committed_term > hole.term
@@ -145,14 +129,12 @@ impl Mending {
         Ok(())
     }
 
-    fn take_patch(&mut self, filled: Tip, hole: Hole, patch: &Stretch) -> Result<(), LogError> {
-        let end = patch.after.position;
-        if patch.before.position != filled.position
-            || end > hole.last.position
-            || !is_chained(patch)
-        {
+    fn take_patch(&mut self, hole: Hole, patch: &Stretch) -> Result<(), LogError> {
+        let filled = self.question.as_ref().map(|question| question.filled);
+        let Some(filled) = filled.filter(|it| it.position == patch.before.position) else {
             return Ok(());
-        }
+        };
+        let end = patch.after.position;
         // A peer sends either this log's entries or committed ones. These are the latter.
         if patch.before != filled || (end == hole.last.position && patch.after != hole.last) {
             let differs = if patch.before == filled { end } else { filled.position };
@@ -167,9 +149,9 @@ impl Mending {
         if patch.after == hole.last {
             reached("log-hole-filled");
             self.scan.holes.pop_front();
-            self.question = None;
+            self.end_question();
         } else {
-            self.ask_from(patch.after, hole);
+            self.question = Some(Question::after(patch.after));
         }
         Ok(())
     }
@@ -177,6 +159,25 @@ impl Mending {
     fn give_up(&mut self, hole: Hole) {
         reached("log-hole-never-committed");
         self.scan.end_at(hole.before);
-        self.question = None;
+        self.end_question();
     }
+
+    fn end_question(&mut self) {
+        self.question = None;
+        self.fetch.finish();
+    }
+}
+
+/// Where to read for a peer, from a folder that may have holes.
+fn shelf(scan: &Scan, WantedEntries { after, last, hash }: WantedEntries, sizes: Sizes) -> Shelf {
+    let holds = match hash {
+        Some(hash) if last > scan.commit => scan.holds(Tip { position: last, hash }),
+        _ => Some(false),
+    };
+    let last = if holds == Some(true) { last } else { last.min(scan.commit) };
+    if last > after {
+        return scan.catalog.shelf(after, last, sizes);
+    }
+    let absent = Found::Absent { committed_term: Term::default(), last: scan.last.position };
+    Shelf::Empty(holds.map_or(Found::Damaged, |_| absent))
 }

@@ -1,11 +1,10 @@
 //! Messages between log replicas.
 
-use daybook_format::protocol::Stretch;
-use daybook_format::{Batch, Hash, Incarnation, Position, Term, Time, Timestamp, Tip};
+use daybook_format::pull::{Piece, Pull, WantedEntries};
+use daybook_format::{Batch, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::Ping;
-use crate::storage::sealed::Packed;
 
 /// A message from one replica to another. The transport authenticates the sender.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,14 +13,13 @@ pub struct PeerMessage(pub(crate) Message);
 impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Message::Blocks { .. })
+        matches!(self.0, Message::Pull(_) | Message::Piece(_))
     }
 
     /// The entries that sending it compresses, unless that has been done.
     pub fn entries(&self) -> Option<&Batch> {
         match &self.0 {
             Message::Raft { says: Says::Append(append), .. } => Some(&append.piece),
-            Message::Fetched { found: Found::Entries(stretch), .. } => Some(&stretch.entries),
             _ => None,
         }
     }
@@ -32,8 +30,6 @@ impl PeerMessage {
             Message::Raft { says: Says::Append(append), .. } if !append.piece.is_empty() => {
                 append.batch_bytes
             }
-            Message::Fetched { found: Found::Entries(stretch), .. } => stretch.entries.len_bytes(),
-            Message::Blocks { blocks, .. } => blocks.iter().map(|block| block.bytes.len()).sum(),
             _ => 0,
         }
     }
@@ -41,26 +37,9 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft {
-        term: Term,
-        incarnation: Incarnation,
-        says: Says,
-    },
-    Fetch(Fetch),
-    Fetched {
-        ask: u64,
-        found: Found,
-    },
-    /// Asks for the first sealed blocks of `after + 1..=last`, to refill an empty disk.
-    FetchBlocks {
-        after: Position,
-        last: Position,
-    },
-    /// None, if the next entry is not sealed here or cannot be read.
-    Blocks {
-        after: Position,
-        blocks: Vec<Packed>,
-    },
+    Raft { term: Term, incarnation: Incarnation, says: Says },
+    Pull(Pull<WantedEntries>),
+    Piece(Piece),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,8 +92,8 @@ pub(crate) struct Append {
     /// Rises each time that the leader rewinds this follower, so that one gap costs one rewind.
     pub attempt: u64,
     pub commit: Position,
-    /// Where the leader's sealed segments end.
-    pub sealed: Position,
+    /// Set if the follower is to fetch the entries up to `commit`. None is sent meanwhile.
+    pub far: Option<Far>,
     /// The leader's last roster entry. An unconfirmed follower that answers promises to stay
     /// unconfirmed until it holds that entry.
     pub roster_at: Position,
@@ -156,25 +135,14 @@ pub(crate) struct Rewind {
     pub after: Position,
 }
 
-/// Asks for the first entries of `after + 1..=last`, to replace damaged ones. They must be
-/// committed, unless the peer's log has `hash` at `last`.
+/// What the leader tells a follower that is far behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fetch {
-    pub ask: u64,
-    pub after: Position,
-    pub last: Position,
-    pub hash: Option<Hash>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Found {
-    Entries(Stretch),
-    /// The peer does not have them. It has committed an entry of `committed_term`, and its log
-    /// ends at `last`.
-    Absent {
-        committed_term: Term,
-        last: Position,
-    },
-    /// The peer may have had them, but cannot read them.
-    Damaged,
+pub(crate) struct Far {
+    pub leader: LogId,
+    /// Where the leader's sealed segments end.
+    pub sealed: Position,
+    /// Bytes of entries committed in a second, lately.
+    pub write_rate: u64,
+    /// Commits have stopped, so the fetch should not yield.
+    pub is_needed: bool,
 }

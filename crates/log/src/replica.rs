@@ -90,8 +90,8 @@ impl Replica {
             }
             Phase::Mending(mut mending, marker) => {
                 let mut out = Outbox::default();
-                inputs.try_for_each(|input| mending.handle(input, &mut out))?;
-                mending.ask_if_due(now.time, &mut out);
+                inputs.try_for_each(|input| mending.handle(now.time, input))?;
+                mending.end_step(now.time, &mut out);
                 let phase = Phase::of(mending, marker, now)?;
                 effects.append(&mut out.0);
                 phase

@@ -1,22 +1,22 @@
 //! A replica that is taking part: routes each input, and ends each step.
 
 use daybook_format::probe::planted;
-use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
-use daybook_format::{Incarnation, LogId, Now, Position, Tip};
+use daybook_format::protocol::{FromLog, Query, ToLog};
+use daybook_format::{Incarnation, Now, Position};
 use rand::Rng;
 
 use crate::core::Core;
 use crate::driver::Outbox;
-use crate::job::{Outcome, Work};
+use crate::job::Outcome;
 use crate::mend::Mending;
-use crate::message::{Fetch, Found, Message, Says};
+use crate::message::{Message, Says};
 use crate::raft::{Links, Raft};
-use crate::serve::Feeds;
+use crate::serve::{Feeds, Loans};
 use crate::standing::Marker;
-use crate::storage::{ReadDone, Reader, Storage};
+use crate::storage::{Borrower, ReadDone, Reader, Storage};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
 
-/// Queries and fetches that may be waiting for the disk at once. More are turned away.
+/// Queries that may be waiting for the disk at once. More are turned away.
 const MAX_DISK_ANSWERS: usize = 64;
 
 #[derive(Debug)]
@@ -24,13 +24,14 @@ pub struct Running {
     pub core: Core,
     pub raft: Raft,
     feeds: Feeds,
+    loans: Loans,
     marker: Marker,
     disk_answers: usize,
 }
 
 impl Running {
     pub fn new(mended: Mending, marker: Marker, now: Now) -> Result<Self, LogError> {
-        let Mending { config, scan, mut rng, .. } = mended;
+        let Mending { config, scan, mut rng, loans, .. } = mended;
         let vote = scan.vote;
         let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
@@ -38,7 +39,7 @@ impl Running {
         let links = Links::new(&config);
         let mut core = Core { config, rng, now, storage, me, links, out: Outbox::default() };
         let raft = Raft::new(&mut core);
-        Ok(Self { core, raft, feeds: Feeds::default(), marker, disk_answers: 0 })
+        Ok(Self { core, raft, feeds: Feeds::default(), loans, marker, disk_answers: 0 })
     }
 
     pub fn handle(&mut self, input: Input) -> Result<(), LogError> {
@@ -48,15 +49,10 @@ impl Running {
                 Message::Raft { term, incarnation, says } => {
                     self.raft.receive(core, from, term, incarnation, says)?
                 }
-                Message::Fetch(fetch) => self.serve_fetch(from, fetch),
-                Message::Fetched { ask, found: Found::Entries(patch) } => {
-                    self.raft.leader.iter_mut().for_each(|it| it.take_borrowed(ask, &patch));
-                    core.storage.take_patch(ask, patch);
-                }
-                Message::Fetched { .. } => {}
-                Message::FetchBlocks { after, last } => self.lend_blocks(from, after, last),
-                Message::Blocks { after, blocks } => {
-                    core.storage.take_blocks(from, after, blocks, &mut core.out)
+                Message::Pull(pull) => self.loans.hear(core.now.time, Borrower::Peer(from), pull),
+                Message::Piece(piece) => {
+                    core.storage.upkeep.take(core.now.time, from, piece.clone());
+                    core.storage.catch_up.take(core.now.time, from, piece, &mut core.out);
                 }
             },
             Input::Client { from, message } => self.serve_client(from, message),
@@ -74,11 +70,11 @@ impl Running {
                 Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,
                 Outcome::Chore(done) => core.storage.finish_chore(core.now.time, done)?,
                 Outcome::Read(done) => self.finish_read(done)?,
-                Outcome::Lent { peer, after, blocks } => {
-                    self.disk_answers = self.disk_answers.saturating_sub(1);
-                    core.out.peer(peer, Message::Blocks { after, blocks });
+                Outcome::Lent(lent) => {
+                    let error = self.loans.finish_read(lent);
+                    error.map_or(Ok(()), |error| core.storage.note_failed_read(error))?;
                 }
-                Outcome::Checked(tips, checked) => core.storage.finish_check(tips, checked),
+                Outcome::Checked(checked) => core.storage.catch_up.finish_check(checked),
                 Outcome::Refilled(done) => core.storage.finish_refill_write(core.now.time, done)?,
             },
         }
@@ -88,8 +84,10 @@ impl Running {
     /// Sends what is due. The marker is written first, since the messages depend on it.
     pub fn end_step(&mut self, effects: &mut Vec<Effect>) -> Result<(), LogError> {
         let core = &mut self.core;
+        core.storage.advance_catch_up(core.now.time, &mut core.out)?;
         self.raft.advance(core);
         self.feeds.advance(core, self.raft.leadership(core));
+        self.loans.advance(core.now.time, &mut core.out, |wanted| core.storage.shelf(wanted));
         core.storage.start_jobs(core.now.time, core.me.vote, self.raft.is_retiring, &mut core.out);
         if !planted("marker-only-before-replies") || core.out.0.iter().any(is_reply) {
             self.marker.write(core.me, core.storage.durable())?;
@@ -105,16 +103,20 @@ impl Running {
                 self.feeds.follow(core.now.time, client, feed, after)
             }
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
+            (ToLog::Pull(pull), _) if core.me.confirmed => {
+                self.loans.hear(core.now.time, Borrower::Client(client), pull)
+            }
+            (ToLog::Pull(_), _) => {}
             (ToLog::Query { ask, query: Query::Entries { after, last } }, _) => {
                 if core.me.confirmed && after <= last && last <= core.storage.commit() {
-                    self.answer_with_entries(Reader::Query { client, ask }, after, last);
+                    self.answer_with_entries(client, ask, after, last);
                 } else {
-                    core.out.client(client, FromLog::Answer { ask, answer: Answer::Unavailable });
+                    core.out.answer(client, ask, None);
                 }
             }
             // The tree is kept beside the replica, and its driver takes what that can answer.
             (ToLog::Query { ask, .. }, _) => {
-                core.out.client(client, FromLog::Answer { ask, answer: Answer::Unavailable });
+                core.out.answer(client, ask, None);
             }
             (message, Some(leader)) => leader.serve(core, client, message),
             (_, None) => {
@@ -124,43 +126,13 @@ impl Running {
         }
     }
 
-    fn serve_fetch(&mut self, peer: LogId, Fetch { ask, after, last, hash }: Fetch) {
-        let storage = &mut self.core.storage;
-        storage.tail.close();
-        let holds = hash
-            .is_some_and(|hash| storage.tail.tip_at(last) == Some(Tip { position: last, hash }));
-        let last = if holds { last } else { last.min(storage.commit()) };
-        if last > after {
-            return self.answer_with_entries(Reader::Fetch { peer, ask }, after, last);
-        }
-        let found = Found::Absent {
-            committed_term: storage.committed_term(),
-            last: storage.last().position,
-        };
-        self.core.out.peer(peer, Message::Fetched { ask, found });
-    }
-
-    fn lend_blocks(&mut self, peer: LogId, after: Position, last: Position) {
-        match self.core.storage.lend(peer, after, last) {
-            None => self.core.out.peer(peer, Message::Blocks { after, blocks: Vec::new() }),
-            Some(job) if self.disk_answers < MAX_DISK_ANSWERS => {
-                self.disk_answers += 1;
-                self.core.out.run(Work::Lend(job));
-            }
-            Some(_) => {}
-        }
-    }
-
-    fn answer_with_entries(&mut self, reader: Reader, after: Position, last: Position) {
+    fn answer_with_entries(&mut self, client: ClientId, ask: u64, after: Position, last: Position) {
         let core = &mut self.core;
         if after < core.storage.tail.base() && self.disk_answers >= MAX_DISK_ANSWERS {
-            if let Reader::Query { .. } = reader {
-                core.out.answer(reader, None);
-            }
-            return;
+            return core.out.answer(client, ask, None);
         }
-        match core.storage.read(reader, after, last, &mut core.out) {
-            Some(stretch) => core.out.answer(reader, Some(stretch)),
+        match core.storage.read(Reader::Query { client, ask }, after, last, &mut core.out) {
+            Some(stretch) => core.out.answer(client, ask, Some(stretch)),
             None => self.disk_answers += 1,
         }
     }
@@ -168,15 +140,13 @@ impl Running {
     fn finish_read(&mut self, done: ReadDone) -> Result<(), LogError> {
         let (core, reader) = (&mut self.core, done.reader);
         let stretch = core.storage.finish_read(done)?;
-        match (reader, &mut self.raft.leader) {
-            (Reader::Follower(id), Some(leader)) => leader.finish_read(core, id, stretch),
-            (Reader::Feed(client), _) => self.feeds.finish_read(core, client, stretch),
-            (Reader::Query { .. } | Reader::Fetch { .. }, _) => {
-                // A read that began while this replica was mending was not counted.
-                self.disk_answers = self.disk_answers.saturating_sub(1);
-                core.out.answer(reader, stretch);
+        match reader {
+            Reader::Feed(client) => self.feeds.finish_read(core, client, stretch),
+            Reader::Query { client, ask } => {
+                self.disk_answers -= 1;
+                core.out.answer(client, ask, stretch);
             }
-            (Reader::Follower(_) | Reader::Scrub, _) => {}
+            Reader::Scrub => {}
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ pub struct Window {
     /// The last position and the size of each stretch not yet acknowledged.
     flights: VecDeque<(Position, usize)>,
     flight_bytes: usize,
+    /// Whether the receiver has been near since the last restart, and has kept up.
+    is_live: bool,
     is_reading: bool,
     /// What a read job brought, not yet sent.
     loaded: Option<Stretch>,
@@ -46,6 +48,19 @@ impl Window {
         }
     }
 
+    /// Whether the receiver is too far behind for this stream, and must fetch what it lacks.
+    /// A burst of commits does not make it so while there is room to send them.
+    pub fn is_far(&mut self, core: &Core, room_bytes: usize) -> bool {
+        let (tail, commit) = (&core.storage.tail, core.storage.commit());
+        let is_near = || {
+            let behind_bytes = tail.bytes_after(self.sent).saturating_sub(tail.bytes_after(commit));
+            behind_bytes <= core.config.sizes.near_bytes
+        };
+        let keeps_up = self.is_live && self.flight_bytes < room_bytes;
+        self.is_live = self.sent >= commit || (self.sent >= tail.base() && (keeps_up || is_near()));
+        !self.is_live
+    }
+
     /// The next stretch up to `last`, if there is one, there is room, and it is at hand.
     pub fn next(
         &mut self,
@@ -58,10 +73,27 @@ impl Window {
             return None;
         }
         let stretch = self.loaded.take().or_else(|| self.read(core, reader, last))?;
+        Some(self.note_sent(stretch))
+    }
+
+    pub fn next_in_memory(
+        &mut self,
+        core: &Core,
+        last: Position,
+        room_bytes: usize,
+    ) -> Option<Stretch> {
+        if self.sent >= last || self.flight_bytes >= room_bytes {
+            return None;
+        }
+        let stretch = core.storage.tail.next(self.sent, last, core.config.sizes.message_bytes)?;
+        Some(self.note_sent(stretch))
+    }
+
+    fn note_sent(&mut self, stretch: Stretch) -> Stretch {
         (self.sent, self.sent_tip) = (stretch.after.position, Some(stretch.after));
         self.flights.push_back((self.sent, stretch.entries.len_bytes()));
         self.flight_bytes += stretch.entries.len_bytes();
-        Some(stretch)
+        stretch
     }
 
     fn read(&mut self, core: &mut Core, reader: Reader, last: Position) -> Option<Stretch> {

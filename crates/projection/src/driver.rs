@@ -146,6 +146,7 @@ impl Projection {
                 let applied = shared.feed.lock().received(shared, sender, &stretch, effects);
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
+            FromLog::Piece(_) => {}
             FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
             FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
             FromLog::Refused { link, refusals } => shared.desk.lock().refused(now, link, refusals),

@@ -39,7 +39,7 @@ impl Follower {
         self.round = self.round.max(append.round);
         self.leader_commit = self.leader_commit.max(append.commit);
         core.me.must_hold = core.me.must_hold.max((core.term(), append.roster_at));
-        core.storage.refill_toward(leader.0, append.sealed);
+        core.storage.catch_up.aim(append.commit, append.far);
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched
@@ -65,7 +65,8 @@ impl Follower {
             Some(_) if before.position <= commit => {
                 return Err(LogError::Forked { position: before.position });
             }
-            None if before.position > last => return Ok(Some(last)),
+            None if before.position > last && append.far.is_none() => return Ok(Some(last)),
+            None if before.position > last => return Ok(Some(commit.max(self.matched))),
             _ => {
                 reached("log-append-mismatch");
                 return Ok(Some(commit.max(self.matched)));
@@ -118,8 +119,7 @@ impl Follower {
             && self.matched > Position::ORIGIN
             && durable >= self.leader_commit;
         let confirmed = core.me.confirmed;
-        // Catching up must not outrun sealing, or it would need room for the log uncompressed.
-        let stalled = core.storage.is_stalled() || (!confirmed && core.storage.is_sealing_behind());
+        let stalled = core.storage.is_stalled();
         let (rewind, report) = (self.rewind.take(), (durable, confirmed, stalled));
         if std::mem::take(&mut self.owes_ack) || rewind.is_some() || report != self.reported {
             self.reported = report;

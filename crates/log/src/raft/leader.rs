@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::protocol::{FromLog, Leadership, Stretch, ToLog};
+use daybook_format::protocol::{FromLog, Leadership, ToLog};
 use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp};
-use rand::Rng;
 
 use super::clock::{Clock, Reading};
 use super::election::Voter;
@@ -14,7 +13,7 @@ use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
 use crate::core::{Core, Member};
-use crate::message::{Ack, Fetch, Message};
+use crate::message::Ack;
 use crate::serve::{Desk, Pen};
 
 /// Asks beyond this many are dropped, as if lost.
@@ -39,8 +38,6 @@ pub struct Leader {
     followers: Vec<Progress>,
     /// Asks for a fresh commit point, each with the round that must be answered first.
     asks: VecDeque<(u64, ClientId, u64)>,
-    /// Names this term's fetches on behalf of followers.
-    borrowing_ask: u64,
     clock: Clock,
     pen: Pen,
     desk: Desk,
@@ -79,7 +76,6 @@ impl Leader {
             closed_at: Time::default(),
             followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
-            borrowing_ask: core.rng.random(),
             clock,
             pen: Pen::new(core),
             desk: Desk::new(last, &core.config.sizes),
@@ -161,27 +157,6 @@ impl Leader {
         let follower = self.followers.iter_mut().find(|follower| follower.id == id);
         if let Some(report) = follower.and_then(|follower| follower.report.as_mut()) {
             report.heard_at = until;
-        }
-    }
-
-    /// What cannot be read here is borrowed from a peer. Waiting for the repair would not do:
-    /// an open segment is repaired once it has committed, which may need this very follower.
-    pub fn finish_read(&mut self, core: &mut Core, id: LogId, stretch: Option<Stretch>) {
-        let Some(follower) = self.followers.iter_mut().find(|it| it.id == id) else { return };
-        if stretch.is_none() {
-            reached("log-borrowed-for-follower");
-            let (after, last) = (follower.window.sent(), core.storage.commit());
-            let fetch = Fetch { ask: self.borrowing_ask, after, last, hash: None };
-            for peer in core.config.peers().filter(|&peer| peer != id) {
-                core.out.peer(peer, Message::Fetch(fetch));
-            }
-        }
-        follower.window.finish_read(core, stretch);
-    }
-
-    pub fn take_borrowed(&mut self, ask: u64, stretch: &Stretch) {
-        if ask == self.borrowing_ask && !stretch.entries.is_empty() {
-            self.followers.iter_mut().for_each(|follower| follower.window.offer(stretch.clone()));
         }
     }
 

@@ -1,19 +1,22 @@
 //! What the leader knows of one follower, and sending to it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
 use daybook_format::{LogId, Position, Time, Tip};
 
 use crate::core::{Core, Member};
-use crate::message::{Ack, Append, Says};
-use crate::storage::Reader;
+use crate::message::{Ack, Append, Far, Says};
 use crate::window::Window;
 
 /// Pieces of one batch that may be unanswered. A transport's queue could not take them all, a
 /// heartbeat would wait behind them, and copying them at once would hold up the leader.
 const PIECES_IN_FLIGHT: usize = 3;
+
+/// With commits stopped for this long, the quorum is taken to need every follower.
+const STOPPED: Duration = Duration::from_millis(100);
 
 /// What one incarnation has told this term's leader.
 #[derive(Clone, Copy, Debug)]
@@ -46,11 +49,13 @@ struct Pieces {
 pub struct Progress {
     pub id: LogId,
     pub report: Option<Report>,
-    pub window: Window,
+    window: Window,
     /// The window counts it as sent, and nothing later goes until it is.
     pieces: Option<Pieces>,
     attempt: u64,
     told: Notice,
+    /// When the commit point last moved, or had nowhere to move to.
+    committing_at: Time,
     /// Until then, the named incarnation may still answer, and no other displaces it.
     reserved_until: Time,
 }
@@ -66,6 +71,7 @@ impl Progress {
             pieces: None,
             attempt: 0,
             told: Notice::default(),
+            committing_at: core.now.time,
             reserved_until: reservation(core),
         }
     }
@@ -106,11 +112,17 @@ impl Progress {
 
     /// Sends what the window has room for, or else the notice alone if it is news.
     pub fn send(&mut self, core: &mut Core, notice: Notice) {
-        let (reader, last) = (Reader::Follower(self.id), core.storage.tail.closed());
+        let last = core.storage.tail.closed();
+        if notice.commit != self.told.commit || notice.commit == last {
+            self.committing_at = core.now.time;
+        }
         let is_stalled = self.report.is_some_and(|report| report.stalled);
         let room_bytes = if is_stalled { 0 } else { core.config.sizes.follower_window_bytes };
+        if self.send_pieces(core, notice) && self.window.is_far(core, room_bytes) {
+            return self.send_goal(core, notice);
+        }
         while self.send_pieces(core, notice)
-            && let Some(stretch) = self.window.next(core, reader, last, room_bytes)
+            && let Some(stretch) = self.window.next_in_memory(core, last, room_bytes)
         {
             self.pieces = Some(Pieces { stretch, sent_bytes: 0, answered_bytes: 0 });
         }
@@ -124,7 +136,20 @@ impl Progress {
                 Some(pieces) => (pieces.stretch.clone(), pieces.sent_bytes),
                 None => (Stretch { before: tip, after: tip, ..Stretch::default() }, 0),
             };
-            self.send_piece(core, notice, &stretch, offset..offset);
+            self.send_piece(core, notice, &stretch, offset..offset, None);
+        }
+    }
+
+    /// Names the commit point to a follower that is far behind. It answers with its own.
+    fn send_goal(&mut self, core: &mut Core, notice: Notice) {
+        if self.told != notice {
+            let (leader, sealed) = (core.config.id, core.storage.sealed_end());
+            let is_needed = core.now.time.since(self.committing_at) >= STOPPED;
+            let tip = core.storage.commit_tip();
+            let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
+            let write_rate = core.storage.write_rate.bytes_per_second;
+            let far = Far { leader, sealed, write_rate, is_needed };
+            self.send_piece(core, notice, &stretch, 0..0, Some(far));
         }
     }
 
@@ -135,7 +160,7 @@ impl Progress {
             (pieces.stretch.entries.len_bytes(), 2 * core.config.sizes.message_bytes);
         while pieces.sent_bytes - pieces.answered_bytes < PIECES_IN_FLIGHT * piece_bytes {
             let end = length.min(pieces.sent_bytes + piece_bytes);
-            self.send_piece(core, notice, &pieces.stretch, pieces.sent_bytes..end);
+            self.send_piece(core, notice, &pieces.stretch, pieces.sent_bytes..end, None);
             if end == length {
                 return true;
             }
@@ -151,13 +176,14 @@ impl Progress {
         notice: Notice,
         stretch: &Stretch,
         part: Range<usize>,
+        far: Option<Far>,
     ) {
         let append = Append {
             round: notice.round,
             sent: core.now.time,
             attempt: self.attempt,
             commit: notice.commit,
-            sealed: core.storage.sealed_end(),
+            far,
             roster_at: notice.roster_at,
             before: stretch.before,
             after: stretch.after,

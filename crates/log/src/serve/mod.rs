@@ -5,8 +5,10 @@ mod certifier;
 mod desk;
 mod feeds;
 mod held;
+mod loans;
 mod ranges;
 mod turns;
 
 pub use desk::{Desk, Pen};
 pub use feeds::Feeds;
+pub use loans::Loans;

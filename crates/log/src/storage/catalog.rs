@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use daybook_disk::Disk;
+use daybook_format::Position;
 use daybook_format::protocol::Stretch;
-use daybook_format::{LogId, Position};
 
-use super::sealed::{self, Packed};
 use super::segment::Segment;
 use crate::{ClientId, LogError};
 
@@ -122,17 +121,6 @@ impl Catalog {
         ReadJob { disk: self.disk.clone(), reader, segment, after, last, max_bytes }
     }
 
-    pub fn lend(
-        &self,
-        peer: LogId,
-        after: Position,
-        last: Position,
-        max_bytes: usize,
-    ) -> Option<LendJob> {
-        let segment = (after < self.sealed_end()).then(|| self.find(after.next()))??;
-        Some(LendJob { disk: self.disk.clone(), peer, segment, after, last, max_bytes })
-    }
-
     /// Reads at once, on this thread.
     pub fn read(
         &self,
@@ -152,10 +140,8 @@ impl Catalog {
 /// Who is waiting for a read.
 #[derive(Clone, Copy, Debug)]
 pub enum Reader {
-    Follower(LogId),
     Feed(ClientId),
     Query { client: ClientId, ask: u64 },
-    Fetch { peer: LogId, ask: u64 },
     Scrub,
 }
 
@@ -179,24 +165,5 @@ impl ReadJob {
     pub fn run(self) -> ReadDone {
         let result = self.segment.read(&*self.disk, self.after, self.last, self.max_bytes);
         ReadDone { reader: self.reader, result }
-    }
-}
-
-/// Reads a sealed segment's blocks as they are, for a peer's refill.
-#[derive(Debug)]
-pub struct LendJob {
-    disk: Arc<dyn Disk>,
-    pub peer: LogId,
-    segment: Segment,
-    pub after: Position,
-    last: Position,
-    max_bytes: usize,
-}
-
-impl LendJob {
-    /// Gives none if they cannot be read. The peer asks another, and the scrub finds any damage.
-    pub fn run(&self) -> Vec<Packed> {
-        sealed::read_blocks(&*self.disk, &self.segment, self.after..self.last, self.max_bytes)
-            .unwrap_or_default()
     }
 }

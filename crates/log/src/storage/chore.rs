@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use daybook_disk::{Disk, File};
+use daybook_fetch::Block;
 use daybook_format::Position;
 use daybook_format::protocol::Stretch;
 
@@ -99,13 +100,13 @@ pub struct Sealing {
     sizes: Sizes,
     draft: Option<Draft>,
     /// Committed entries from a peer that come next.
-    pub patch: Option<Stretch>,
+    pub patch: Vec<Block>,
     patched: bool,
 }
 
 impl Sealing {
     pub fn new(disk: Arc<dyn Disk>, source: Segment, roster: Roster, sizes: Sizes) -> Self {
-        Self { disk, source, roster, sizes, draft: None, patch: None, patched: false }
+        Self { disk, source, roster, sizes, draft: None, patch: Vec::new(), patched: false }
     }
 
     /// The last position copied.
@@ -118,7 +119,8 @@ impl Sealing {
             Some(draft) => draft,
             None => Draft::new(self.disk.clone(), self.source.after)?,
         };
-        if let Some(patch) = self.patch.take().filter(is_chained) {
+        let blocks = std::mem::take(&mut self.patch);
+        for patch in blocks.iter().map_while(|block| block.unpack().filter(is_chained)) {
             draft.add(patch)?;
             self.patched = true;
         }

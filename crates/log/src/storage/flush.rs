@@ -27,7 +27,7 @@ impl Storage {
             self.start_write(vote, is_stopping || self.is_full || rested >= IDLE, out);
         }
         self.start_chore(now, out);
-        self.advance_refill(now, out);
+        self.write_rate.advance(now);
         self.tail.evict(self.commit.min(self.durable.position), self.config.sizes.cache_bytes);
     }
 

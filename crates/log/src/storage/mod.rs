@@ -4,28 +4,31 @@
 //! Only [`Storage::open`] touches the disk itself. `docs/log.md` specifies the files.
 
 mod catalog;
+mod catch_up;
 mod chore;
 mod flush;
 pub mod frame;
+mod lending;
 mod parsed;
-mod refill;
 mod scan;
 pub mod sealed;
 pub mod segment;
 mod tail;
 mod upkeep;
 pub mod vote;
+mod write_rate;
 mod writer;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Header, LogId, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{Header, Position, Term, Time, Timestamp, Tip};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use catalog::{LendJob, ReadDone, ReadJob, Reader};
+pub use catalog::{ReadDone, ReadJob, Reader};
+pub use catch_up::{Check, Checked, Writing, Written};
 pub use chore::{Chore, ChoreDone, is_chained};
-pub use refill::{Check, Checked, Writing, Written};
+pub use lending::{Borrower, LendJob, Lent, Shelf};
 pub use scan::{Hole, Scan};
 pub use writer::{WriteDone, WriteJob};
 
@@ -34,19 +37,17 @@ use crate::job::Work;
 use crate::roster::Roster;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
+use catch_up::{CatchUp, REFILL_DRAFT};
 use parsed::Parsed;
-use refill::{REFILL_DRAFT, Refill};
 use segment::{open_if_present, read_span, remove_if_present, sync_folder};
 use tail::Tail;
 use upkeep::Upkeep;
 use vote::Vote;
+use write_rate::WriteRate;
 use writer::{Active, Placement};
 
 /// With this many open segments, sealing is behind.
 const MANY_OPEN_SEGMENTS: usize = 8;
-
-/// How many messages' worth of sealed blocks go in one answer to a refill.
-const LENT_MESSAGES: usize = 3;
 
 #[derive(Debug)]
 pub struct Storage {
@@ -71,11 +72,9 @@ pub struct Storage {
     written_at: Time,
     catalog: Catalog,
     placement: Placement,
-    upkeep: Upkeep,
-    /// Invariant: while there is one, every entry is in a sealed segment, and none is appended.
-    refill: Option<Refill>,
-    /// A process refills at most once, so that appends take over if that fails.
-    has_refilled: bool,
+    pub upkeep: Upkeep,
+    pub catch_up: CatchUp,
+    pub write_rate: WriteRate,
 }
 
 impl Storage {
@@ -87,10 +86,12 @@ impl Storage {
         // A replica that restarts often still scrubs all of a long log.
         let scrub_from = Position::new(rng.random_range(0..=scan.commit.get()));
         let mut storage = Self {
-            upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from),
+            upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from, rng.random()),
+            catch_up: CatchUp::new(rng.random()),
             config,
             rng,
             counters: Counters::default(),
+            write_rate: WriteRate::default(),
             tail: Tail::new(base),
             roster: Roster::default(),
             last_term: summary.term,
@@ -104,8 +105,6 @@ impl Storage {
             written_at: now,
             catalog: scan.catalog,
             placement: Placement::default(),
-            refill: None,
-            has_refilled: false,
         };
         for stretch in scan.recent.values() {
             if !storage.accept(stretch)? {
@@ -174,7 +173,7 @@ impl Storage {
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.
-    pub fn is_sealing_behind(&self) -> bool {
+    fn is_sealing_behind(&self) -> bool {
         self.catalog.open.get(MANY_OPEN_SEGMENTS).is_some_and(|it| it.after <= self.commit)
             && self.upkeep.damaged.is_empty()
     }
@@ -192,14 +191,18 @@ impl Storage {
     pub fn troubles(&self) -> impl Iterator<Item = Trouble> {
         let damaged = self.upkeep.damaged.values().next();
         let damaged = damaged.map(|position| Trouble::Damaged { after: position.previous() });
-        let is_full = self.is_full || self.refill.as_ref().is_some_and(|refill| refill.is_full);
+        let is_full = self.is_full || self.catch_up.full_until.is_some();
         is_full.then_some(Trouble::DiskFull).into_iter().chain(damaged)
     }
 
     pub fn commit_to(&mut self, position: Position) {
         let last = self.last().position;
         assert!(position <= last, "commit {position} passed the last entry, {last}");
-        self.commit = self.commit.max(position);
+        if position > self.commit {
+            let bytes = self.tail.bytes_after(self.commit) - self.tail.bytes_after(position);
+            self.write_rate.bytes += bytes as u64;
+            self.commit = position;
+        }
     }
 
     /// Adds an entry that this replica made as leader. `encoded` is its header's bytes.
@@ -218,6 +221,10 @@ impl Storage {
     /// Returns false, and changes nothing, if they do not hash to the tip that they claim.
     pub fn accept(&mut self, stretch: &Stretch) -> Result<bool, LogError> {
         let Ok(parsed) = Parsed::of(stretch) else { return Ok(false) };
+        self.accept_parsed(stretch, parsed).map(|()| true)
+    }
+
+    fn accept_parsed(&mut self, stretch: &Stretch, parsed: Parsed) -> Result<(), LogError> {
         let tips = parsed
             .entries
             .iter()
@@ -226,7 +233,7 @@ impl Storage {
         let known = tips.take_while(|&tip| self.tail.tip_at(tip.position) == Some(tip)).count();
         let (old, new) = parsed.entries.split_at(known);
         if new.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let kept = stretch.before.position.plus(known as u64);
         if kept < self.last().position {
@@ -238,7 +245,7 @@ impl Storage {
             self.roster.record(*position, kind);
         }
         (self.last_term, self.last_time) = parsed.ending;
-        Ok(true)
+        Ok(())
     }
 
     fn truncate(&mut self, last: Position) -> Result<(), LogError> {
@@ -267,18 +274,13 @@ impl Storage {
             return Some(Stretch::default());
         }
         if after >= self.tail.base() {
-            let is_live = matches!(reader, Reader::Follower(_) | Reader::Feed(_));
+            let is_live = matches!(reader, Reader::Feed(_));
             let read = if is_live { Tail::next } else { Tail::read };
             return Some(read(&self.tail, after, last, max_bytes).expect("the entries exist"));
         }
         let last = last.min(self.commit).min(self.durable.position);
         out.run(Work::Read(self.catalog.job(reader, after, last, max_bytes)));
         None
-    }
-
-    /// Prepares to read sealed blocks for a peer's refill, if the next entry is sealed here.
-    pub fn lend(&self, peer: LogId, after: Position, last: Position) -> Option<LendJob> {
-        self.catalog.lend(peer, after, last, LENT_MESSAGES * self.config.sizes.message_bytes)
     }
 
     /// As [`Storage::read`], but blocking.
@@ -295,19 +297,23 @@ impl Storage {
 
     /// A read job's entries, or `None` if it failed and may be tried again later.
     pub fn finish_read(&mut self, done: ReadDone) -> Result<Option<Stretch>, LogError> {
-        match done.result {
-            Ok(stretch) => return Ok(Some(stretch)),
+        done.result.map(Some).or_else(|error| self.note_failed_read(error).map(|()| None))
+    }
+
+    /// Marks any damage for repair. Gives back an error that must stop the replica.
+    pub fn note_failed_read(&mut self, error: LogError) -> Result<(), LogError> {
+        match error {
             // A file that was sealed and recycled meanwhile was not damaged.
-            Err(LogError::Damaged { position, file }) => {
+            LogError::Damaged { position, file } => {
                 if self.catalog.find(position).is_some_and(|segment| segment.name() == file) {
                     reached("log-read-found-damage");
                     self.note_damage(position);
                 }
             }
-            Err(LogError::Io { .. }) => reached("log-read-failed"),
-            Err(error) => return Err(error),
+            LogError::Io { .. } => reached("log-read-failed"),
+            error => return Err(error),
         }
-        Ok(None)
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use daybook_format::{Hash, Header, Kind, Position, Term, Timestamp};
 use crate::roster::Roster;
 
 /// A stretch whose chain has been computed again.
+#[derive(Debug)]
 pub struct Parsed {
     /// Each entry's size in the batch, and its chain hash.
     pub entries: Vec<(usize, Hash)>,

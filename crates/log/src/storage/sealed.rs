@@ -1,15 +1,14 @@
 //! Sealed segments: compressed frames, then a footer, then the footer's offset.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use daybook_disk::{Disk, File};
+use daybook_fetch::Block;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Header, MAX_BODY_BYTES, Position, Term, Timestamp, Tip};
+use daybook_format::{Header, Position, Term, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
 use super::frame::{self, Slice, Stamp};
 use super::segment::{Index, Segment, open_if_present, read_span, remove_if_present, sync_folder};
@@ -18,18 +17,6 @@ use crate::{LogError, record};
 
 /// A sealed segment's name until it is complete.
 pub const DRAFT: &str = "sealing.new";
-
-const ZSTD_LEVEL: i32 = 1;
-
-/// More than any block holds, so that a bad length cannot cause a huge allocation.
-const MAX_BLOCK_BYTES: usize = 4 * MAX_BODY_BYTES;
-
-thread_local! {
-    // Making either asks the processor what it supports, which a virtual machine is slow to say.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// All that recovery needs of the log up to one entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,40 +33,18 @@ pub struct Footer {
     pub index: Index,
 }
 
-/// One block of committed entries, compressed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Packed {
-    pub before: Tip,
-    pub bytes: Bytes,
-    pub after: Tip,
-}
-
-impl Packed {
-    fn of(entries: Slice<'_>) -> Result<Self, LogError> {
-        let bytes = COMPRESSOR.with_borrow_mut(|it| it.compress(entries.bytes));
-        let bytes = bytes.map_err(LogError::io("compress", "a block"))?.into();
-        Ok(Self { before: entries.before, bytes, after: entries.after })
+/// The part of a block within `wanted`. Only one that reaches outside it is compressed again.
+fn within(block: Block, wanted: &Range<Position>) -> Option<Block> {
+    if wanted.start <= block.before.position && block.after.position <= wanted.end {
+        return Some(block);
     }
-
-    /// The part within `wanted`. Only a block that reaches outside it is compressed again.
-    fn within(self, wanted: &Range<Position>) -> Option<Self> {
-        if wanted.start <= self.before.position && self.after.position <= wanted.end {
-            return Some(self);
-        }
-        let whole =
-            Slice { before: self.before, bytes: &decompress(&self.bytes)?, after: self.after };
-        Self::of(whole.split(wanted.start).ok()?.1.split(wanted.end).ok()?.0).ok()
-    }
+    let whole = block.unpack()?;
+    let part = Slice::of(&whole).split(wanted.start).ok()?.1.split(wanted.end).ok()?.0;
+    Some(Block::of(&part.to_stretch()))
 }
 
 pub fn salt(after: Position) -> u64 {
     u64::from_le_bytes(*b"daybook!") ^ after.get()
-}
-
-pub fn decompress(block: &[u8]) -> Option<Vec<u8>> {
-    let length = zstd::zstd_safe::get_frame_content_size(block).ok()??;
-    DECOMPRESSOR
-        .with_borrow_mut(|it| it.decompress(block, (length as usize).min(MAX_BLOCK_BYTES)).ok())
 }
 
 /// The footer, or `None` if it is damaged or another segment's.
@@ -98,7 +63,7 @@ pub fn read_blocks(
     segment: &Segment,
     wanted: Range<Position>,
     max_bytes: usize,
-) -> Option<Vec<Packed>> {
+) -> Option<Vec<Block>> {
     let name = segment.name();
     let file = open_if_present(disk, &name).ok()??;
     let index = read_footer(segment, &*file).ok()??.index;
@@ -115,10 +80,10 @@ pub fn read_blocks(
         if before.position > reached || reached >= wanted.end {
             break;
         }
-        blocks.push(Packed { before, bytes: bytes.slice_ref(packed), after }.within(&wanted)?);
+        blocks.push(within(Block { before, bytes: bytes.slice_ref(packed), after }, &wanted)?);
         reached = after.position;
     }
-    Some(blocks)
+    (!blocks.is_empty()).then_some(blocks)
 }
 
 /// Gives back the space of a half-made file if `error` says that the disk is full.
@@ -163,15 +128,11 @@ impl Draft {
         let damaged =
             |_| LogError::Damaged { position: block.after.position, file: self.name.into() };
         let (header, _) = Header::decode(entry).map_err(damaged)?;
-        self.add_packed(&Packed::of(Slice::of(&block))?, (header.term, header.time))
+        self.add_packed(&Block::of(&block), (header.term, header.time))
     }
 
     /// `ending` is the term and time of the block's last entry.
-    pub fn add_packed(
-        &mut self,
-        block: &Packed,
-        ending: (Term, Timestamp),
-    ) -> Result<(), LogError> {
+    pub fn add_packed(&mut self, block: &Block, ending: (Term, Timestamp)) -> Result<(), LogError> {
         assert_eq!(block.before.position, self.last(), "a block is out of place");
         if self.ending.is_some_and(|(tip, _)| tip != block.before) {
             return Err(LogError::Forked { position: self.last() });

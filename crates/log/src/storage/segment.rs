@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use daybook_disk::{Disk, File};
+use daybook_fetch::Block;
 use daybook_format::packable::compress;
 use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Position, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Frame, Slice};
-use super::sealed::{self, Packed};
+use super::sealed;
 use crate::LogError;
 
 /// The system's code for a sector that cannot be read.
@@ -171,7 +172,7 @@ impl Segment {
         disk: &dyn Disk,
         after: Position,
         least_bytes: usize,
-    ) -> Option<Vec<Packed>> {
+    ) -> Option<Vec<Block>> {
         let (Layout::Open { index, salt }, name) = (&self.layout, self.name()) else { return None };
         let span = index.spans_from(after.next()).next()?;
         let bytes = Bytes::from(read_span(&*disk.open(&name).ok()?, &name, span.clone()).ok()?);
@@ -188,7 +189,7 @@ impl Segment {
             if std::mem::replace(&mut reached, after.position) < reached {
                 let is_packed = frame.version == frame::PACKED_VERSION;
                 let bytes = if is_packed { bytes.slice_ref(payload) } else { compress(payload) };
-                blocks.push(Packed { before, bytes, after });
+                blocks.push(Block { before, bytes, after });
             }
         }
         Some(blocks).filter(|blocks| !blocks.is_empty())

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use daybook_fetch::{Demand, EntryFetch, Found, Supply};
 use daybook_format::probe::reached;
-use daybook_format::protocol::Stretch;
-use daybook_format::{Position, Time};
-use rand::Rng;
+use daybook_format::pull::{Piece, WantedEntries};
+use daybook_format::{LogId, Position, Time};
 
 use super::Storage;
 use super::catalog::{ReadDone, Reader};
@@ -13,13 +13,13 @@ use super::chore::{Allocation, Chore, ChoreDone, Sealing};
 use super::segment::Segment;
 use crate::LogError;
 use crate::driver::Outbox;
-use crate::fetch::Fetcher;
 use crate::job::Work;
-use crate::message::Fetch;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Upkeep {
     state: State,
+    /// For the parts of a damaged segment that cannot be read.
+    fetch: EntryFetch,
     pub spare: Spare,
     /// For each damaged segment, by the position before it, a position that cannot be read.
     pub damaged: BTreeMap<Position, Position>,
@@ -39,7 +39,7 @@ enum State {
     Idle,
     Ready(Box<Chore>),
     Working,
-    Fetching(Box<Sealing>, Fetcher),
+    Fetching(Box<Sealing>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,37 +52,65 @@ pub enum Spare {
 }
 
 impl Upkeep {
-    pub fn new(scrub_due: Time, scrub_from: Position) -> Self {
-        Self { scrub_due, scrubbed: scrub_from, ..Self::default() }
+    pub fn new(scrub_due: Time, scrubbed: Position, random: u64) -> Self {
+        let (state, spare, damaged, setbacks, resting_until, scrub_last) = Default::default();
+        let fetch = EntryFetch::new(random);
+        Self {
+            state,
+            fetch,
+            spare,
+            damaged,
+            setbacks,
+            resting_until,
+            scrubbed,
+            scrub_last,
+            scrub_due,
+        }
+    }
+
+    /// Takes a piece of a repair's patch. The copying goes on from this disk after each parcel.
+    pub fn take(&mut self, now: Time, from: LogId, piece: Piece) {
+        if let Some(Found::Blocks(patch)) = self.fetch.take(now, from, piece).into_iter().next()
+            && let State::Fetching(mut sealing) = std::mem::take(&mut self.state)
+        {
+            self.fetch.finish();
+            sealing.patch = patch;
+            self.state = State::Ready(Box::new(Chore::Seal(sealing)));
+        }
     }
 }
 
 impl Storage {
     /// Committed and on disk here, so never to be replaced.
-    fn settled(&self) -> Position {
+    pub(super) fn settled(&self) -> Position {
         self.commit.min(self.durable.position)
     }
 
     pub(super) fn start_chore(&mut self, now: Time, out: &mut Outbox) {
+        self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
         let chore = match std::mem::replace(&mut self.upkeep.state, State::Working) {
             State::Working => return,
             State::Ready(chore) => Some(*chore),
             State::Idle => self.choose_chore(now),
-            State::Fetching(_, fetcher) if fetcher.is_overdue(now) => {
-                reached("log-repair-postponed");
-                self.set_back(now);
-                None
-            }
-            State::Fetching(sealing, mut fetcher) => {
-                fetcher.ask_if_due(now, &self.config, out);
-                self.upkeep.state = State::Fetching(sealing, fetcher);
-                return;
-            }
+            State::Fetching(sealing) => return self.fetch_patch(now, sealing, out),
         };
         match chore {
             Some(chore) => out.run(Work::Chore(chore)),
             None => self.upkeep.state = State::Idle,
         }
+    }
+
+    fn fetch_patch(&mut self, now: Time, sealing: Box<Sealing>, out: &mut Outbox) {
+        let wanted =
+            WantedEntries { after: sealing.progress(), last: sealing.source.last, hash: None };
+        let demand = Demand { sources: &self.config.sources(), least_rate: 0.0, has_room: true };
+        self.upkeep.state = State::Fetching(sealing);
+        if self.upkeep.fetch.advance(now, wanted, demand) == Supply::Exhausted {
+            reached("log-repair-postponed");
+            self.upkeep.state = State::Idle;
+            self.set_back(now);
+        }
+        self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
     }
 
     fn set_back(&mut self, now: Time) {
@@ -152,10 +180,8 @@ impl Storage {
             ChoreDone::Unfinished(chore) => self.upkeep.state = State::Ready(Box::new(chore)),
             ChoreDone::Sealed { source, patched } => self.finish_sealing(&source, patched),
             ChoreDone::NeedsPatch(sealing) => {
-                let (after, last) = (sealing.progress(), sealing.source.last);
-                self.note_damage(after.next());
-                let fetch = Fetch { ask: self.rng.random(), after, last, hash: None };
-                self.upkeep.state = State::Fetching(sealing, Fetcher::new(fetch));
+                self.note_damage(sealing.progress().next());
+                self.upkeep.state = State::Fetching(sealing);
             }
             ChoreDone::Tidied { has_spare: true } => self.upkeep.spare = Spare::Ready,
             ChoreDone::Tidied { has_spare: false } => {}
@@ -206,20 +232,5 @@ impl Storage {
         if let Some(segment) = self.catalog.find(position) {
             self.upkeep.damaged.entry(segment.after).or_insert(position);
         }
-    }
-
-    /// Takes a peer's answer to a repair's question.
-    pub fn take_patch(&mut self, ask: u64, patch: Stretch) {
-        self.upkeep.state = match std::mem::take(&mut self.upkeep.state) {
-            State::Fetching(mut sealing, Fetcher { fetch, .. })
-                if fetch.ask == ask
-                    && patch.before.position == fetch.after
-                    && patch.after.position <= fetch.last =>
-            {
-                sealing.patch = Some(patch);
-                State::Ready(Box::new(Chore::Seal(sealing)))
-            }
-            state => state,
-        };
     }
 }

@@ -23,7 +23,7 @@ impl Letter {
     fn lane(&self) -> Lane {
         let is_bulk = match self {
             Self::Peer(_, message) => message.is_bulk(),
-            Self::Projection(_, message) => matches!(message, FromLog::Answer { .. }),
+            Self::Projection(_, message) => message.is_bulk(),
         };
         if is_bulk { Lane::Bulk } else { Lane::Main }
     }

@@ -30,6 +30,7 @@ impl Story<'_> {
                 let least: u64 = command.required_number("at_least");
                 self.print(format!("{} entries behind, or more", least.min(backlog)));
             }
+            "traffic" => self.print_traffic(command),
             "catch-up" => self.catch_up(command),
             "compare" => self.compare(command.target()),
             "reached" => {
@@ -99,6 +100,19 @@ impl Story<'_> {
             }
         };
         self.print(format!("{name} is {}", state.as_deref().unwrap_or("down")));
+    }
+
+    /// Holds what the bulk lane has brought a node, or with `way=out` taken from it, against the limits.
+    fn print_traffic(&mut self, command: &Command<'_>) {
+        let (node, network) = (self.node(command.target()), &self.world.network);
+        let is_sent = command.text("way") == Some("out");
+        let port = if is_sent { network.uplinks[&node] } else { network.downlinks[&node] };
+        let (bytes, delay) = (port.bulk_bytes, port.longest_delay);
+        let is_within = command.number("bytes").is_none_or(|most| bytes <= most)
+            & command.duration("delay").is_none_or(|most| delay <= most);
+        let figures = format!("{bytes} bulk bytes delayed live ones by {delay:?}");
+        self.world.note(|| format!("SCRIPT {figures}"));
+        self.print(if is_within { "within the limits" } else { &figures });
     }
 
     /// Checks the bound with the simulated apply rate, less the stream's.

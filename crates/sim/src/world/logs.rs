@@ -7,6 +7,8 @@ use daybook_format::protocol::{Answer, FromLog};
 use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
 use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK};
 use rand::Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{EPOCH, Machine, Node, Work, World};
 use crate::check::expect_on_disk;
@@ -196,7 +198,10 @@ impl World {
         let (node, from) = (Node::Log(index), self.logs[index].id);
         for effect in effects {
             match effect {
-                Effect::SendPeer { to, message } => {
+                Effect::SendPeer { to, mut message } => {
+                    if message.is_bulk() && self.rng.random_bool(self.network.weather.garbling) {
+                        garble_piece(&mut message);
+                    }
                     self.send_to_log(node, to, || Input::Peer { from, message: message.clone() });
                 }
                 Effect::SendClient { to: ClientId(to), mut message } => {
@@ -263,6 +268,15 @@ impl World {
                 self.send(from, Node::Log(index), || Work::Log(input()));
             }
         }
+    }
+}
+
+/// Spoils the entries in a long piece of a fetch, which its receiver must check.
+fn garble_piece<M: Serialize + DeserializeOwned>(message: &mut M) {
+    let mut bytes = postcard::to_stdvec(message).expect("a message encodes");
+    if let Some(middle) = Some(bytes.len() / 2).filter(|&middle| middle > 100) {
+        bytes[middle] ^= 1;
+        *message = postcard::from_bytes(&bytes).expect("only the piece's own bytes differ");
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::Time;
-use daybook_format::protocol::FromLog;
 use daybook_log::Input;
 use daybook_projection::{Input::FromLog as ToProjection, PeerInput};
 use rand::Rng;
@@ -131,9 +130,7 @@ fn on_the_wire(work: &Work) -> (Lane, usize) {
     let (is_bulk, bytes) = match work {
         Work::Log(Input::Peer { message, .. }) => (message.is_bulk(), size(message)),
         Work::Log(Input::Client { message, .. }) => (false, size(message)),
-        Work::Projection(ToProjection(_, message)) => {
-            (matches!(message, FromLog::Answer { .. }), size(message))
-        }
+        Work::Projection(ToProjection(_, message)) => (message.is_bulk(), size(message)),
         Work::Peer(PeerInput::FromPeer(_, message)) => (message.is_bulk(), size(message)),
         _ => (false, Ok(0)),
     };

@@ -19,6 +19,8 @@ pub struct Port {
     pub bytes_per_second: Option<u64>,
     /// What the bulk lane has carried.
     pub bulk_bytes: u64,
+    /// The longest that the bulk lane has delayed a live message.
+    pub longest_delay: Duration,
     /// When everything that it has taken will have passed, and the live part alone.
     free_at: Time,
     live_free_at: Time,
@@ -36,7 +38,9 @@ impl Port {
             return self.free_at;
         }
         self.live_free_at = self.live_free_at.max(now) + time;
-        self.live_free_at.max(self.free_at.min(now + QUEUE + time))
+        let passed = self.live_free_at.max(self.free_at.min(now + QUEUE + time));
+        self.longest_delay = self.longest_delay.max(passed.since(self.live_free_at));
+        passed
     }
 }
 

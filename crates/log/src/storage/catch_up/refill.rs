@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_disk::Disk;
 
-use super::checking::{Checked, CheckedBlock};
+use super::checking::CheckedBlock;
 use crate::storage::sealed::{Draft, Summary, discard_if_full};
 use crate::{LogError, Sizes};
 
@@ -24,7 +24,7 @@ pub struct Writer {
 #[derive(Debug)]
 pub struct Writing {
     pub(super) writer: Box<Writer>,
-    pub(super) checked: Vec<Checked>,
+    pub(super) checked: Vec<CheckedBlock>,
     /// Whether to seal what there is, however little.
     pub(super) is_last: bool,
 }
@@ -45,17 +45,20 @@ impl Writer {
         self.draft.is_some()
     }
 
-    fn add(&mut self, block: CheckedBlock) -> Result<(), LogError> {
+    fn add(
+        &mut self,
+        CheckedBlock { block, stretch, parsed }: CheckedBlock,
+    ) -> Result<(), LogError> {
         let after = self.summary.tip.position;
         let (draft, bytes) = match &mut self.draft {
             Some(draft) => draft,
             none => none.insert((Draft::named(self.disk.clone(), REFILL_DRAFT, after)?, 0)),
         };
-        draft.add_packed(&block.packed, block.ending)?;
-        *bytes += block.entry_bytes;
-        block.namings.iter().for_each(|(at, kind)| self.summary.roster.record(*at, kind));
-        self.summary.tip = block.packed.after;
-        (self.summary.term, self.summary.time) = block.ending;
+        draft.add_packed(&block, parsed.ending)?;
+        *bytes += stretch.entries.len_bytes();
+        parsed.namings.iter().for_each(|(at, kind)| self.summary.roster.record(*at, kind));
+        self.summary.tip = block.after;
+        (self.summary.term, self.summary.time) = parsed.ending;
         Ok(())
     }
 
@@ -73,7 +76,7 @@ impl Writing {
     pub fn run(self) -> Written {
         let (Self { mut writer, checked, is_last }, mut sealed) = (self, Vec::new());
         let write = || {
-            for block in checked.into_iter().flat_map(|checked| checked.0) {
+            for block in checked {
                 writer.add(block)?;
                 sealed.extend(writer.seal(writer.segment_bytes)?);
             }

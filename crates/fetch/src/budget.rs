@@ -1,0 +1,60 @@
+//! How many bytes may be in flight: enough to fill what live traffic leaves of the path, and a
+//! short queue.
+//!
+//! A round trip runs from allowing a byte to receiving it, so it shows every queue on the way: in
+//! the source's threads, on both links, and in the receiver's thread.
+
+use std::time::Duration;
+
+use daybook_format::probe::planted;
+
+const LEAST_BYTES: f64 = (16 << 10) as f64;
+const MOST_BYTES: f64 = (16 << 20) as f64;
+/// The queue that a fetch may add, or a quarter of a longer round trip.
+const QUEUE: Duration = Duration::from_millis(2);
+/// The same, while that is what it takes to reach the least rate.
+const PRESSED_QUEUE: Duration = Duration::from_millis(30);
+
+#[derive(Debug)]
+pub struct Budget {
+    bytes: f64,
+    /// The round trip without a queue of this fetch's making.
+    base: Option<Duration>,
+    round_trip: Duration,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO }
+    }
+}
+
+impl Budget {
+    pub fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// The last one measured, or zero.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Takes the quickest round trip of one budget's worth of bytes. The budget grows only if it
+    /// `was_spent`. `least_rate` is in bytes a second.
+    pub fn adjust(&mut self, round_trip: Duration, was_spent: bool, least_rate: f64) {
+        self.round_trip = round_trip;
+        // A delay that remains at the least budget is the path's, or other traffic's.
+        let known = self.base.filter(|_| self.bytes > LEAST_BYTES);
+        let base = *self.base.insert(known.map_or(round_trip, |base| base.min(round_trip)));
+        let queue = QUEUE.max(base / 4);
+        let seconds = round_trip.as_secs_f64().max(1e-6);
+        let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
+        let is_clear = round_trip <= base + queue / 4 || planted("fetch-ignores-delay");
+        let yielding = if is_clear { MOST_BYTES } else { keeping(queue) };
+        let least_rate = if planted("fetch-has-no-least-rate") { 0.0 } else { least_rate };
+        let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
+        let most = if was_spent { self.bytes * 2.0 } else { self.bytes };
+        self.bytes = yielding.max(pressing).clamp(self.bytes / 2.0, most);
+        self.bytes = self.bytes.clamp(LEAST_BYTES, MOST_BYTES);
+    }
+}

@@ -1,0 +1,148 @@
+//! A fetch of the log's entries, in compressed blocks, toward a goal that may be moving.
+
+use bytes::Bytes;
+use daybook_format::protocol::Stretch;
+use daybook_format::pull::{Piece, Pull, WantedEntries};
+use daybook_format::{Batch, LogId, MAX_BODY_BYTES, Position, Term, Time, Tip, packable};
+use serde::{Deserialize, Serialize};
+
+use crate::{Demand, Fetch, Supply};
+
+/// More than any block holds, so that a bad length cannot cause a huge allocation.
+const MAX_BLOCK_BYTES: usize = 4 * MAX_BODY_BYTES;
+
+/// Entries as one zstd frame. A sealed segment stores them so, and lends them unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub before: Tip,
+    pub bytes: Bytes,
+    pub after: Tip,
+}
+
+impl Block {
+    pub fn of(stretch: &Stretch) -> Self {
+        let packed = stretch.entries.packed().cloned();
+        let bytes = packed.unwrap_or_else(|| packable::compress(stretch.entries.bytes()));
+        Self { before: stretch.before, bytes, after: stretch.after }
+    }
+
+    /// `None` if the frame is damaged. The caller checks the chain.
+    pub fn unpack(&self) -> Option<Stretch> {
+        let large = || Some(Batch::new(packable::decompress(&self.bytes, MAX_BLOCK_BYTES)?.into()));
+        let entries = Batch::unpack(self.bytes.clone()).or_else(large)?;
+        Some(Stretch { before: self.before, entries, after: self.after })
+    }
+}
+
+/// One parcel. The stream ends with the last entry wanted, or with anything but blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Blocks(Vec<Block>),
+    /// The source does not have the next entry. It has committed an entry of `committed_term`,
+    /// and its log ends at `last`.
+    Absent {
+        committed_term: Term,
+        last: Position,
+    },
+    /// The source may have had it, but cannot read it.
+    Damaged,
+}
+
+impl Found {
+    /// The parcel, and what remains of `wanted` after it.
+    pub fn parcel(&self, wanted: WantedEntries) -> (Bytes, Option<WantedEntries>) {
+        let rest = match self {
+            Self::Blocks(blocks) => blocks.last().map(|block| block.after.position),
+            _ => None,
+        };
+        let rest = rest.filter(|&after| after < wanted.last);
+        let bytes = postcard::to_stdvec(self).expect("a vector takes any value");
+        (bytes.into(), rest.map(|after| WantedEntries { after, ..wanted }))
+    }
+}
+
+#[derive(Debug)]
+pub struct EntryFetch {
+    fetch: Fetch<LogId, WantedEntries>,
+    /// What the stream began with, and how far it has come.
+    asked: Option<(WantedEntries, Position)>,
+}
+
+impl EntryFetch {
+    /// The least rate at which to fetch a log that grows by this many bytes a second.
+    pub fn outrunning(write_rate: u64) -> f64 {
+        write_rate as f64 * 1.5
+    }
+
+    /// As [`Fetch::new`].
+    pub fn new(random: u64) -> Self {
+        Self { fetch: Fetch::new(random), asked: None }
+    }
+
+    /// As [`Fetch::advance`]. `wanted.after` is the end of what the caller has taken.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        wanted: WantedEntries,
+        demand: Demand<'_, LogId>,
+    ) -> Supply {
+        let is_other = |&mut (asked, reached): &mut (WantedEntries, Position)| {
+            (reached, asked.hash) != (wanted.after, wanted.hash)
+        };
+        if self.asked.take_if(is_other).is_some() {
+            self.fetch.stop();
+        }
+        if wanted.after >= wanted.last {
+            return Supply::Going;
+        }
+        self.fetch.advance(now, demand, || self.asked.insert((wanted, wanted.after)).0)
+    }
+
+    /// Returns what this piece completes. Blocks come in order of position, and only those wanted.
+    pub fn take(&mut self, now: Time, from: LogId, piece: Piece) -> Vec<Found> {
+        let parcels = self.fetch.take(now, from, piece);
+        parcels.iter().map_while(|parcel| self.open(from, parcel)).collect()
+    }
+
+    fn open(&mut self, from: LogId, parcel: &[u8]) -> Option<Found> {
+        let (asked, reached) = self.asked.take()?;
+        let found = postcard::from_bytes(parcel).ok();
+        let Some(Found::Blocks(blocks)) = &found else {
+            // A source that has run out may well have more in a moment.
+            match found {
+                Some(Found::Absent { .. }) if reached > asked.after => self.fetch.stop(),
+                _ => self.fetch.pass_over(from),
+            }
+            return found;
+        };
+        let end = blocks.iter().try_fold(reached, |end, Block { before, after, .. }| {
+            (before.position == end && after.position > end).then_some(after.position)
+        });
+        let Some(end) = end.filter(|&end| reached < end && end <= asked.last) else {
+            self.fetch.pass_over(from);
+            return None;
+        };
+        if end < asked.last {
+            self.asked = Some((asked, end));
+        } else {
+            self.fetch.stop();
+        }
+        found
+    }
+
+    /// As [`Fetch::pass_over`]: for a source that has gone, or whose blocks were unsound.
+    pub fn pass_over(&mut self, source: LogId) {
+        self.fetch.pass_over(source);
+    }
+
+    /// As [`Fetch::finish`].
+    pub fn finish(&mut self) {
+        self.fetch.finish();
+        self.asked = None;
+    }
+
+    /// As [`Fetch::pulls`].
+    pub fn pulls(&mut self) -> impl Iterator<Item = (LogId, Pull<WantedEntries>)> {
+        self.fetch.pulls()
+    }
+}

@@ -1,0 +1,162 @@
+//! Choosing one source, and leaving it when its bytes stop.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use daybook_format::Time;
+use daybook_format::probe::{planted, reached};
+use daybook_format::pull::{Piece, Pull};
+
+use crate::budget::Budget;
+use crate::stream::Stream;
+
+/// How long a source may owe bytes, beyond three round trips. It doubles with each source that is
+/// left so, since the entry may be large, or every disk slow.
+const PATIENCE: Duration = Duration::from_millis(200);
+const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// The limit for one that does not even say that it is reading.
+const MAX_SILENCE: Duration = Duration::from_millis(400);
+/// The pause after every source has failed.
+const REST: Duration = Duration::from_millis(50);
+/// After this long with the last resort, the others are tried again.
+const LAST_RESORT_FOR: Duration = Duration::from_secs(10);
+
+/// What the receiver needs at this moment.
+#[derive(Debug)]
+pub struct Demand<'a, S> {
+    /// In order of preference. The last is asked only when the others have failed.
+    pub sources: &'a [S],
+    /// In bytes a second. Below it, the fetch yields less to live traffic.
+    pub least_rate: f64,
+    /// Whether the receiver has dealt with enough of what came, to be sent more.
+    pub has_room: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supply {
+    Going,
+    /// Every source has refused or fallen silent. It starts over in a moment.
+    Exhausted,
+}
+
+/// Pulls streams of what `W` describes, one at a time, from sources named by `S`.
+#[derive(Debug)]
+pub struct Fetch<S, W> {
+    last_number: u64,
+    source: Option<S>,
+    /// For the path from `source`. It outlives a stream.
+    budget: Budget,
+    least_rate: f64,
+    stream: Option<Stream<W>>,
+    failed: BTreeSet<S>,
+    patience: Duration,
+    resting_until: Time,
+    outbox: Vec<(S, Pull<W>)>,
+}
+
+impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
+    /// Streams are numbered from `random`, which no earlier process may have come near.
+    pub fn new(random: u64) -> Self {
+        Self {
+            last_number: random,
+            source: None,
+            budget: Budget::default(),
+            least_rate: 0.0,
+            stream: None,
+            failed: BTreeSet::new(),
+            patience: PATIENCE,
+            resting_until: Time::default(),
+            outbox: Vec::new(),
+        }
+    }
+
+    /// Keeps a stream flowing, and starts one for `want()` if there is none. Call it after each
+    /// piece and at each tick, and then send [`Fetch::pulls`].
+    pub fn advance(
+        &mut self,
+        now: Time,
+        demand: Demand<'_, S>,
+        want: impl FnOnce() -> W,
+    ) -> Supply {
+        self.least_rate = demand.least_rate;
+        self.review(now, demand.sources);
+        if self.stream.is_none() && demand.has_room && now >= self.resting_until {
+            let Some(source) = self.choose(demand.sources) else {
+                reached("fetch-has-no-source");
+                self.failed.clear();
+                self.resting_until = now + REST;
+                return Supply::Exhausted;
+            };
+            if self.source.replace(source) != Some(source) {
+                self.budget = Budget::default();
+            }
+            self.last_number = self.last_number.wrapping_add(1);
+            self.stream = Some(Stream::new(now, self.last_number, want()));
+        }
+        if let (Some(source), Some(stream)) = (self.source, &mut self.stream) {
+            let pull = stream.pull(now, &self.budget, demand.has_room);
+            self.outbox.extend(pull.map(|pull| (source, pull)));
+        }
+        Supply::Going
+    }
+
+    fn review(&mut self, now: Time, sources: &[S]) {
+        let (Some(source), Some(stream)) = (self.source, &self.stream) else { return };
+        let waited = |since| now.since(since).saturating_sub(self.budget.round_trip() * 3);
+        let fed_at = if planted("fetch-gives-up-by-time") { stream.began } else { stream.fed_at };
+        let is_last_resort = sources.len() > 1 && sources.last() == Some(&source);
+        if waited(fed_at) >= self.patience || waited(stream.heard_at) >= MAX_SILENCE {
+            reached("fetch-source-fell-silent");
+            self.patience = MAX_PATIENCE.min(self.patience * 2);
+            self.pass_over(source);
+        } else if !sources.contains(&source) {
+            self.stop();
+        } else if is_last_resort
+            && now.since(stream.began) >= LAST_RESORT_FOR
+            && stream.is_between_parcels()
+        {
+            self.failed.clear();
+            self.stop();
+        }
+    }
+
+    fn choose(&self, sources: &[S]) -> Option<S> {
+        let (_, preferred) = sources.split_last()?;
+        let same = self.source.filter(|source| preferred.contains(source));
+        same.iter().chain(sources).copied().find(|source| !self.failed.contains(source))
+    }
+
+    /// Returns the parcels that this piece completes, in order.
+    pub fn take(&mut self, now: Time, from: S, piece: Piece) -> Vec<Bytes> {
+        let stream = self.stream.as_mut().filter(|_| self.source == Some(from));
+        stream.map_or_else(Vec::new, |it| it.take(now, piece, &mut self.budget, self.least_rate))
+    }
+
+    /// Ends the stream, if there is one.
+    pub fn stop(&mut self) {
+        let closing = self.stream.take().map(|stream| stream.closing());
+        self.outbox.extend(self.source.zip(closing));
+    }
+
+    /// Leaves a source that cannot help, until all the others have failed too.
+    pub fn pass_over(&mut self, source: S) {
+        self.failed.insert(source);
+        if self.source == Some(source) {
+            self.stop();
+            self.source = None;
+        }
+    }
+
+    /// Ends the stream, and forgets how the sources have fared. For when nothing more is wanted.
+    pub fn finish(&mut self) {
+        self.stop();
+        self.failed.clear();
+        self.patience = PATIENCE;
+    }
+
+    /// The messages to send, on the bulk lane.
+    pub fn pulls(&mut self) -> impl Iterator<Item = (S, Pull<W>)> {
+        self.outbox.drain(..)
+    }
+}

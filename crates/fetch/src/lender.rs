@@ -1,0 +1,115 @@
+//! The source's side: reading ahead a little, and sending what each receiver has allowed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use daybook_format::Time;
+use daybook_format::probe::planted;
+use daybook_format::pull::{Piece, Pull};
+
+/// Beyond this many streams, the one that has been quiet for longest ends.
+const MAX_LOANS: usize = 64;
+/// A receiver repeats its pull many times in this while.
+const EXPIRY: Duration = Duration::from_secs(3);
+const PARCELS_AHEAD: usize = 2;
+const LEAST_PIECE_BYTES: usize = 1 << 10;
+
+/// A receiver, and its number for the stream.
+pub type Loan<R> = (R, u64);
+
+/// Serves streams of what `W` describes, to receivers named by `R`.
+#[derive(Debug)]
+pub struct Lender<R, W>(BTreeMap<Loan<R>, Stream<W>>);
+
+#[derive(Debug)]
+struct Stream<W> {
+    /// What is still to be read. `None` while a read is out, and at the end.
+    unread: Option<W>,
+    parcels: VecDeque<Bytes>,
+    sent: u64,
+    until: u64,
+    piece_bytes: usize,
+    heard_at: Time,
+    /// A pull allowed nothing new, so the receiver is asking whether this source is there.
+    owes_word: bool,
+}
+
+impl<R, W> Default for Lender<R, W> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<R: Copy + Ord, W> Lender<R, W> {
+    pub fn hear(&mut self, now: Time, from: R, pull: Pull<W>) {
+        let loan = (from, pull.stream);
+        if pull.until == 0 {
+            return drop(self.0.remove(&loan));
+        }
+        if pull.want.is_some() && !self.0.contains_key(&loan) {
+            self.open(now, loan, pull.want);
+        }
+        if let Some(stream) = self.0.get_mut(&loan) {
+            stream.owes_word |= pull.until == stream.until;
+            (stream.until, stream.heard_at) = (stream.until.max(pull.until), now);
+            stream.piece_bytes = LEAST_PIECE_BYTES.max(pull.piece_bytes as usize);
+        }
+    }
+
+    fn open(&mut self, now: Time, loan: Loan<R>, unread: Option<W>) {
+        if self.0.len() >= MAX_LOANS {
+            let quietest = self.0.iter().min_by_key(|(_, stream)| stream.heard_at);
+            quietest.map(|(&loan, _)| loan).map(|loan| self.0.remove(&loan));
+        }
+        let (parcels, sent, until, piece_bytes, owes_word) = Default::default();
+        let stream = Stream { unread, parcels, sent, until, piece_bytes, heard_at: now, owes_word };
+        self.0.insert(loan, stream);
+    }
+
+    /// A read to start: the first parcel of what is wanted. Answer it with [`Lender::supply`].
+    pub fn next_read(&mut self) -> Option<(Loan<R>, W)> {
+        let mut hungry = self.0.iter_mut().filter(|(_, it)| it.parcels.len() < PARCELS_AHEAD);
+        hungry.find_map(|(&loan, stream)| Some((loan, stream.unread.take()?)))
+    }
+
+    /// Takes a parcel, which is never empty, and what is wanted after it, if anything.
+    pub fn supply(&mut self, loan: Loan<R>, parcel: Bytes, rest: Option<W>) {
+        assert!(!parcel.is_empty(), "an empty piece means something else");
+        if let Some(stream) = self.0.get_mut(&loan) {
+            stream.parcels.push_back(parcel);
+            stream.unread = rest;
+        }
+    }
+
+    /// Sends what is allowed and at hand. Pieces go on the bulk lane.
+    pub fn send(&mut self, now: Time, mut send: impl FnMut(R, Piece)) {
+        self.0.retain(|_, stream| now.since(stream.heard_at) < EXPIRY);
+        for (&(to, number), stream) in &mut self.0 {
+            while let Some(piece) = stream.next_piece(number) {
+                send(to, piece);
+            }
+        }
+    }
+}
+
+impl<W> Stream<W> {
+    fn next_piece(&mut self, stream: u64) -> Option<Piece> {
+        let offset = self.sent;
+        let until = if planted("lender-ignores-budget") { u64::MAX } else { self.until };
+        let room = (until - offset).min(self.piece_bytes as u64) as usize;
+        let owes_word = std::mem::take(&mut self.owes_word);
+        let Some(parcel) = self.parcels.front_mut().filter(|_| room > 0) else {
+            return owes_word.then(|| Piece {
+                stream,
+                offset,
+                bytes: Bytes::new(),
+                ends_parcel: false,
+            });
+        };
+        let bytes = parcel.split_to(room.min(parcel.len()));
+        self.sent += bytes.len() as u64;
+        let ends_parcel = self.parcels.pop_front_if(|parcel| parcel.is_empty()).is_some();
+        Some(Piece { stream, offset, bytes, ends_parcel })
+    }
+}

@@ -1,0 +1,142 @@
+//! The receiving end of one stream: allowing bytes, timing them, and joining pieces into parcels.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use daybook_format::Time;
+use daybook_format::probe::planted;
+use daybook_format::pull::{Piece, Pull};
+
+use crate::budget::Budget;
+
+/// Bytes are allowed, and sent, in this many parts of the budget.
+const PARTS: u64 = 4;
+const MAX_PIECE_BYTES: u64 = 256 << 10;
+/// Well above the largest entry.
+const MAX_PARCEL_BYTES: usize = 256 << 20;
+/// The last pull is repeated this often, in case it was lost, and to keep the stream open.
+const REPEAT: Duration = Duration::from_millis(40);
+
+#[derive(Debug)]
+pub struct Stream<W> {
+    number: u64,
+    /// Until the source answers.
+    want: Option<W>,
+    /// Invariant: `received <= until`. The difference is in flight.
+    received: u64,
+    until: u64,
+    /// Pieces that overtook others, by offset.
+    early: BTreeMap<u64, Piece>,
+    parcel: Vec<u8>,
+    /// Offsets that have not arrived, and when each was first allowed.
+    allowed: VecDeque<(u64, Time)>,
+    round: Round,
+    pub began: Time,
+    pulled_at: Time,
+    /// When the source last sent what came next, even if that was nothing; and when it was bytes.
+    pub heard_at: Time,
+    pub fed_at: Time,
+}
+
+/// Ends with the first byte that was allowed after it began.
+#[derive(Debug, Default)]
+struct Round {
+    ends: u64,
+    quickest: Option<Duration>,
+    /// The receiver had no room for part of it.
+    was_held: bool,
+}
+
+impl<W: Clone> Stream<W> {
+    pub fn new(now: Time, number: u64, want: W) -> Self {
+        Self {
+            number,
+            want: Some(want),
+            received: 0,
+            until: 0,
+            early: BTreeMap::new(),
+            parcel: Vec::new(),
+            allowed: VecDeque::new(),
+            round: Round::default(),
+            began: now,
+            pulled_at: now,
+            heard_at: now,
+            fed_at: now,
+        }
+    }
+
+    pub fn is_between_parcels(&self) -> bool {
+        self.parcel.is_empty()
+    }
+
+    pub fn closing(&self) -> Pull<W> {
+        Pull { stream: self.number, want: None, until: 0, piece_bytes: 0 }
+    }
+
+    /// The pull to send now, if one is due.
+    pub fn pull(&mut self, now: Time, budget: &Budget, has_room: bool) -> Option<Pull<W>> {
+        if self.received == self.until {
+            // Nothing is owed, so silence is not the source's.
+            (self.heard_at, self.fed_at) = (now, now);
+        }
+        self.round.was_held |= !has_room;
+        let part = budget.bytes() / PARTS;
+        let returned =
+            if planted("fetch-budget-leaks") { self.received / 2 } else { self.received };
+        let until = returned + budget.bytes();
+        if has_room && until >= self.until + part {
+            self.allowed.push_back((self.until, now));
+            self.until = until;
+        } else if now.since(self.pulled_at) < REPEAT {
+            return None;
+        }
+        self.pulled_at = now;
+        let piece_bytes = part.min(MAX_PIECE_BYTES) as u32;
+        Some(Pull { stream: self.number, want: self.want.clone(), until: self.until, piece_bytes })
+    }
+
+    /// Returns the parcels that this piece completes.
+    pub fn take(
+        &mut self,
+        now: Time,
+        piece: Piece,
+        budget: &mut Budget,
+        least_rate: f64,
+    ) -> Vec<Bytes> {
+        let mut parcels = Vec::new();
+        let is_allowed = piece.offset.saturating_add(piece.bytes.len() as u64) <= self.until;
+        if piece.stream != self.number || piece.offset < self.received || !is_allowed {
+            return parcels;
+        }
+        self.want = None;
+        if piece.offset == self.received {
+            self.heard_at = now;
+        }
+        if !piece.bytes.is_empty() && self.parcel.len() < MAX_PARCEL_BYTES {
+            self.early.insert(piece.offset, piece);
+        }
+        while let Some(piece) = self.early.remove(&self.received) {
+            self.parcel.extend_from_slice(&piece.bytes);
+            self.received += piece.bytes.len() as u64;
+            self.fed_at = now;
+            parcels.extend(piece.ends_parcel.then(|| std::mem::take(&mut self.parcel).into()));
+        }
+        self.time_arrivals(now, budget, least_rate);
+        parcels
+    }
+
+    fn time_arrivals(&mut self, now: Time, budget: &mut Budget, least_rate: f64) {
+        while let Some((offset, at)) = self.allowed.pop_front_if(|it| it.0 < self.received) {
+            let quickest = now.since(at).min(self.round.quickest.unwrap_or(Duration::MAX));
+            self.round.quickest = Some(quickest);
+            // The first bytes waited for the source's first read, which says nothing of the path.
+            if offset == 0 {
+                self.round = Round { ends: self.until, ..Round::default() };
+            } else if offset >= self.round.ends {
+                budget.adjust(quickest, !self.round.was_held, least_rate);
+                self.round = Round { ends: self.until, ..Round::default() };
+            }
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Catching up from far behind, by fetching committed entries from a peer.
+//!
+//! Blocks are checked on several threads. While the log here is all sealed and the leader has
+//! sealed more, they go straight into sealed segments: that is a refill. Otherwise they join the
+//! tail, as appends do. The leader's appends take over once this replica is near.
+
+mod checking;
+mod refill;
+
+use std::collections::VecDeque;
+
+use daybook_fetch::{Demand, EntryFetch, Found};
+use daybook_format::probe::{planted, reached};
+use daybook_format::pull::{Piece, WantedEntries};
+use daybook_format::{LogId, Position, Time, Tip};
+
+pub use checking::{Check, Checked};
+pub use refill::{REFILL_DRAFT, Writing, Written};
+
+use super::Storage;
+use super::sealed::Summary;
+use super::tail::Tail;
+use crate::LogError;
+use crate::driver::Outbox;
+use crate::job::Work;
+use crate::message::Far;
+use checking::CheckedBlock;
+use refill::Writer;
+
+/// Parcels that may be waiting to be checked or written.
+const MAX_QUEUED: usize = 16;
+
+#[derive(Debug)]
+pub struct CatchUp {
+    fetch: EntryFetch,
+    /// The leader's commit point, while it finds this replica far behind. Nothing later is
+    /// fetched, so what comes is what that leader would have sent.
+    goal: Option<(Position, Far)>,
+    /// Invariant: each begins where the one before it ends.
+    queue: VecDeque<Parcel>,
+    last_number: u64,
+    /// Invariant: while there is one, every entry is in a sealed segment, and none is appended.
+    refill: Option<Refill>,
+    /// The disk was full, and no refill has written since. It may try again at this time.
+    pub full_until: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Parcel {
+    number: u64,
+    source: LogId,
+    before: Tip,
+    after: Tip,
+    checked: Option<Vec<CheckedBlock>>,
+}
+
+#[derive(Debug)]
+struct Refill {
+    /// The end of what the writer has been given.
+    tip: Tip,
+    /// `None` while a job has it.
+    writer: Option<Box<Writer>>,
+}
+
+impl CatchUp {
+    pub fn new(random: u64) -> Self {
+        let (goal, queue, last_number, refill, full_until) = Default::default();
+        Self { fetch: EntryFetch::new(random), goal, queue, last_number, refill, full_until }
+    }
+
+    /// Takes what each append says: its commit point, and whether this replica is far behind.
+    pub fn aim(&mut self, commit: Position, far: Option<Far>) {
+        if self.goal.is_some() && far.is_none() {
+            self.fetch.finish();
+            (self.queue, self.full_until) = Default::default();
+        }
+        self.goal = far.map(|far| (commit, far));
+    }
+
+    pub fn take(&mut self, now: Time, source: LogId, piece: Piece, out: &mut Outbox) {
+        for found in self.fetch.take(now, source, piece) {
+            if let Found::Blocks(blocks) = found {
+                self.last_number += 1;
+                let (before, after) = (blocks[0].before, blocks[blocks.len() - 1].after);
+                let number = self.last_number;
+                self.queue.push_back(Parcel { number, source, before, after, checked: None });
+                out.run(Work::Check(Check { number, blocks }));
+            }
+        }
+    }
+
+    pub fn finish_check(&mut self, Checked { number, blocks }: Checked) {
+        let Some(place) = self.queue.iter().position(|it| it.number == number) else { return };
+        match blocks {
+            Some(blocks) => self.queue[place].checked = Some(blocks),
+            None => self.reject(place),
+        }
+    }
+
+    fn reject(&mut self, place: usize) {
+        reached("log-fetched-unsound");
+        self.fetch.pass_over(self.queue[place].source);
+        self.queue.truncate(place);
+    }
+
+    /// The next parcel's blocks, if they have been checked and follow `tip`.
+    fn next_after(&mut self, tip: Tip) -> Result<Option<Vec<CheckedBlock>>, LogError> {
+        let Some(first) = self.queue.front().filter(|it| it.checked.is_some()) else {
+            return Ok(None);
+        };
+        if first.before == tip {
+            return Ok(self.queue.pop_front().and_then(|parcel| parcel.checked));
+        } else if first.before.position != tip.position {
+            self.queue.clear();
+        } else if self.goal.is_some_and(|(_, far)| far.leader == first.source) {
+            return Err(LogError::Forked { position: tip.position });
+        } else {
+            self.reject(0);
+        }
+        Ok(None)
+    }
+}
+
+impl Storage {
+    pub fn is_refilling(&self) -> bool {
+        self.catch_up.refill.is_some()
+    }
+
+    pub fn sealed_end(&self) -> Position {
+        self.catalog.sealed_end()
+    }
+
+    /// Adds what has been checked to the log, and asks for more.
+    pub fn advance_catch_up(&mut self, now: Time, out: &mut Outbox) -> Result<(), LogError> {
+        let sealed_goal = self.catch_up.goal.map(|(_, far)| far.sealed).unwrap_or_default();
+        let is_all_sealed = self.catalog.open.is_empty()
+            && self.last().position == self.sealed_end()
+            && !self.placement.has_doomed();
+        if is_all_sealed && sealed_goal > self.sealed_end() && !self.is_refilling() {
+            self.catch_up.refill = Some(self.new_refill());
+        }
+        if !self.is_refilling() {
+            self.append_checked()?;
+        } else if self.catch_up.full_until.is_none_or(|until| now >= until) {
+            self.refill_with_checked(sealed_goal, out)?;
+        }
+        self.ask_for_more(now);
+        self.catch_up.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
+        Ok(())
+    }
+
+    fn ask_for_more(&mut self, now: Time) {
+        let Some((last, far)) = self.catch_up.goal else { return };
+        // Outrunning the sealing would need room for the log twice over.
+        let is_disk_behind = self.is_full
+            || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes / 4
+            || (self.is_sealing_behind() && !far.is_needed);
+        let CatchUp { fetch, queue, refill, .. } = &mut self.catch_up;
+        let taken = queue.back().map(|it| it.after).or(refill.as_ref().map(|it| it.tip));
+        let after = taken.map_or(self.commit, |tip| tip.position);
+        let mut sources = self.config.sources();
+        sources.sort_by_key(|&peer| (peer == far.leader) != planted("fetch-prefers-the-leader"));
+        let demand = Demand {
+            sources: &sources,
+            least_rate: if far.is_needed {
+                f64::INFINITY
+            } else {
+                EntryFetch::outrunning(far.write_rate)
+            },
+            has_room: queue.len() < MAX_QUEUED && !is_disk_behind,
+        };
+        fetch.advance(now, WantedEntries { after, last, hash: None }, demand);
+    }
+
+    fn append_checked(&mut self) -> Result<(), LogError> {
+        while let Some(blocks) = self.catch_up.next_after(self.commit_tip())? {
+            reached("log-caught-up-by-fetch");
+            for CheckedBlock { stretch, parsed, .. } in blocks {
+                self.accept_parsed(&stretch, parsed)?;
+                self.commit_to(stretch.after.position);
+            }
+        }
+        Ok(())
+    }
+
+    fn new_refill(&self) -> Refill {
+        let (tip, roster) = (self.last(), self.roster.clone());
+        let summary = Summary { tip, term: self.last_term, time: self.last_time, roster };
+        let writer = Writer::new(self.catalog.disk.clone(), summary, &self.config.sizes);
+        Refill { tip, writer: Some(Box::new(writer)) }
+    }
+
+    /// Gives the writer its next job, if it is free. Ends the refill once all is sealed.
+    fn refill_with_checked(&mut self, goal: Position, out: &mut Outbox) -> Result<(), LogError> {
+        let refill = self.catch_up.refill.take_if(|it| it.writer.is_some());
+        let Some(Refill { mut tip, mut writer }) = refill else { return Ok(()) };
+        let mut checked = Vec::new();
+        while tip.position < goal
+            && let Some(blocks) = self.catch_up.next_after(tip)?
+        {
+            tip = blocks.last().map_or(tip, |last| last.block.after);
+            checked.extend(blocks);
+        }
+        let is_last = tip.position >= goal;
+        if let Some(writer) =
+            writer.take_if(|it| !checked.is_empty() || (is_last && it.has_draft()))
+        {
+            out.run(Work::Refill(Writing { writer, checked, is_last }));
+        } else if is_last {
+            return Ok(());
+        }
+        self.catch_up.refill = Some(Refill { tip, writer });
+        Ok(())
+    }
+
+    pub fn finish_refill_write(&mut self, now: Time, written: Written) -> Result<(), LogError> {
+        written.sealed.into_iter().for_each(|summary| self.adopt_sealed(summary));
+        match written.writer {
+            Ok(writer) => {
+                self.catch_up.full_until = None;
+                self.catch_up.refill.as_mut().expect("it waits for its writer").writer =
+                    Some(writer);
+            }
+            Err(error) if error.is_disk_full() => {
+                reached("log-refill-disk-full");
+                self.catch_up.full_until = Some(now + self.config.timing.retry);
+                self.catch_up.refill = Some(self.new_refill());
+                self.catch_up.queue.clear();
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The log now ends with a sealed segment that the writer has made durable.
+    fn adopt_sealed(&mut self, Summary { tip, term, time, roster }: Summary) {
+        reached("log-segment-refilled");
+        assert!(
+            self.catalog.open.is_empty() && self.durable == self.last(),
+            "a refill met appends"
+        );
+        self.catalog.add_sealed(tip.position);
+        (self.tail, self.durable) = (Tail::new(tip), tip);
+        (self.commit, self.commit_on_disk) = (tip.position, tip.position);
+        (self.last_term, self.last_time, self.roster) = (term, time, roster);
+    }
+}

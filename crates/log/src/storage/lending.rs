@@ -1,0 +1,124 @@
+//! Reading one parcel of entries for another node's fetch. All the work is in a job.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use daybook_disk::Disk;
+use daybook_fetch::{Block, Found, Loan};
+use daybook_format::protocol::Stretch;
+use daybook_format::pull::WantedEntries;
+use daybook_format::{LogId, Position, Tip};
+
+use super::catalog::Catalog;
+use super::segment::Segment;
+use super::{Storage, sealed};
+use crate::{ClientId, LogError, Sizes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Borrower {
+    Peer(LogId),
+    Client(ClientId),
+}
+
+#[derive(Debug)]
+pub struct LendJob {
+    pub loan: Loan<Borrower>,
+    pub wanted: WantedEntries,
+    pub shelf: Shelf,
+}
+
+/// Where the next entries are.
+#[derive(Debug)]
+pub enum Shelf {
+    Disk {
+        disk: Arc<dyn Disk>,
+        segment: Segment,
+        last: Position,
+        sizes: Sizes,
+    },
+    Memory(Vec<Stretch>),
+    /// The answer, if there are none.
+    Empty(Found),
+}
+
+#[derive(Debug)]
+pub struct Lent {
+    pub loan: Loan<Borrower>,
+    pub parcel: Bytes,
+    pub rest: Option<WantedEntries>,
+    pub error: Option<LogError>,
+}
+
+impl Catalog {
+    /// The place of the first entries of `after + 1..=last`, which must be on disk.
+    pub fn shelf(&self, after: Position, last: Position, sizes: Sizes) -> Shelf {
+        let segment = self.find(after.next()).expect("the entry is on disk");
+        Shelf::Disk { disk: self.disk.clone(), last: last.min(segment.last), segment, sizes }
+    }
+}
+
+impl Storage {
+    pub fn shelf(&mut self, WantedEntries { after, last, hash }: WantedEntries) -> Shelf {
+        if last > self.commit && hash.is_some() {
+            self.tail.close();
+        }
+        let holds =
+            hash.is_some_and(|hash| self.tail.tip_at(last) == Some(Tip { position: last, hash }));
+        let (last, sizes) = (if holds { last } else { last.min(self.commit) }, self.config.sizes);
+        if after >= last {
+            let (committed_term, last) = (self.committed_term(), self.last().position);
+            return Shelf::Empty(Found::Absent { committed_term, last });
+        }
+        if after < self.tail.base() {
+            return self.catalog.shelf(after, last.min(self.settled()), sizes);
+        }
+        let read = |after| self.tail.read(after, last, sizes.block_bytes).ok_or(());
+        Shelf::Memory(gather(after, last, &sizes, read).expect("the entries are in memory"))
+    }
+}
+
+/// Reads about a message's worth, in stretches of about a block. Fails only if the first does.
+fn gather<E>(
+    mut after: Position,
+    last: Position,
+    sizes: &Sizes,
+    read: impl Fn(Position) -> Result<Stretch, E>,
+) -> Result<Vec<Stretch>, E> {
+    let (mut stretches, mut bytes) = (Vec::new(), 0);
+    while after < last && bytes < sizes.message_bytes {
+        let stretch = match read(after) {
+            Ok(stretch) => stretch,
+            Err(error) if stretches.is_empty() => return Err(error),
+            Err(_) => break,
+        };
+        (after, bytes) = (stretch.after.position, bytes + stretch.entries.len_bytes());
+        stretches.push(stretch);
+    }
+    Ok(stretches)
+}
+
+impl Shelf {
+    fn read(self, after: Position) -> Result<Found, LogError> {
+        let stretches = match self {
+            Self::Empty(found) => return Ok(found),
+            Self::Memory(stretches) => stretches,
+            Self::Disk { disk, segment, last, sizes } => {
+                let stored =
+                    || sealed::read_blocks(&*disk, &segment, after..last, sizes.message_bytes);
+                if let Some(blocks) = segment.is_sealed().then(stored).flatten() {
+                    return Ok(Found::Blocks(blocks));
+                }
+                gather(after, last, &sizes, |after| segment.read(&*disk, after, last, 1))?
+            }
+        };
+        Ok(Found::Blocks(stretches.iter().map(Block::of).collect()))
+    }
+}
+
+impl LendJob {
+    pub fn run(self) -> Lent {
+        let found = self.shelf.read(self.wanted.after);
+        let (parcel, rest) = found.as_ref().unwrap_or(&Found::Damaged).parcel(self.wanted);
+        Lent { loan: self.loan, parcel, rest, error: found.err() }
+    }
+}
