@@ -108,6 +108,17 @@ the same reading found about privileges.
 | The feed showed a deleted row's integer 300 as 3158067 | A delete carries the row in the schema that its transaction has by then, here text. The feed read it with the schema before the entry | Old rows come from the store |
 | The feed failed for good at one position, and called the store damaged | One entry converted a column, updated a row and dropped the table, so no position had a schema for that row | No position has the row either, so it is left out |
 
+## Evidence and the console
+
+| What happened | Why the tests missed it | The check now |
+|---|---|---|
+| A false root was signed | Every flipped bit was in a file, where a checksum or a parent tile caught it. The tree was outside the simulator, and no test compared two replicas' roots | The simulator spoils hashes under good checksums, and checks each signature and proof against RFC 6962 |
+| A typed time meant another | The one test typed back what the page had shown. SQL's rules agree with PostgreSQL's, and differ from people's | A table of what people type, and a browser test without Enter |
+| A timeline lost a change | No test altered a table. The page compared neighbouring rows of one `history()`, which has today's columns | A browser test across drop, add and rename |
+| "All is well" outlived its source | Nodes were killed, which fails a request at once, and never paused | The serving projection is paused |
+| The Cluster page outlived its role | Only a page that opens a session was tried after a change of password | The role is dropped under that page |
+| S3 redirects were followed | The real test server never redirects, and the library's default was assumed | Two mock servers on loopback |
+
 ## Records of reads
 
 | What happened | Cause | Why the tests missed it |

@@ -60,12 +60,14 @@ export async function startCluster() {
     adminPassword: readFileSync(resolve(folder, passwordFile), "utf8").trim(),
     run,
     /** @param {string} name */
-    kill(name) {
+    pid(name) {
       /** @type {{nodes: {name: string, pid: number}[]}} */
       const { nodes } = JSON.parse(run("status", "--json"));
-      for (const node of nodes.filter((node) => node.name === name)) {
-        process.kill(node.pid, "SIGKILL");
+      const pid = nodes.find((node) => node.name === name)?.pid;
+      if (!pid) {
+        throw new Error(`${name} does not run`);
       }
+      return pid;
     },
     /**
      * Runs SQL as a role whose password is its name with a "!".

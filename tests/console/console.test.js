@@ -117,6 +117,35 @@ async function lookUp(page, column, equals) {
 }
 
 /**
+ * Logs in as the administrator, and opens one table.
+ * @param {Page} page
+ * @param {string} table
+ */
+async function openTable(page, table) {
+  await logIn(page, "admin", cluster.adminPassword);
+  await page.locator("#table").selectOption(table);
+  await sees(page, "h2", table);
+}
+
+/**
+ * @param {Page} page
+ * @param {string} text
+ */
+async function enterTime(page, text) {
+  await page.locator("#time").fill(text);
+  await page.locator("#time").press("Enter");
+}
+
+/**
+ * Runs each statement as an entry of its own, and returns the last one's last value.
+ * @param {string[]} statements
+ */
+function write(...statements) {
+  const outputs = statements.map((sql) => cluster.run("sql", "--csv", sql));
+  return outputs.at(-1)?.trim().split("\n").at(-1) ?? "";
+}
+
+/**
  * @param {Page} page
  * @param {string} sql
  */
@@ -163,7 +192,7 @@ function post(page, name, data, token) {
 inBrowser("a record shows its timeline, and moves through positions and times", async (page) => {
   await picture(page, "login");
   await logIn(page);
-  await sees(page, ".note", "The first 100 records");
+  await sees(page, ".note", "1 to 100 of 1,502 records");
   await picture(page, "list");
   await lookUp(page, "rx_id", "88-4410");
   await sees(page, ".state", "warfarin 2.5 mg");
@@ -271,7 +300,16 @@ inBrowser("a login needs TLS and the password, and ends when it should", async (
   await logIn(page, "auditor", "wrong");
   await sees(page, "[role=alert]", "password authentication failed");
   const question = { sql: "SELECT 1" };
-  for (const name of ["query", "csv", "receipt", "tables", "moment", "health"]) {
+  for (const name of [
+    "query",
+    "csv",
+    "receipt",
+    "tables",
+    "moment",
+    "span",
+    "timeline",
+    "health",
+  ]) {
     assert.equal((await post(page, name, question, null)).status(), 401, name);
   }
   const plain = cluster.url.replace("https", "http");
@@ -299,12 +337,183 @@ inBrowser("a login needs TLS and the password, and ends when it should", async (
   await sees(page, ".login [role=alert]", "log in again");
 });
 
+inBrowser("a typed time means what it says, or is asked about", async (page) => {
+  const first = write(
+    "CREATE TABLE stock (id INTEGER PRIMARY KEY, n INTEGER)",
+    "INSERT INTO stock VALUES (1, 111) RETURNING _position",
+  );
+  const inZone = (/** @type {string} */ hours) =>
+    write(`SELECT to_char(_time + interval '${hours} h', 'YYYY-MM-DD HH24:MI:SS.US')
+           FROM stock AS OF POSITION ${first}`);
+  const [utc, paris] = [inZone("0"), inZone("1")];
+  write("UPDATE stock SET n = 222");
+  await openTable(page, "stock");
+  await enterTime(page, `${paris} UTC+1`);
+  await sees(page, "td", "111");
+  await sees(page, ".reading", new RegExp(`read as ${utc.slice(0, 19)}[.\\d]* UTC`));
+  await enterTime(page, "05/01/2020");
+  await sees(page, "[role=alert]", "Which day is “05/01/2020”?5 January 20201 May 2020");
+  await page.getByRole("button", { name: "5 January 2020" }).click();
+  await sees(page, "[role=alert]", /2020-01-05 00:00:00 UTC is too early. The records begin at 2/);
+  await enterTime(page, "00:00");
+  const midnight = `${write("SELECT current_date")} 00:00:00 UTC`;
+  await sees(page, "[role=alert], .reading", midnight);
+  await page.locator("#position").fill("1");
+  await page.locator("#position").press("Enter");
+  await sees(page, ".empty", "The table stock had not been created at this position.");
+
+  // What is typed counts without Enter too.
+  await page.getByRole("button", { name: "Now" }).click();
+  await sees(page, "td", "222");
+  await page.locator("#time").fill(utc);
+  await lookUp(page, "id", "1");
+  await sees(page, ".state", "n111");
+  await page.getByRole("button", { name: "Now" }).click();
+  await sees(page, ".state", "n222");
+  await page.locator("#position").fill(first);
+  assert.equal(readFileSync(await download(page, "CSV"), "utf8"), "\ufeffid,n\n1,111\n");
+  await page.locator("#time").fill("soon");
+  await page.getByRole("button", { name: "Look up" }).click();
+  await sees(page, ".clock [role=alert]", "“soon” cannot be read as a time");
+});
+
+inBrowser("a timeline keeps changes to dropped columns, apart from the schema's", async (page) => {
+  write(
+    "CREATE TABLE orders (id TEXT PRIMARY KEY, dose INTEGER, note TEXT)",
+    "INSERT INTO orders VALUES ('a', 5, 'first')",
+    "UPDATE orders SET dose = 50",
+    "ALTER TABLE orders DROP COLUMN dose",
+    "ALTER TABLE orders ADD COLUMN consented BOOLEAN DEFAULT true",
+    "ALTER TABLE orders RENAME COLUMN id TO code",
+    "ALTER TABLE orders RENAME TO orders_2",
+    "UPDATE orders_2 SET note = 'second'",
+  );
+  await openTable(page, "orders_2");
+  await lookUp(page, "code", "a");
+  await sees(page, ".note", "3 versions");
+  await picture(page, "schema");
+  assert.deepEqual(await page.locator(".timeline li > :last-child").allTextContents(), [
+    "notefirst → second",
+    "The table orders was renamed orders_2.",
+    "The column id was renamed code.",
+    "The column consented was added, with t here.",
+    "The column dose was dropped.",
+    "dose5 → 50",
+    "Its first valuesidadose5notefirst",
+  ]);
+  await page.locator(".timeline li.insert").getByRole("link").click();
+  await sees(page, ".state", /orders at position.*idadose5notefirst/);
+});
+
+inBrowser("a search forgives spaces, and finds by a day or by part of a name", async (page) => {
+  write(`CREATE TABLE visits (id BIGINT PRIMARY KEY, drug TEXT, day DATE, at TIMESTAMPTZ);
+         INSERT INTO visits VALUES (12345, 'Warfarin 5%', '2026-03-04', '2026-03-04 23:59:59Z'),
+                                   (2, 'aspirin', '2026-04-03', '2026-03-05 00:00Z')`);
+  await logIn(page, "admin", cluster.adminPassword);
+  await page.locator("#table").selectOption("prescriptions");
+  await sees(page, "h2", "prescriptions");
+  await lookUp(page, "rx_id", "\u00a088-4410 ");
+  await sees(page, ".state", "warfarin");
+  await page.locator("#table").selectOption("visits");
+  await sees(page, "h2", "visits");
+  /** @type {[column: string, typed: string, understood: string][]} */
+  const searches = [
+    ["drug", " WARF", "drug contains “WARF”"],
+    ["drug", "%", "drug contains “%”"],
+    ["at", "2026-03-04", "at is from 2026-03-04 00:00:00 UTC until 2026-03-05"],
+    ["day", "4 March 2026", "day is 2026-03-04"],
+  ];
+  for (const [column, typed, understood] of searches) {
+    await lookUp(page, column, typed);
+    await sees(page, ".note", `1 record where ${understood}`);
+    await sees(page, "td", "12345");
+  }
+  await lookUp(page, "day", "3/4/2026");
+  await page.getByRole("button", { name: "3 April 2026" }).click();
+  await sees(page, "td", "aspirin");
+  await lookUp(page, "id", "12,345");
+  await sees(page, ".state", "Warfarin");
+  await lookUp(page, "id", "twelve");
+  await sees(page, "[role=alert]", "That value does not suit the column.");
+});
+
+inBrowser("a link gives a colleague the same answer, and its sender moves on", async (page) => {
+  write("CREATE TABLE tally (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO tally VALUES (1, 70)");
+  await openTable(page, "tally");
+  const links = [page.url(), await page.locator("td a").evaluate((a) => a.getAttribute("href"))];
+  await runQuery(page, "SELECT n FROM tally");
+  await sees(page, "td", "70");
+  links.push(page.url());
+  write("UPDATE tally SET n = 80", "ALTER TABLE tally RENAME TO tally_2");
+  await page.getByRole("link", { name: "Records" }).click();
+  await sees(page, "td", "80");
+  for (const link of links) {
+    const colleague = await browser.newPage({ ignoreHTTPSErrors: true });
+    await colleague.goto(new URL(link ?? "", cluster.url).href);
+    await logIn(colleague, "admin", cluster.adminPassword);
+    await sees(colleague, "td, .state dd", /^70$/);
+    await colleague.close();
+  }
+});
+
+inBrowser("long lists and timelines have a total, and pages", async (page) => {
+  write(`CREATE TABLE many (id INTEGER PRIMARY KEY, n INTEGER);
+         INSERT INTO many SELECT n, 0 FROM generate_series(1, 130) n`);
+  cluster.run("sql", "BEGIN; UPDATE many SET n = n + 1 WHERE id = 130; COMMIT;".repeat(250));
+  await openTable(page, "many");
+  await sees(page, ".note", "1 to 100 of 130 records");
+  write("DELETE FROM many WHERE id = 1");
+  await page.getByRole("link", { name: "Next page" }).click();
+  await sees(page, ".note", "101 to 130 of 130 records");
+  await page.getByRole("link", { name: "130", exact: true }).click();
+  await sees(page, ".note", "1 to 200 of 251 versions");
+  await sees(page, ".timeline li:last-child", "n50 → 51");
+  await page.getByRole("link", { name: "Older versions" }).click();
+  await sees(page, ".note", "201 to 251 of 251 versions");
+  await sees(page, ".timeline li:first-child", "n49 → 50");
+  assert.equal(await page.getByRole("link", { name: "Older versions" }).count(), 0);
+});
+
+inBrowser("a version that the horizon has passed has no link", async (page) => {
+  const horizon = write(
+    "CREATE TABLE aged (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO aged VALUES (1, 1)",
+    "UPDATE aged SET n = 2",
+    "INSERT INTO aged VALUES (2, 0) RETURNING _position",
+  );
+  write("UPDATE aged SET n = 3", `CALL daybook.advance_horizon(${horizon})`);
+  await openTable(page, "aged");
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline li:first-child", "n2 → 3");
+  await sees(page, ".timeline li:last-child", /expired.*earlier ones have expired/);
+  assert.equal(await page.locator(".timeline a").count(), 1);
+  await enterTime(page, "2020-01-01");
+  await sees(page, "[role=alert]", `has expired. The records that are kept begin at`);
+});
+
+inBrowser("the cluster's page shows nothing stale, and ends with its role", async (page) => {
+  write("CREATE ROLE watcher LOGIN PASSWORD 'watcher!'");
+  await logIn(page, "watcher");
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await sees(page, ".tile", "Projections serving3 of 3");
+  const pid = cluster.pid("proj1");
+  process.kill(pid, "SIGSTOP");
+  try {
+    await sees(page, "[role=alert]", "the cluster's state is unknown");
+    assert.equal(await page.locator(".advice, .tile").count(), 0);
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await sees(page, ".tile", "Projections serving3 of 3");
+  write("DROP ROLE watcher");
+  await sees(page, ".login [role=alert]", "log in again");
+});
+
 inBrowser("the cluster's page follows a node's death, and receipts outlive it", async (page) => {
   await logIn(page);
   await page.getByRole("link", { name: "Cluster" }).click();
   await sees(page, ".tile", "Projections serving3 of 3");
   await sees(page, "tr", /log1serving.*leader/);
-  cluster.kill("proj3");
+  process.kill(cluster.pid("proj3"), "SIGKILL");
   await sees(page, "tr", /proj3down/);
   await sees(page, ".advice", "proj3");
   await picture(page, "cluster");
@@ -312,7 +521,7 @@ inBrowser("the cluster's page follows a node's death, and receipts outlive it", 
   await runQuery(page, "SELECT count(*) FROM prescriptions");
   const [receipt, keys] = [await download(page, "Receipt"), "daybook-data/cluster.toml"];
   assert.match(cluster.run("receipt", "verify", receipt, "--keys", keys), /proj1, proj2\n/);
-  cluster.kill("proj2");
+  process.kill(cluster.pid("proj2"), "SIGKILL");
   await page.getByRole("button", { name: "Receipt" }).click();
   await sees(page, "[role=alert]", "no other projection would sign");
 });

@@ -4,8 +4,26 @@
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
-/** @typedef {{name: string, columns: string[], key: string[]}} Table */
-/** @typedef {{position: string, time: string, horizon: string, latest: string}} Moment */
+/** @typedef {{name: string, kind: "text" | "number" | "date" | "time" | "boolean"}} Field */
+/** @typedef {{name: string, columns: Field[], key: string[]}} Shape */
+/** @typedef {{id: string, is: Shape, was: Shape | null}} Table As of today, and of a position. */
+/**
+ * @typedef {object} Moment
+ * @property {string} position
+ * @property {string} time
+ * @property {string | null} asked How a typed time was read.
+ * @property {string} horizon
+ * @property {string} latest
+ */
+
+/** A request that was refused. If it was unclear, `choices` are what may have been meant. */
+export class Refusal extends Error {
+  /** @param {{message: string, code?: string, plain?: string, hint?: string, choices?: string[]}} why */
+  constructor({ message, code, plain, hint, choices }) {
+    super([plain, code ? `${message} (${code})` : message, hint].filter(Boolean).join("\n"));
+    this.choices = choices ?? [];
+  }
+}
 
 /** Tells the pages that the login has begun or ended. Its detail says why, if it was cut short. */
 export const LOGIN_CHANGED = "daybook-login";
@@ -39,15 +57,12 @@ async function post(name, body, signal) {
   if (response.ok) {
     return response;
   }
-  /** @type {{code: string, message: string, hint?: string}} */
-  const refusal = await response
-    .json()
-    .catch(() => ({ code: `HTTP ${response.status}`, message: response.statusText }));
-  const message = `${refusal.message} (${refusal.code})${refusal.hint ? `\n${refusal.hint}` : ""}`;
+  const unexplained = { code: `HTTP ${response.status}`, message: response.statusText };
+  const refusal = new Refusal(await response.json().catch(() => unexplained));
   if (response.status === 401 && token !== null && token === sessionStorage.getItem("token")) {
-    forgetLogin(message);
+    forgetLogin(refusal.message);
   }
-  throw new Error(message);
+  throw refusal;
 }
 
 /**
@@ -69,9 +84,30 @@ export function logOut() {
   forgetLogin("");
 }
 
-/** @returns {Promise<Table[]>} */
-export async function tables() {
-  return (await post("tables", null)).json();
+/**
+ * @param {string} position
+ * @returns {Promise<Table[]>}
+ */
+export async function tables(position) {
+  return (await post("tables", position)).json();
+}
+
+/**
+ * The day, minute or second that a text names.
+ * @param {string} typed
+ * @returns {Promise<{start: string, end: string}>}
+ */
+export async function span(typed) {
+  return (await post("span", typed)).json();
+}
+
+/**
+ * @param {{table: string, key: string[], before: string | null}} record
+ * @param {AbortSignal} signal
+ * @returns {Promise<import("./timeline.js").Timeline>}
+ */
+export async function timeline(record, signal) {
+  return (await post("timeline", record, signal)).json();
 }
 
 /**

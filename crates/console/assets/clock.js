@@ -2,23 +2,17 @@
 
 import * as api from "./api.js";
 import { box, el, field, form, grouped, problem } from "./dom.js";
-import { go } from "./place.js";
+import { go, watchClock } from "./place.js";
 
 /**
  * @param {api.Moment} moment
- * @param {boolean} isPast
+ * @param {import("./place.js").Place} place
  */
-export function clock(moment, isPast) {
+export function clock(moment, { at, asked }) {
   const [position, latest] = [BigInt(moment.position), BigInt(moment.latest)];
   const earliest = moment.horizon === "0" ? 1n : BigInt(moment.horizon);
   const trouble = box("trouble");
 
-  /** @param {Parameters<typeof api.moment>[0]} when */
-  const travel = (when) =>
-    api.moment(when).then(
-      (found) => go({ at: found.position }),
-      (error) => trouble.replaceChildren(problem(error)),
-    );
   /**
    * @param {string} text
    * @param {string} label
@@ -52,19 +46,49 @@ export function clock(moment, isPast) {
   };
   slider.onchange = () => go({ at: slider.value });
 
-  return box(
-    isPast ? "clock past" : "clock",
-    el("strong", {}, isPast ? "The past" : "The present"),
-    form(
-      "",
-      () => travel({ position: number.value.replace(/[, ]/g, "") }),
-      field("Position", number),
-    ),
-    form("", () => travel({ time: time.value }), field("Time", time)),
+  /** The box that was typed in last. */
+  let edited = time;
+  const find = async () => {
+    const text = edited.value;
+    try {
+      const when = edited === time ? { time: text } : { position: text.replace(/[,\s]/g, "") };
+      const found = await api.moment(when);
+      return { at: found.position, asked: found.asked ?? "" };
+    } catch (error) {
+      trouble.replaceChildren(problem(error, choose));
+      return undefined;
+    }
+  };
+  /** @param {HTMLInputElement} input */
+  const enter = async (input) => {
+    edited = input;
+    const found = await find();
+    found && go(found);
+  };
+  /** @param {string} choice */
+  const choose = (choice) => {
+    time.value = choice;
+    enter(time);
+  };
+  watchClock(find);
+
+  const bar = box(
+    at ? "clock past" : "clock",
+    el("strong", {}, at ? "The past" : "The present"),
+    form("", () => enter(number), field("Position", number)),
+    form("", () => enter(time), field("Time, in UTC unless you give a zone", time)),
     step("‹", "Previous position", position - 1n),
     slider,
     step("›", "Next position", position + 1n),
     el("button", { id: "now", onclick: () => go({ at: "" }) }, "Now"),
+    asked && box("note reading", `Your time was read as ${asked}. This is the last entry by then.`),
     trouble,
   );
+  for (const input of [number, time]) {
+    input.oninput = () => {
+      edited = input;
+      bar.classList.add("edited");
+    };
+  }
+  return bar;
 }

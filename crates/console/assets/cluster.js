@@ -18,16 +18,21 @@ import { box, el, grouped, problem } from "./dom.js";
 /** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[]}} Health */
 
 const POLL_MS = 1000;
+/** Well beyond the time that a projection spends on nodes that do not answer it. */
+const SILENCE_MS = 4000;
 
 /** @param {AbortSignal} signal */
 export function clusterPage(signal) {
   const page = box("page");
   /** @type {{commit: number, at: number} | undefined} */
   let last;
+  let answered = new Date();
   const poll = async () => {
     if (signal.aborted) {
       return;
     }
+    const silence = setTimeout(() => page.replaceChildren(unheard(answered)), SILENCE_MS);
+    const askedAt = performance.now();
     try {
       const health = await api.health();
       const commit = Math.max(0, ...health.nodes.map((node) => node.commit_position ?? 0));
@@ -36,15 +41,36 @@ export function clusterPage(signal) {
         ? (Math.max(0, commit - last.commit) * 1000) / (at - last.at)
         : null;
       last = { commit, at };
-      page.replaceChildren(...overview(health, commit, rate));
+      // An answer that was held up may tell of the time before the delay.
+      if (at - askedAt < SILENCE_MS) {
+        answered = new Date();
+        page.replaceChildren(
+          ...overview(health, commit, rate),
+          box("note", `Checked at ${utc(answered)}.`),
+        );
+      }
     } catch (error) {
       // Old figures must not pass for live ones.
       page.replaceChildren(problem(error));
     }
+    clearTimeout(silence);
     setTimeout(poll, POLL_MS);
   };
   poll();
   return page;
+}
+
+/** @param {Date} time */
+function utc(time) {
+  return `${time.toISOString().slice(11, 19)} UTC`;
+}
+
+/** @param {Date} since */
+function unheard(since) {
+  return problem(
+    `This projection has not answered since ${utc(since)}, so the cluster's state is unknown. ` +
+      "Every other one serves the same console.",
+  );
 }
 
 /** @param {string} text With commands between backticks. */

@@ -1,5 +1,7 @@
 // Building elements. Text only ever becomes a text node, so no value can become markup.
 
+import { Refusal } from "./api.js";
+
 /** @typedef {Node | string | false | null | undefined} Child */
 
 /**
@@ -61,10 +63,17 @@ export function grouped(number) {
   return BigInt(number).toLocaleString("en-US");
 }
 
-/** @param {unknown} error */
-export function problem(error) {
+/**
+ * @param {unknown} error
+ * @param {(choice: string) => void} [choose] Takes the answer, if the error is a question.
+ */
+export function problem(error, choose) {
   const message = error instanceof Error ? error.message : String(error);
-  return el("p", { className: "problem", role: "alert" }, message);
+  const choices = error instanceof Refusal && choose ? error.choices : [];
+  const buttons = choices.map((choice) =>
+    el("button", { type: "button", onclick: () => choose?.(choice) }, choice),
+  );
+  return el("p", { className: "problem", role: "alert" }, message, ...buttons);
 }
 
 /**

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { clock } from "./clock.js";
 import { clusterPage } from "./cluster.js";
 import { box, el, field, form, later, problem } from "./dom.js";
-import { here, link } from "./place.js";
+import { here, link, MOVED, pin } from "./place.js";
 import { queryPage } from "./query.js";
 import { recordsPage } from "./records.js";
 
@@ -51,7 +51,9 @@ function showLogin(reason) {
  */
 function banner(role, current) {
   const tabs = [...PAGES].map(([page, title]) =>
-    el("a", { href: link({ page }), ariaCurrent: page === current ? "page" : null }, title),
+    Object.assign(link({ page, skip: "" }, title), {
+      ariaCurrent: page === current ? "page" : null,
+    }),
   );
   return el(
     "header",
@@ -73,10 +75,12 @@ async function content(place, signal) {
   }
   try {
     const moment = await api.moment(place.at ? { position: place.at } : "now");
+    signal.throwIfAborted();
+    pin(moment.position);
     const page = place.page === "query" ? queryPage : recordsPage;
-    return box("page", clock(moment, place.at !== ""), await page(place, moment, signal));
+    return box("page", clock(moment, place), await page(place, moment, signal));
   } catch (error) {
-    const present = place.at && el("a", { href: link({ at: "" }) }, "Go to the present");
+    const present = place.at && link({ at: "" }, "Go to the present");
     return box("page", problem(error), present);
   }
 }
@@ -87,7 +91,7 @@ async function show(event) {
   view = new AbortController();
   const [{ signal }, role, place] = [view, api.currentRole(), here()];
   if (role === null) {
-    showLogin(event instanceof CustomEvent ? event.detail : "");
+    showLogin((event instanceof CustomEvent && event.detail) || "");
     return;
   }
   // The old view stays for a moment, so that a quick answer does not make the page flicker.
@@ -101,6 +105,8 @@ async function show(event) {
   }
 }
 
-addEventListener("hashchange", show);
+// Steps that differ only in following the present have the same address, and no hashchange.
+addEventListener("popstate", show);
+addEventListener(MOVED, show);
 addEventListener(api.LOGIN_CHANGED, show);
 show();

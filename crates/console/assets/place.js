@@ -1,46 +1,118 @@
 // What is being looked at. It is kept after the address's #, which no server is sent, so Back
 // works and a view can be passed to a colleague.
+//
+// The address always names a position. That a tab is following the present is kept in its own
+// history, which a link does not carry.
+
+import { el } from "./dom.js";
+
+const NOWHERE = {
+  page: "records",
+  /** Today's name, and the id that outlasts a rename. */
+  table: "",
+  id: "",
+  /** @type {string[]} The values of a record's key, or none. */
+  key: [],
+  /** With `equals`, narrows the list of records. */
+  column: "",
+  equals: "",
+  /** How many rows the earlier pages of a list have. */
+  skip: "",
+  /** The position that this page of a timeline is before. */
+  before: "",
+  sql: "",
+  /** @type {string[]} As JSON, since one may be null. */
+  parameter: [],
+  /** A position, or empty for the present. */
+  at: "",
+  /** The time that `at` was found from, if one was typed. */
+  asked: "",
+};
+
+/** @typedef {typeof NOWHERE} Place */
+
+/** The event that follows each step forward. */
+export const MOVED = "daybook-moved";
+
+/** The position that the page shows, even if it is the present. */
+let shown = "";
 
 /**
- * @typedef {object} Place
- * @property {string} page
- * @property {string} table
- * @property {string[]} key The values of a record's key, or none.
- * @property {string} column With `equals`, narrows the list of records.
- * @property {string} equals
- * @property {string} at A position, or empty for the present.
+ * Finds what has been typed into the clock, or has the clock say why it cannot.
+ * @type {() => Promise<Partial<Place> | undefined>}
  */
+let typed = async () => undefined;
 
 /** @returns {Place} */
 export function here() {
   const fields = new URLSearchParams(location.hash.slice(1));
-  /** @param {string} name */
-  const text = (name) => fields.get(name) ?? "";
-  return {
-    page: text("page") || "records",
-    table: text("table"),
-    key: fields.getAll("key"),
-    column: text("column"),
-    equals: text("equals"),
-    at: text("at"),
-  };
+  const place = Object.entries(NOWHERE).map(([name, none]) => [
+    name,
+    Array.isArray(none) ? fields.getAll(name) : (fields.get(name) ?? none),
+  ]);
+  return { ...Object.fromEntries(place), ...(history.state?.isPresent && { at: "" }) };
 }
 
 /** @param {Partial<Place>} changes */
-export function link(changes) {
-  const { key, ...rest } = { ...here(), ...changes };
-  const fields = new URLSearchParams(Object.entries(rest).filter(([, text]) => text !== ""));
-  for (const part of key) {
-    fields.append("key", part);
-  }
-  return `#${fields}`;
+function address(changes) {
+  const place = Object.entries({ ...here(), ...("at" in changes && { asked: "" }), ...changes });
+  const pairs = place.flatMap(([name, value]) =>
+    Array.isArray(value) ? value.map((part) => [name, part]) : value ? [[name, value]] : [],
+  );
+  return `#${new URLSearchParams(pairs)}`;
 }
 
 /**
- * Going to the same place asks again.
+ * Adds to the address what the page has worked out, without moving.
+ * @param {Partial<Place>} found
+ */
+export function amend(found) {
+  const isPresent = here().at === "";
+  history.replaceState({ isPresent }, "", address({ ...found, ...(isPresent && { at: shown }) }));
+}
+
+/** @param {string} position The one that is being shown. */
+export function pin(position) {
+  shown = position;
+  amend({});
+}
+
+/** @param {typeof typed} pending */
+export function watchClock(pending) {
+  typed = pending;
+}
+
+export function isClockEdited() {
+  return document.querySelector(".clock.edited") !== null;
+}
+
+/**
+ * Going to the same place asks again. A time or position that has been typed comes along, and if it
+ * cannot be found, nothing happens but that the clock says why. Returns whether it went.
  * @param {Partial<Place>} changes
  */
-export function go(changes) {
-  history.pushState(null, "", link(changes));
-  dispatchEvent(new HashChangeEvent("hashchange"));
+export async function go(changes) {
+  const isTaken = isClockEdited() && !("at" in changes);
+  const moment = isTaken ? await typed() : {};
+  if (moment) {
+    history.pushState(null, "", address({ ...changes, ...moment }));
+    dispatchEvent(new Event(MOVED));
+  }
+  return moment !== undefined;
+}
+
+/**
+ * A link. Copied, or opened in another tab, it shows the position of this page.
+ * @param {Partial<Place>} changes
+ * @param {import("./dom.js").Child[]} children
+ */
+export function link(changes, ...children) {
+  const anchor = el("a", { href: address({ at: here().at || shown, ...changes }) }, ...children);
+  anchor.onclick = (event) => {
+    if (!(event.ctrlKey || event.metaKey || event.shiftKey)) {
+      event.preventDefault();
+      go(changes);
+    }
+  };
+  return anchor;
 }

@@ -1,7 +1,7 @@
 // Running a query of one's own.
 
 import * as api from "./api.js";
-import { box, el, form, grouped, later } from "./dom.js";
+import { box, el, form, grouped, later, value } from "./dom.js";
 import { go } from "./place.js";
 import { counted, grid, heading } from "./results.js";
 
@@ -16,18 +16,16 @@ const EXAMPLES = new Map([
 ]);
 
 /**
- * The last query is kept for the tab, and runs again at each position that is chosen.
+ * The query runs again at each position that is chosen.
  * @param {import("./place.js").Place} place
- * @param {api.Moment} _moment
+ * @param {api.Moment} moment
  * @param {AbortSignal} signal
  */
-export async function queryPage(place, _moment, signal) {
-  const sql = sessionStorage.getItem("sql") ?? "";
+export async function queryPage({ sql, parameter }, { position }, signal) {
+  /** @type {api.Row} */
+  const parameters = parameter.map((json) => JSON.parse(json));
   /** @param {string} text */
-  const run = (text) => {
-    sessionStorage.setItem("sql", text);
-    go({});
-  };
+  const run = (text) => go({ sql: text, parameter: /\$\d/.test(text) ? parameter : [] });
   const editor = el("textarea", {
     id: "sql",
     ariaLabel: "Query",
@@ -50,10 +48,16 @@ export async function queryPage(place, _moment, signal) {
     el("span", { className: "note" }, "Ctrl+Enter. Only queries run here."),
     ...examples,
   );
+  /**
+   * @param {string | null} text
+   * @param {number} place
+   */
+  const given = (text, place) => [el("dt", {}, `$${place + 1}`), el("dd", {}, value(text))];
   return box(
     "page",
     form("editor", () => run(editor.value), editor, tools),
-    sql.trim() && later(result({ sql, parameters: [], position: place.at || null }, signal)),
+    parameters.length > 0 && el("dl", {}, ...parameters.flatMap(given)),
+    sql.trim() && later(result({ sql, parameters, position }, signal)),
   );
 }
 

@@ -1,34 +1,16 @@
 // Finding a record, and showing it with its timeline.
 
 import * as api from "./api.js";
-import { box, el, field, form, grouped, later, value } from "./dom.js";
-import { go, link } from "./place.js";
-import { counted, grid, heading } from "./results.js";
-import { byColumn, fieldNames, timeline } from "./timeline.js";
+import { box, el, grouped, later, problem, value } from "./dom.js";
+import { amend, go } from "./place.js";
+import { extent, grid, heading, pager } from "./results.js";
+import { condition, matching, quoted, searchForm, tidied } from "./search.js";
+import { timelineCard } from "./timeline.js";
 
 /** @typedef {import("./place.js").Place} Place */
+/** @typedef {{table: api.Table, place: Place, moment: api.Moment, signal: AbortSignal}} View */
 
-const LISTED_RECORDS = 100;
-const SHOWN_VERSIONS = 200;
-
-/** @param {string} name */
-function quoted(name) {
-  return `"${name.replaceAll('"', '""')}"`;
-}
-
-/** @param {string[]} columns */
-function matching(columns) {
-  return columns.map((column, place) => `${quoted(column)} = $${place + 1}`).join(" AND ");
-}
-
-/**
- * @param {api.Answer} answer
- * @param {api.Table} table
- * @param {api.Row} row
- */
-function keyOf(answer, table, row) {
-  return table.key.map((name) => row[answer.columns.findIndex((c) => c.name === name)] ?? "");
-}
+const PAGE_RECORDS = 100;
 
 /**
  * @param {Place} place
@@ -36,140 +18,149 @@ function keyOf(answer, table, row) {
  * @param {AbortSignal} signal
  */
 export async function recordsPage(place, moment, signal) {
-  const tables = await api.tables();
-  const table = place.table ? tables.find(({ name }) => name === place.table) : tables[0];
+  const tables = await api.tables(moment.position);
+  const table = place.table
+    ? (tables.find(({ id }) => id === place.id) ?? tables.find(({ is }) => is.name === place.table))
+    : tables[0];
   if (!table) {
     const which = place.table ? `no table named “${place.table}”` : "no table";
     return box("card empty", `There is ${which} that this role may read.`);
   }
-  const isOne = table.key.length > 0 && place.key.length === table.key.length;
-  const found = isOne ? record(table, place, moment, signal) : list(table, place, moment, signal);
-  return box("page", search(tables, table, place), later(found));
+  signal.throwIfAborted();
+  amend({ table: table.is.name, id: table.id });
+  const view = { table, place, moment, signal };
+  const isOne = table.is.key.length > 0 && place.key.length === table.is.key.length;
+  const found = isOne ? Promise.resolve(record(view, place.key)) : search(view);
+  const asking = found.catch((error) => problem(error, (equals) => go({ equals })));
+  return box("page", searchForm(tables, table, place), later(asking));
+}
+
+/** @param {api.Table} table */
+function unborn({ is }) {
+  return box("empty", `The table ${is.name} had not been created at this position.`);
 }
 
 /**
- * @param {api.Table[]} tables
- * @param {api.Table} table
- * @param {Place} place
+ * The record that has just what was typed for its key, or else a list.
+ * @param {View} view
  */
-function search(tables, table, place) {
-  /**
-   * @param {string} id
-   * @param {string[]} names
-   * @param {string | undefined} chosen
-   */
-  const choice = (id, names, chosen) =>
-    el("select", { id }, ...names.map((name) => new Option(name, name, false, name === chosen)));
-  const names = tables.map(({ name }) => name);
-  const which = choice("table", names, table.name);
-  which.onchange = () => go({ table: which.value, key: [], column: "", equals: "" });
-  const column = choice("column", table.columns, place.column || table.key[0]);
-  const equals = el("input", { id: "equals", value: place.equals, autocomplete: "off" });
-  const find = () => {
-    const isKey = table.key.length === 1 && table.key[0] === column.value && equals.value !== "";
-    const key = isKey ? [equals.value] : [];
-    go({ table: table.name, column: column.value, equals: equals.value, key });
-  };
-  return form(
-    "search",
-    find,
-    field("Table", which),
-    field("Where", column),
-    field("Is", equals),
-    el("button", { className: "primary" }, "Look up"),
-  );
+async function search(view) {
+  const { table, place, moment, signal } = view;
+  const shape = table.was;
+  if (!shape) {
+    return box("card", unborn(table));
+  }
+  const column = shape.columns.find(({ name }) => name === place.column);
+  const text = tidied(column ?? { name: "", kind: "text" }, place.equals);
+  if (!text) {
+    return list(view, shape);
+  }
+  if (!column) {
+    return box("card empty", `The table had no column ${place.column} at this position.`);
+  }
+  const wanted = await condition(column, text);
+  if (shape.key.length === 1 && shape.key[0] === column.name && column.kind !== "time") {
+    // A record that was deleted, or made later, has a timeline too.
+    const key = wanted.parameters;
+    const sql = `SELECT 1 FROM ${historyOf(table.is)} LIMIT 1`;
+    const asked = api.query({ sql, parameters: key, position: moment.latest }, signal);
+    const isKey = await asked.then(
+      ({ rows }) => rows.length > 0,
+      () => false,
+    );
+    if (isKey && !signal.aborted) {
+      amend({ key });
+      return record(view, key);
+    }
+  }
+  return list(view, shape, wanted);
+}
+
+/** @param {api.Shape} shape */
+function historyOf({ name, key }) {
+  return `history('${quoted(name).replaceAll("'", "''")}') WHERE ${matching(key)}`;
 }
 
 /**
- * @param {api.Table} table
- * @param {Place} place
- * @param {api.Moment} moment
- * @param {AbortSignal} signal
+ * @param {View} view
+ * @param {api.Shape} shape
+ * @param {import("./search.js").Condition} [wanted]
  */
-async function list(table, { column, equals }, { position }, signal) {
-  const condition = equals ? ` WHERE ${matching([column])}` : "";
-  const sql = `SELECT * FROM ${quoted(table.name)}${condition}`;
-  const question = { sql, parameters: equals ? [equals] : [], position };
-  const answer = await api.query(
-    { ...question, sql: `${sql} LIMIT ${LISTED_RECORDS + 1}` },
-    signal,
+async function list({ table, place, moment: { position }, signal }, shape, wanted) {
+  const from = `FROM ${quoted(shape.name)}${wanted ? ` WHERE ${wanted.sql}` : ""}`;
+  const question = { sql: `SELECT * ${from}`, parameters: wanted?.parameters ?? [], position };
+  const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
+  const sql = `${question.sql} LIMIT ${PAGE_RECORDS + 1} OFFSET ${skip}`;
+  const answer = await api.query({ ...question, sql }, signal);
+  const rows = answer.rows.slice(0, PAGE_RECORDS);
+  const hasMore = answer.hasMore || rows.length < answer.rows.length;
+
+  const which = `${wanted ? ` where ${wanted.words},` : ""} at position ${grouped(position)}`;
+  const note = el("span", {}, `Counting the records${which}…`);
+  // Counting a large table takes a while, so the rows do not wait for it.
+  const total =
+    hasMore || (skip > 0 && rows.length === 0)
+      ? api
+          .query({ ...question, sql: `SELECT count(*) ${from}` }, signal)
+          .then((count) => Number(count.rows[0]?.[0]))
+      : Promise.resolve(skip + rows.length);
+  total.then(
+    (total) => note.replaceChildren(`${extent("record", skip, rows.length, total)}${which}`),
+    () => note.replaceChildren(`Records from ${grouped(skip + 1)}${which}; too many to count`),
   );
-  const rows = answer.rows.slice(0, LISTED_RECORDS);
-  const start = answer.hasMore || rows.length < answer.rows.length ? "The first " : "";
-  const note = `${start}${counted(rows.length, "record")} at position ${grouped(position)}`;
+
   /** @type {Parameters<typeof grid>[1]} */
-  const linkOf = (row, name) =>
-    table.key.includes(name)
-      ? link({ table: table.name, key: keyOf(answer, table, row) })
-      : undefined;
+  const linkOf = (row, name) => {
+    const key = shape.key.map((part) => row[shape.columns.findIndex((c) => c.name === part)] ?? "");
+    return shape.key.includes(name) ? { key } : undefined;
+  };
+  /** @param {number} first Every page is of one position, so that none misses or repeats a row. */
+  const page = (first) => ({ at: position, asked: place.asked, skip: `${Math.max(0, first)}` });
   return box(
     "card",
-    heading(table.name, note, question, table.name),
+    heading(shape.name, note, question, shape.name),
     grid({ ...answer, rows }, linkOf),
-    table.key.length === 0 && box("empty", "Without a primary key, records have no timelines."),
+    pager(
+      ["Previous page", skip > 0 && page(skip - PAGE_RECORDS)],
+      ["Next page", hasMore && page(skip + rows.length)],
+    ),
+    table.is.key.length === 0 && box("empty", "Without a primary key, records have no timelines."),
   );
 }
 
 /**
  * The record is read at the chosen position. Its timeline goes on to the latest.
- * @param {api.Table} table
- * @param {Place} place
- * @param {api.Moment} moment
- * @param {AbortSignal} signal
+ * @param {View} view
+ * @param {string[]} key
  */
-async function record(table, { key }, moment, signal) {
-  const condition = matching(table.key);
-  const row = `SELECT * FROM ${quoted(table.name)} WHERE ${condition}`;
-  const literal = `'${quoted(table.name).replaceAll("'", "''")}'`;
-  const history = `SELECT * FROM history(${literal}) WHERE ${condition} ORDER BY _position DESC`;
-  const parameters = key;
-  return box(
-    "record",
-    later(state({ sql: row, parameters, position: moment.position }, table, signal)),
-    later(versions({ sql: history, parameters, position: moment.latest }, table, moment, signal)),
-  );
+function record(view, key) {
+  const sql = `SELECT * FROM ${historyOf(view.table.is)} ORDER BY _position DESC`;
+  const history = { sql, parameters: key, position: view.moment.latest };
+  return box("record", later(state(view, key)), later(timelineCard(view, key, history)));
 }
 
 /**
- * @param {api.Question} question
- * @param {api.Table} table
- * @param {AbortSignal} signal
+ * @param {View} view
+ * @param {string[]} key
  */
-async function state(question, table, signal) {
-  const answer = await api.query(question, signal);
-  const [found] = byColumn(answer);
-  const note = `${table.name} at position ${grouped(answer.position)}`;
-  /** @param {string} name */
-  const line = (name) => [el("dt", {}, name), el("dd", {}, value(found?.get(name)))];
+async function state({ table, moment: { position }, signal }, key) {
+  const shape = table.was;
+  if (!shape?.key.length) {
+    const keyless = box("empty", "The table did not have this key yet at this position.");
+    return box("card state", shape ? keyless : unborn(table));
+  }
+  const sql = `SELECT * FROM ${quoted(shape.name)} WHERE ${matching(shape.key)}`;
+  const question = { sql, parameters: key, position };
+  const { columns, rows } = await api.query(question, signal);
+  const lines = rows.flatMap((row) =>
+    columns.flatMap(({ name }, place) => [el("dt", {}, name), el("dd", {}, value(row[place]))]),
+  );
+  const note = `${shape.name} at position ${grouped(position)}`;
   return box(
     "card state",
-    heading(question.parameters.join(" · "), note, question, table.name),
-    found
-      ? el("dl", {}, ...fieldNames(found).flatMap(line))
+    heading(key.join(" · "), note, question, table.is.name),
+    rows.length > 0
+      ? el("dl", {}, ...lines)
       : box("empty", "There is no such record at this position."),
-  );
-}
-
-/**
- * @param {api.Question} question
- * @param {api.Table} table
- * @param {api.Moment} moment
- * @param {AbortSignal} signal
- */
-async function versions(question, table, moment, signal) {
-  const sql = `${question.sql} LIMIT ${SHOWN_VERSIONS + 1}`;
-  const answer = await api.query({ ...question, sql }, signal);
-  const found = byColumn(answer);
-  // The oldest one that was fetched only serves to show what the next changed.
-  const isCut = answer.hasMore || found.length > SHOWN_VERSIONS;
-  const count = found.length - (isCut ? 1 : 0);
-  const kept = moment.horizon === "0" ? "" : `, retained from position ${grouped(moment.horizon)}`;
-  const note = isCut
-    ? `The latest ${counted(count, "version")}; the downloads have them all`
-    : `${counted(count, "version")}${kept}`;
-  return box(
-    "card",
-    heading("Timeline", note, question, `${table.name}-history`),
-    timeline(found, count, moment.position),
   );
 }

@@ -2,10 +2,16 @@
 
 import * as api from "./api.js";
 import { box, el, grouped, problem, value } from "./dom.js";
+import { go, isClockEdited, link } from "./place.js";
+
+/** @typedef {Partial<import("./place.js").Place>} Changes */
+
+/** The download that was asked for while the page still showed another position. */
+let owed = "";
 
 /**
  * @param {api.Answer} answer
- * @param {(row: api.Row, column: string) => string | undefined} [linkOf]
+ * @param {(row: api.Row, column: string) => Changes | undefined} [linkOf]
  */
 export function grid({ columns, rows }, linkOf) {
   /** @param {api.Column} column */
@@ -13,8 +19,8 @@ export function grid({ columns, rows }, linkOf) {
   /** @param {api.Row} row */
   const cells = (row) =>
     columns.map((column, place) => {
-      const [href, shown] = [linkOf?.(row, column.name), value(row[place])];
-      return el("td", align(column), href ? el("a", { href }, shown) : shown);
+      const [target, shown] = [linkOf?.(row, column.name), value(row[place])];
+      return el("td", align(column), target ? link(target, shown) : shown);
     });
   const heading = columns.map((column) => el("th", align(column), column.name));
   return box(
@@ -37,9 +43,28 @@ export function counted(count, noun) {
 }
 
 /**
+ * Such as "101 to 130 of 130 records".
+ * @param {string} noun
+ * @param {number} earlier How many the earlier pages have.
+ * @param {number} count
+ * @param {number} total
+ */
+export function extent(noun, earlier, count, total) {
+  return count === total || count === 0
+    ? counted(total, noun)
+    : `${grouped(earlier + 1)} to ${grouped(earlier + count)} of ${counted(total, noun)}`;
+}
+
+/** @param {[text: string, target: Changes | false][]} pages */
+export function pager(...pages) {
+  const links = pages.flatMap(([text, target]) => (target ? [link(target, text)] : []));
+  return links.length > 0 && box("pager", ...links);
+}
+
+/**
  * A card's heading. Its downloads ask `question` again, which must name its position.
  * @param {string} title
- * @param {string} note
+ * @param {string | Node} note
  * @param {api.Question} question
  * @param {string} name What the files' names start with.
  */
@@ -52,7 +77,7 @@ export function heading(title, note, question, name) {
    */
   const download = (label, kind, ending) => {
     const button = el("button", {}, label);
-    button.onclick = async () => {
+    const save = async () => {
       button.disabled = true;
       trouble.replaceChildren();
       try {
@@ -64,6 +89,20 @@ export function heading(title, note, question, name) {
       }
       button.disabled = false;
     };
+    const id = `${name}.${ending}`;
+    button.onclick = async () => {
+      if (!isClockEdited()) {
+        return save();
+      }
+      owed = id;
+      if (!(await go({}))) {
+        owed = "";
+      }
+    };
+    if (owed === id) {
+      owed = "";
+      save();
+    }
     return button;
   };
   return box(

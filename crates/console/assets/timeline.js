@@ -1,90 +1,109 @@
 // A record's versions, newest first: who, when, why, and what changed.
 
+import * as api from "./api.js";
 import { box, el, grouped, value } from "./dom.js";
 import { link } from "./place.js";
+import { extent, heading, pager } from "./results.js";
 
-/** @typedef {Map<string, string | null>} Version A row of history(), by column. */
+/** @typedef {{name: string | null, old?: string | null, new: string | null}} Field */
+/**
+ * A version of the record, or a change to its table.
+ * @typedef {object} Event
+ * @property {string} position
+ * @property {string} time
+ * @property {string | null} actor
+ * @property {string | null} reason
+ * @property {string} op
+ * @property {Field[]} fields
+ */
+/** @typedef {{events: Event[], total: number, newer: number}} Timeline */
 
-const STAMPS = ["_position", "_until", "_time", "_actor", "_reason", "_op"];
 const VERBS = new Map([
   ["insert", "Created"],
   ["update", "Changed"],
   ["delete", "Deleted"],
 ]);
 
-/**
- * @param {import("./api.js").Answer} answer
- * @returns {Version[]}
- */
-export function byColumn({ columns, rows }) {
-  return rows.map((row) => new Map(columns.map(({ name }, place) => [name, row[place] ?? null])));
+/** @type {Map<string, (field: Field) => string>} */
+const SCHEMA_CHANGES = new Map([
+  ["rename table", (it) => `The table ${it.old} was renamed ${it.new}.`],
+  ["add column", (it) => `The column ${it.name} was added, with ${it.new ?? "no value"} here.`],
+  ["drop column", (it) => `The column ${it.name} was dropped.`],
+  ["rename column", (it) => `The column ${it.old} was renamed ${it.new}.`],
+  ["change type", (it) => `The column ${it.name} was changed from ${it.old} to ${it.new}.`],
+]);
+
+/** @param {Field} field */
+function line(field) {
+  const change =
+    field.old === undefined
+      ? [value(field.new)]
+      : [el("del", {}, value(field.old)), " → ", el("ins", {}, value(field.new))];
+  return [el("dt", {}, field.name), el("dd", {}, ...change)];
 }
 
-/** @param {Version} version */
-export function fieldNames(version) {
-  return [...version.keys()].filter((name) => !STAMPS.includes(name));
-}
-
 /**
- * @param {Version} version
- * @param {Version | undefined} before Missing if it is not retained.
+ * @param {Event} event
+ * @param {boolean} isOldest Whether the version before it has expired.
  */
-function changes(version, before) {
-  const op = version.get("_op");
-  if (op === "delete") {
-    return null;
+function changes({ op, fields }, isOldest) {
+  const list = el("dl", {}, ...fields.flatMap(line));
+  if (!VERBS.has(op)) {
+    return box("", ...fields.map((field) => SCHEMA_CHANGES.get(op)?.(field) ?? op));
   }
-  const old = op === "update" ? before : undefined;
-  const changed = fieldNames(version).filter((name) => old?.get(name) !== version.get(name));
-  const lines = changed.flatMap((name) => [
-    el("dt", {}, name),
-    old
-      ? el(
-          "dd",
-          {},
-          el("del", {}, value(old.get(name))),
-          " → ",
-          el("ins", {}, value(version.get(name))),
-        )
-      : el("dd", {}, value(version.get(name))),
-  ]);
-  if (old) {
-    return lines.length > 0 ? el("dl", {}, ...lines) : box("note", "No field changed.");
+  if (op === "update" && !isOldest) {
+    return fields.length > 0 ? list : box("note", "It was saved again with the same values.");
   }
   const summary = op === "insert" ? "Its first values" : "Its values; earlier ones have expired";
-  return el("details", {}, el("summary", {}, summary), el("dl", {}, ...lines));
+  return op !== "delete" && el("details", {}, el("summary", {}, summary), list);
 }
 
 /**
- * @param {Version[]} versions Newest first.
- * @param {number} count How many of them to show.
- * @param {string} position The one being looked at.
+ * @param {Event} event
+ * @param {api.Moment} moment
+ * @param {boolean} isCurrent
  */
-export function timeline(versions, count, position) {
-  /** @param {Version} version */
-  const at = (version) => version.get("_position") ?? "0";
-  const current = versions.find((version) => BigInt(at(version)) <= BigInt(position));
-  const items = versions.slice(0, count).map((version, place) => {
-    const [op, reason] = [version.get("_op") ?? "", version.get("_reason")];
-    const isLater = BigInt(at(version)) > BigInt(position);
-    return el(
-      "li",
-      { className: `${op}${isLater ? " future" : ""}`, ariaCurrent: `${version === current}` },
-      box(
-        "what",
-        el(
-          "span",
-          {},
-          el("b", {}, VERBS.get(op)),
-          " by ",
-          el("b", {}, value(version.get("_actor"))),
-        ),
-        el("a", { href: link({ at: at(version) }) }, `position ${grouped(at(version))}`),
-      ),
-      el("time", {}, version.get("_time")),
-      reason && el("q", {}, reason),
-      changes(version, versions[place + 1]),
-    );
-  });
-  return el("ol", { className: "timeline" }, ...items);
+function item(event, { position, horizon }, isCurrent) {
+  const [at, verb] = [BigInt(event.position), VERBS.get(event.op)];
+  const where = `position ${grouped(event.position)}`;
+  const className = `${verb ? event.op : "schema"}${at > BigInt(position) ? " future" : ""}`;
+  return el(
+    "li",
+    { className, ariaCurrent: `${isCurrent}` },
+    box(
+      "what",
+      el("span", {}, el("b", {}, verb ?? "Table altered"), " by ", el("b", {}, value(event.actor))),
+      at < BigInt(horizon)
+        ? el("span", { className: "note" }, `${where}, expired`)
+        : link({ at: event.position }, where),
+    ),
+    el("time", {}, event.time),
+    event.reason && el("q", {}, event.reason),
+    changes(event, at <= BigInt(horizon)),
+  );
+}
+
+/**
+ * @param {import("./records.js").View} view
+ * @param {string[]} key
+ * @param {api.Question} history What the downloads ask.
+ */
+export async function timelineCard({ table, place, moment, signal }, key, history) {
+  const before = place.before || null;
+  const { events, total, newer } = await api.timeline({ table: table.id, key, before }, signal);
+  const versions = events.filter(({ op }) => VERBS.has(op));
+  const isOnPage = !before || BigInt(moment.position) < BigInt(before);
+  const current = versions.find((it) => isOnPage && BigInt(it.position) <= BigInt(moment.position));
+  const kept = moment.horizon === "0" ? "" : `, retained from position ${grouped(moment.horizon)}`;
+  const note = `${extent("version", newer, versions.length, total)}${kept}`;
+  const hasMore = newer + versions.length < total;
+  return box(
+    "card",
+    heading("Timeline", note, history, `${table.is.name}-history`),
+    el("ol", { className: "timeline" }, ...events.map((it) => item(it, moment, it === current))),
+    pager(
+      ["Latest versions", newer > 0 && { before: "" }],
+      ["Older versions", hasMore && { before: versions.at(-1)?.position ?? "" }],
+    ),
+  );
 }

@@ -1,4 +1,4 @@
-//! The requests that read: tables, positions, a query's rows, and the cluster's health.
+//! The requests that read: a query's rows, and the cluster's health.
 //!
 //! Positions travel as text, since a browser's numbers are not exact up to `BIGINT`'s limit.
 
@@ -10,9 +10,8 @@ use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use daybook_files::export::{Csv, Sink};
 use daybook_format::Position;
-use daybook_query::ReadPoint;
 use daybook_session::{Engine, Layout, Pass, RowStream};
-use daybook_value::{Context, Result, SqlError, Type, Value, text};
+use daybook_value::{Result, SqlError, text};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Document, json};
 
@@ -62,33 +61,43 @@ pub async fn query<S: Surroundings>(
     State(console): State<Arc<Console<S>>>,
     Visitor(pass): Visitor,
     Json(question): Json<Question>,
-) -> Answer<Json<Document>> {
-    Ok(Json(question.ask(&console.engine, &pass, first_rows).await?))
+) -> Answer<Json<Page>> {
+    Ok(Json(question.ask(&console.engine, &pass, Page::read).await?))
 }
 
-async fn first_rows(mut rows: RowStream, position: Position) -> Result<Document> {
-    let Layout { columns, context } = rows.layout().clone();
-    let (mut shown, mut bytes) = (Vec::new(), 0);
-    while shown.len() < MAX_SHOWN_ROWS
-        && bytes < MAX_SHOWN_BYTES
-        && let Some(row) = rows.next().await?
-    {
-        let texts = row.iter().zip(columns.iter()).map(|(value, column)| {
-            (!value.is_null()).then(|| text::to_string(column.ty, value, &context))
-        });
-        let texts: Vec<_> = texts.collect();
-        bytes += texts.iter().flatten().map(String::len).sum::<usize>();
-        shown.push(texts);
+pub type Row = Vec<Option<String>>;
+
+/// An answer's first rows, as text.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Page {
+    columns: Vec<Document>,
+    pub rows: Vec<Row>,
+    pub has_more: bool,
+    position: String,
+}
+
+impl Page {
+    pub async fn read(mut stream: RowStream, position: Position) -> Result<Self> {
+        let Layout { columns, context } = stream.layout().clone();
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        // Two rows at least, so that a timeline can compare them.
+        while rows.len() < MAX_SHOWN_ROWS
+            && (bytes < MAX_SHOWN_BYTES || rows.len() < 2)
+            && let Some(row) = stream.next().await?
+        {
+            let texts = row.iter().zip(columns.iter()).map(|(value, column)| {
+                (!value.is_null()).then(|| text::to_string(column.ty, value, &context))
+            });
+            let texts: Row = texts.collect();
+            bytes += texts.iter().flatten().map(String::len).sum::<usize>();
+            rows.push(texts);
+        }
+        let has_more = stream.next().await?.is_some();
+        let columns =
+            columns.iter().map(|c| json!({ "name": c.name, "isNumber": c.ty.category() == 'N' }));
+        Ok(Self { columns: columns.collect(), rows, has_more, position: position.to_string() })
     }
-    let has_more = rows.next().await?.is_some();
-    let columns =
-        columns.iter().map(|c| json!({ "name": c.name, "isNumber": c.ty.category() == 'N' }));
-    Ok(json!({
-        "columns": columns.collect::<Vec<_>>(),
-        "rows": shown,
-        "hasMore": has_more,
-        "position": position.to_string(),
-    }))
 }
 
 pub async fn csv<S: Surroundings>(
@@ -116,62 +125,11 @@ async fn whole_csv(mut rows: RowStream) -> Result<Vec<u8>> {
     Ok(file.out)
 }
 
-pub async fn tables<S: Surroundings>(
-    State(console): State<Arc<Console<S>>>,
-    Visitor(pass): Visitor,
-) -> Answer<Json<Document>> {
-    let mut tables = console.engine.resume(&pass, &[]).await?.readable_tables().await?;
-    tables.sort_by(|a, b| a.name.cmp(&b.name));
-    let described = tables.iter().map(|table| {
-        let key = table.primary_key().map_or(&[][..], |(_, _, places)| places);
-        let key: Vec<_> = key.iter().map(|&place| &table.columns[place].name).collect();
-        let columns: Vec<_> = table.columns.iter().map(|column| &column.name).collect();
-        json!({ "name": table.name, "columns": columns, "key": key })
-    });
-    Ok(Json(described.collect()))
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum When {
-    Now,
-    Position(String),
-    Time(String),
-}
-
-pub async fn moment<S: Surroundings>(
-    State(console): State<Arc<Console<S>>>,
-    Visitor(pass): Visitor,
-    Json(when): Json<When>,
-) -> Answer<Json<Document>> {
-    let mut session = console.engine.resume(&pass, &[]).await?;
-    let point = match when {
-        When::Now => None,
-        When::Position(text) => Some(ReadPoint::AsOf(parse_position(&text)?)),
-        When::Time(text) => match text::parse(Type::TIMESTAMPTZ, &text, &session.context())? {
-            Value::TimestampTz(time) => Some(ReadPoint::AsOfTime(time.into())),
-            _ => unreachable!("parsing gives the type asked for"),
-        },
-    };
-    let moment = session.locate(point).await?;
-    Ok(Json(json!({
-        "position": moment.position.to_string(),
-        "time": text::to_string(Type::TIMESTAMPTZ, &moment.time.into(), &Context::default()),
-        "horizon": moment.horizon.to_string(),
-        "latest": moment.latest.to_string(),
-    })))
-}
-
-fn parse_position(text: &str) -> Result<Position> {
-    let position = text.parse().map(Position::new);
-    position.map_err(|_| SqlError::invalid_parameter("a position is a whole number, from 0 up"))
-}
-
 /// It needs no session, so it works when the projection can answer nothing else.
 pub async fn health<S: Surroundings>(
     State(console): State<Arc<Console<S>>>,
     headers: HeaderMap,
 ) -> Answer<Json<Document>> {
-    console.logins.pass(&headers, false)?;
+    console.engine.check_pass(&console.logins.pass(&headers, false)?)?;
     Ok(Json(console.surroundings.health().await))
 }

@@ -7,8 +7,12 @@
 mod answers;
 mod error;
 mod logins;
+mod moments;
 mod pages;
 mod receipts;
+mod tables;
+mod timeline;
+mod times;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -55,8 +59,10 @@ pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
     pages::routes()
         .route("/api/login", post(logins::log_in))
         .route("/api/logout", post(logins::log_out))
-        .route("/api/tables", post(answers::tables))
-        .route("/api/moment", post(answers::moment))
+        .route("/api/tables", post(tables::tables))
+        .route("/api/moment", post(moments::moment))
+        .route("/api/span", post(moments::span))
+        .route("/api/timeline", post(timeline::timeline))
         .route("/api/query", post(answers::query))
         .route("/api/csv", post(answers::csv))
         .route("/api/health", post(answers::health))

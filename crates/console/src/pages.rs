@@ -27,6 +27,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
     ("/records.js", SCRIPT, include_str!("../assets/records.js")),
     ("/results.js", SCRIPT, include_str!("../assets/results.js")),
+    ("/search.js", SCRIPT, include_str!("../assets/search.js")),
     ("/timeline.js", SCRIPT, include_str!("../assets/timeline.js")),
 ];
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use daybook_catalog::Role;
+use daybook_catalog::{Catalog, Role};
 use daybook_format::Timestamp;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
@@ -46,25 +46,35 @@ impl Pass {
         let claim = Claim { role: role.name.clone(), peer, expires };
         Self { tag: hmac::sign(&shared.secret, &claim.signed_bytes(role)).as_ref().into(), claim }
     }
+
+    fn role_in<'a>(&self, today: &'a Catalog, shared: &Shared) -> Result<&'a Role> {
+        let Self { claim, tag } = self;
+        let holds = |role: &&Role| {
+            hmac::verify(&shared.secret, &claim.signed_bytes(role), tag).is_ok()
+                && wall_clock() < claim.expires
+        };
+        today.role_named(&claim.role).filter(holds).ok_or_else(|| {
+            let message = "this login has expired, or its role has changed; log in again";
+            SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+        })
+    }
 }
 
 impl Engine {
     /// Opens a session with these settings. Fails with `28000` if the pass no longer holds.
-    pub async fn resume(
-        &self,
-        Pass { claim, tag }: &Pass,
-        asked: &[(String, String)],
-    ) -> Result<Session> {
+    pub async fn resume(&self, pass: &Pass, asked: &[(String, String)]) -> Result<Session> {
         check_serving(&self.0)?;
         let today = roles_in_force(&self.0).await?;
-        let holds = |role: &&Role| {
-            hmac::verify(&self.0.secret, &claim.signed_bytes(role), tag).is_ok()
-                && wall_clock() < claim.expires
-        };
-        let role = today.role_named(&claim.role).filter(holds).ok_or_else(|| {
-            let message = "this login has expired, or its role has changed; log in again";
-            SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
-        })?;
-        open(self.seat(role.id, &role.name, claim.peer)?, role, asked)
+        let role = pass.role_in(&today, &self.0)?;
+        open(self.seat(role.id, &role.name, pass.claim.peer)?, role, asked)
+    }
+
+    /// Fails with `28000` if this projection knows that the pass no longer holds. It waits for
+    /// nothing, so it is too weak to guard any record.
+    pub fn check_pass(&self, pass: &Pass) -> Result<()> {
+        match check_serving(&self.0).and_then(|()| self.0.local_catalog()) {
+            Ok(today) => pass.role_in(&today, &self.0).map(drop),
+            Err(_) => Ok(()),
+        }
     }
 }

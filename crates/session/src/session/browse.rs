@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Privileges, Table};
+use daybook_catalog::{Lineage, Privileges, Table};
 use daybook_format::{Position, Timestamp};
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
@@ -31,15 +31,15 @@ impl Session {
         Ok(Moment { position, time, horizon: snapshot.horizon(), latest })
     }
 
-    /// Today's tables that this role may read.
-    pub async fn readable_tables(&self) -> Result<Vec<Arc<Table>>> {
-        let today = self
-            .shared()
-            .catalogs
-            .of(&self.snapshot(Some(ReadPoint::AtLeast(Position::ORIGIN))).await?)?;
+    /// Today's tables that this role may read, each with what it has been.
+    pub async fn readable_tables(&self) -> Result<Vec<(Arc<Table>, Lineage)>> {
+        let snapshot = self.snapshot(Some(ReadPoint::AtLeast(Position::ORIGIN))).await?;
+        let today = self.shared().catalogs.of(&snapshot)?;
         let may_read =
             |table: &&Arc<Table>| today.allows(self.caller().role, table.id, Privileges::SELECT);
-        Ok(today.tables().filter(may_read).cloned().collect())
+        let with_lineage =
+            |table: &Arc<Table>| Ok((table.clone(), Lineage::read(&snapshot, table.id)?));
+        today.tables().filter(may_read).map(with_lineage).collect()
     }
 
     /// Starts one query, with its arguments in text form. Any other statement is refused. After

@@ -1,0 +1,93 @@
+// From what someone typed to a condition on a table.
+
+import * as api from "./api.js";
+import { el, field, form } from "./dom.js";
+import { go } from "./place.js";
+
+/** @typedef {{sql: string, parameters: string[], words: string}} Condition */
+
+/** @param {string} name */
+export function quoted(name) {
+  return `"${name.replaceAll('"', '""')}"`;
+}
+
+/** @param {string[]} columns */
+export function matching(columns) {
+  return columns.map((column, place) => `${quoted(column)} = $${place + 1}`).join(" AND ");
+}
+
+/**
+ * A number may be typed in groups of three, and anything with spaces around it.
+ * @param {api.Field} column
+ * @param {string} typed
+ */
+export function tidied({ kind }, typed) {
+  const text = typed.replace(/[\u200b-\u200f\ufeff]/g, "").trim();
+  const isGrouped = kind === "number" && /^-?[1-9]\d{0,2}([,\s]\d{3})+(\.\d+)?$/.test(text);
+  return isGrouped ? text.replace(/[,\s]/g, "") : text;
+}
+
+/**
+ * Text is found by any part in any case, and a time by its day or minute.
+ * @param {api.Field} column
+ * @param {string} text
+ * @returns {Promise<Condition>}
+ */
+export async function condition({ name, kind }, text) {
+  const column = quoted(name);
+  if (kind === "text") {
+    const sql = `strpos(lower(${column}::text), lower($1)) > 0`;
+    return { sql, parameters: [text], words: `${name} contains “${text}”` };
+  }
+  if (kind === "time") {
+    const { start, end } = await api.span(text);
+    const sql = `${column} >= $1 AND ${column} < $2`;
+    return { sql, parameters: [start, end], words: `${name} is from ${start} until ${end}` };
+  }
+  const exact = kind === "date" ? (await api.span(text)).start.slice(0, 10) : text;
+  return { sql: `${column} = $1`, parameters: [exact], words: `${name} is ${exact}` };
+}
+
+/**
+ * @param {api.Table[]} tables
+ * @param {api.Table} table
+ * @param {import("./place.js").Place} place
+ */
+export function searchForm(tables, table, place) {
+  /**
+   * @param {string} id
+   * @param {string[]} names
+   * @param {string | undefined} chosen
+   */
+  const choice = (id, names, chosen) =>
+    el("select", { id }, ...names.map((name) => new Option(name, name, false, name === chosen)));
+  const { columns, key } = table.was ?? table.is;
+  const which = choice(
+    "table",
+    tables.map(({ is }) => is.name),
+    table.is.name,
+  );
+  const column = choice(
+    "column",
+    columns.map(({ name }) => name),
+    place.column || key[0],
+  );
+  const equals = el("input", { id: "equals", value: place.equals, autocomplete: "off" });
+  /**
+   * @param {string} column
+   * @param {string} equals
+   */
+  const find = (column, equals) => {
+    const id = tables[which.selectedIndex]?.id ?? "";
+    go({ table: which.value, id, column, equals, key: [], skip: "", before: "" });
+  };
+  which.onchange = () => find("", "");
+  return form(
+    "search",
+    () => find(column.value, equals.value),
+    field("Table", which),
+    field("Where", column),
+    field("Has", equals),
+    el("button", { className: "primary" }, "Look up"),
+  );
+}

@@ -1,0 +1,87 @@
+//! From what was typed to a position, or to a span of time.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use daybook_format::Position;
+use daybook_query::ReadPoint;
+use daybook_session::{Moment, Session};
+use daybook_value::{Result, SqlError, SqlState};
+use serde::Deserialize;
+use serde_json::{Value as Document, json};
+
+use crate::error::Answer;
+use crate::logins::Visitor;
+use crate::{Console, Surroundings, times};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum When {
+    Now,
+    Position(String),
+    Time(String),
+}
+
+pub async fn moment<S: Surroundings>(
+    State(console): State<Arc<Console<S>>>,
+    Visitor(pass): Visitor,
+    Json(when): Json<When>,
+) -> Answer<Json<Document>> {
+    let mut session = console.engine.resume(&pass, &[]).await?;
+    let (point, asked) = match when {
+        When::Now => (None, None),
+        When::Position(text) => (Some(ReadPoint::AsOf(parse_position(&text)?)), None),
+        When::Time(text) => {
+            let time = times::read(&text, session.context().now.into())?.start;
+            (Some(ReadPoint::AsOfTime(time)), Some(times::show(time)))
+        }
+    };
+    let moment = locate(&session, point, asked.as_deref()).await?;
+    Ok(Json(json!({
+        "position": moment.position.to_string(),
+        "time": times::show(moment.time),
+        "asked": asked,
+        "horizon": moment.horizon.to_string(),
+        "latest": moment.latest.to_string(),
+    })))
+}
+
+/// A point outside the records is refused with where they begin or end.
+async fn locate(session: &Session, point: Option<ReadPoint>, time: Option<&str>) -> Result<Moment> {
+    let code = match session.locate(point).await {
+        Ok(moment) if moment.position > Position::ORIGIN => return Ok(moment),
+        Ok(_) => SqlState::BEFORE_HORIZON,
+        Err(error) if [SqlState::BEFORE_HORIZON, SqlState::BEYOND_COMMIT].contains(&error.code) => {
+            error.code
+        }
+        Err(error) => return Err(error),
+    };
+    let (now, that) = (session.locate(None).await?, time.unwrap_or("That position"));
+    let first = Some(ReadPoint::AsOf(now.horizon.max(Position::new(1))));
+    let (words, end) = match code {
+        SqlState::BEYOND_COMMIT => ("has not come yet. The latest entry is", now),
+        _ if now.horizon == Position::ORIGIN => {
+            ("is too early. The records begin", session.locate(first).await?)
+        }
+        _ => ("has expired. The records that are kept begin", session.locate(first).await?),
+    };
+    let message =
+        format!("{that} {words} at {}, position {}.", times::show(end.time), end.position);
+    Err(SqlError::new(code, message))
+}
+
+pub fn parse_position(text: &str) -> Result<Position> {
+    let position = text.parse().map(Position::new);
+    position.map_err(|_| SqlError::invalid_parameter("A position is a whole number, from 1 up."))
+}
+
+pub async fn span<S: Surroundings>(
+    State(console): State<Arc<Console<S>>>,
+    Visitor(pass): Visitor,
+    Json(typed): Json<String>,
+) -> Answer<Json<Document>> {
+    let now = console.engine.resume(&pass, &[]).await?.context().now;
+    let span = times::read(&typed, now.into())?;
+    Ok(Json(json!({ "start": times::show(span.start), "end": times::show(span.end) })))
+}

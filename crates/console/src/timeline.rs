@@ -1,0 +1,280 @@
+//! A record's versions, and what was done to its table in between.
+//!
+//! `history()` has only the columns of the position read. So each version is read under the table's
+//! definition of its own time, and compared with the row as it stood just before.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use daybook_catalog::{Lineage, Table};
+use daybook_format::Position;
+use daybook_session::{Engine, Moment, Pass};
+use daybook_value::{Result, SqlError, SqlState, quote_identifier, quote_literal};
+use serde::{Deserialize, Serialize};
+
+use crate::answers::{Page, Question, Row};
+use crate::error::Answer;
+use crate::logins::Visitor;
+use crate::moments::parse_position;
+use crate::tables::key_columns;
+use crate::{Console, Surroundings};
+
+const PAGE_VERSIONS: usize = 200;
+/// A version's row starts with these.
+const STAMP: [&str; 5] = ["_position", "_time", "_actor", "_reason", "_op"];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Request {
+    /// The table's id.
+    table: String,
+    key: Vec<String>,
+    /// For a later page: the position of the last version on the one before.
+    before: Option<String>,
+}
+
+#[derive(Serialize)]
+pub struct Timeline {
+    /// Newest first.
+    events: Vec<Event>,
+    total: u64,
+    /// How many versions the earlier pages have.
+    newer: u64,
+}
+
+#[derive(Serialize)]
+struct Event {
+    position: String,
+    time: String,
+    actor: Option<String>,
+    reason: Option<String>,
+    /// Of `history()`, or of `daybook.schema_changes()`.
+    op: String,
+    fields: Vec<Field>,
+}
+
+#[derive(Serialize)]
+struct Field {
+    name: Option<String>,
+    /// Left out if there was no such field before, or its value has expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    old: Option<Option<String>>,
+    new: Option<String>,
+}
+
+struct Version {
+    position: Position,
+    stamp: Row,
+    state: RowState,
+}
+
+/// A row, with a value for each column of one definition of its table.
+#[derive(Clone)]
+struct RowState {
+    table: Arc<Table>,
+    values: Row,
+}
+
+pub async fn timeline<S: Surroundings>(
+    State(console): State<Arc<Console<S>>>,
+    Visitor(pass): Visitor,
+    Json(request): Json<Request>,
+) -> Answer<Json<Timeline>> {
+    let session = console.engine.resume(&pass, &[]).await?;
+    let now = session.locate(None).await?;
+    let mut tables = session.readable_tables().await?.into_iter();
+    drop(session);
+    let found = tables.find(|(table, _)| table.id.0.to_string() == request.table);
+    let found = found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
+    let (today, lineage) =
+        found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
+    let (engine, key) = (&console.engine, request.key.into_iter().map(Some).collect());
+    let record = Record { engine, pass, today, lineage, key, now };
+    let before = request.before.as_deref().map(parse_position).transpose()?;
+    Ok(Json(record.timeline(before.unwrap_or(now.position.next())).await?))
+}
+
+struct Record<'a> {
+    engine: &'a Engine,
+    pass: Pass,
+    today: Arc<Table>,
+    lineage: Lineage,
+    key: Row,
+    now: Moment,
+}
+
+impl Record<'_> {
+    async fn timeline(&self, before: Position) -> Result<Timeline> {
+        // One more than is shown, to tell what the last changed.
+        let (mut versions, is_cut) = self.versions(before.previous(), self.now.position).await?;
+        self.read_in_their_own_time(&mut versions).await?;
+        let shown = versions.len() - usize::from(is_cut && versions.len() > 1);
+        let mut events = Vec::new();
+        for (place, version) in versions.iter().enumerate().take(shown) {
+            let earlier = self.state_before(version, versions.get(place + 1)).await?;
+            events.push((version.position, version.event(earlier.as_ref())));
+        }
+        if let Some(oldest) = events.last().map(|(position, _)| *position) {
+            events.extend(self.schema_changes(oldest, before).await?);
+        }
+        events.sort_by_key(|(position, _)| std::cmp::Reverse(*position));
+        let is_whole = !is_cut && before > self.now.position;
+        let (total, newer) = if is_whole { (shown as u64, 0) } else { self.count(before).await? };
+        Ok(Timeline { events: events.into_iter().map(|(_, event)| event).collect(), total, newer })
+    }
+
+    async fn ask(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {
+        let question = Question { sql, parameters, position: Some(at.to_string()) };
+        question.ask(self.engine, &self.pass, Page::read).await
+    }
+
+    /// The definition in force at a position, or at the horizon if that has expired.
+    fn table_at(&self, position: Position) -> &Arc<Table> {
+        self.lineage.at(position.max(self.now.horizon)).unwrap_or(&self.today)
+    }
+
+    fn has_key(&self, table: &Table) -> String {
+        let columns = key_columns(table, &self.today).into_iter().zip(1..);
+        let tests =
+            columns.map(|(it, number)| format!("{} = ${number}", quote_identifier(&it.name)));
+        tests.collect::<Vec<_>>().join(" AND ")
+    }
+
+    fn history(&self, table: &Table) -> String {
+        let name = quote_literal(&quote_identifier(&table.name));
+        format!("history({name}) WHERE {}", self.has_key(table))
+    }
+
+    /// The newest versions up to `last`, as they are read `at` a position, and whether there may be
+    /// more.
+    async fn versions(&self, last: Position, at: Position) -> Result<(Vec<Version>, bool)> {
+        let table = self.table_at(at);
+        let sql = format!(
+            "SELECT {}, {} FROM {} AND _position <= {last} ORDER BY _position DESC LIMIT {}",
+            STAMP.join(", "),
+            column_list(table),
+            self.history(table),
+            PAGE_VERSIONS + 1
+        );
+        let page = self.ask(sql, self.key.clone(), at).await?;
+        let is_cut = page.has_more || page.rows.len() > PAGE_VERSIONS;
+        let version = |mut stamp: Row| {
+            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len()) };
+            Ok(Version { position: position_in(&stamp)?, stamp, state })
+        };
+        Ok((page.rows.into_iter().map(version).collect::<Result<_>>()?, is_cut))
+    }
+
+    /// Under a definition that lacks today's key the record cannot be named, and keeps today's form.
+    fn can_name(&self, table: &Table) -> bool {
+        let types = |table| key_columns(table, &self.today).into_iter().map(|it| it.ty.category());
+        types(table).eq(types(&self.today))
+    }
+
+    async fn read_in_their_own_time(&self, versions: &mut [Version]) -> Result<()> {
+        for place in 0..versions.len() {
+            let Version { position, state, .. } = &versions[place];
+            let (position, table) = (*position, self.table_at(*position));
+            if Arc::ptr_eq(table, &state.table) || !self.can_name(table) {
+                continue;
+            }
+            let (then, _) = self.versions(position, position.max(self.now.horizon)).await?;
+            for (version, then) in versions[place..].iter_mut().zip(then) {
+                if version.position == then.position {
+                    version.state = then.state;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` unless `version` is an update of a row that is still retained.
+    async fn state_before(
+        &self,
+        version: &Version,
+        earlier: Option<&Version>,
+    ) -> Result<Option<RowState>> {
+        let at = version.position.previous();
+        let (table, is_retained) = (self.table_at(at), at >= self.now.horizon);
+        if version.op() != "update" || !is_retained {
+            return Ok(None);
+        }
+        if let Some(Version { state, .. }) = earlier
+            && (Arc::ptr_eq(&state.table, table) || !self.can_name(table))
+        {
+            return Ok(Some(state.clone()));
+        }
+        let (columns, name) = (column_list(table), quote_identifier(&table.name));
+        let sql = format!("SELECT {columns} FROM {name} WHERE {}", self.has_key(table));
+        let values = self.ask(sql, self.key.clone(), at).await?.rows.pop();
+        Ok(values.map(|values| RowState { table: table.clone(), values }))
+    }
+
+    async fn schema_changes(
+        &self,
+        first: Position,
+        before: Position,
+    ) -> Result<Vec<(Position, Event)>> {
+        if !self.lineage.definitions().iter().any(|(since, _)| (first..before).contains(since)) {
+            return Ok(Vec::new());
+        }
+        let sql = format!(
+            "SELECT position, time, actor, reason, op, column_name, old, new \
+             FROM daybook.schema_changes($1) \
+             WHERE position >= {first} AND position < {before} AND op <> 'create table'"
+        );
+        let page = self.ask(sql, vec![Some(self.today.name.clone())], self.now.position).await?;
+        let event = |row: Row| {
+            let [name, old, new] = [0, 1, 2].map(|place| row[STAMP.len() + place].clone());
+            Ok((position_in(&row)?, Event::new(&row, vec![Field { name, old: Some(old), new }])))
+        };
+        page.rows.into_iter().map(event).collect()
+    }
+
+    /// All of its versions, and those from `before` on.
+    async fn count(&self, before: Position) -> Result<(u64, u64)> {
+        let history = self.history(&self.today);
+        let sql = format!(
+            "SELECT count(*), count(*) FILTER (WHERE _position >= {before}) FROM {history}"
+        );
+        let page = self.ask(sql, self.key.clone(), self.now.position).await?;
+        let count = |place: usize| page.rows[0][place].as_deref().and_then(|it| it.parse().ok());
+        Ok((count(0).unwrap_or(0), count(1).unwrap_or(0)))
+    }
+}
+
+fn column_list(table: &Table) -> String {
+    table.columns.iter().map(|it| quote_identifier(&it.name)).collect::<Vec<_>>().join(", ")
+}
+
+fn position_in(row: &Row) -> Result<Position> {
+    parse_position(row[0].as_deref().unwrap_or_default())
+}
+
+impl Version {
+    fn op(&self) -> &str {
+        self.stamp[4].as_deref().unwrap_or_default()
+    }
+
+    /// With the fields that differ from `earlier`. A column is known by its cell, not its name.
+    fn event(&self, earlier: Option<&RowState>) -> Event {
+        let fields =
+            self.state.table.columns.iter().zip(&self.state.values).map(|(column, new)| {
+                let old =
+                    earlier.and_then(|it| Some(&it.values[it.table.place_of_cell(column.cell)?]));
+                Field { name: Some(column.name.clone()), old: old.cloned(), new: new.clone() }
+            });
+        let is_news = |field: &Field| field.old.as_ref() != Some(&field.new);
+        Event::new(&self.stamp, fields.filter(is_news).collect())
+    }
+}
+
+impl Event {
+    fn new(stamp: &Row, fields: Vec<Field>) -> Self {
+        let text = |place: usize| stamp[place].clone().unwrap_or_default();
+        let (actor, reason) = (stamp[2].clone(), stamp[3].clone());
+        let time = text(1).replace("+00", " UTC");
+        Self { position: text(0), time, actor, reason, op: text(4), fields }
+    }
+}
