@@ -1,7 +1,8 @@
 //! The threads that serve a projection's SQL connections.
 //!
 //! A connection stays on one thread for life. A request is mostly cache misses, and a task that
-//! another thread may steal leaves its buffers, keys and session in the wrong core's cache.
+//! another thread may steal leaves its buffers, keys and session in the wrong core's cache. None
+//! of them has the links to the log, since every client's write would wait behind its own few.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -10,30 +11,26 @@ use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::naps;
-
 pub(crate) struct ClientThreads {
-    /// The last is the node's own, which also carries its links. Each connection holds a clone
-    /// of its thread's handle, so the counts say how many each has.
+    /// Each connection holds a clone of its thread's handle, so the counts say how many each has.
     threads: Vec<Arc<Handle>>,
 }
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
-pub(crate) fn runtime() -> io::Result<Runtime> {
+pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(1)
-        .on_thread_park(naps::before_waiting)
-        .thread_name("sql")
+        .thread_name(name)
         .thread_stack_size(8 << 20)
         .enable_all()
         .build()
 }
 
 impl ClientThreads {
-    /// Counts the current runtime as one. The others run until the process ends.
+    /// They run until the process ends.
     pub fn start(count: NonZeroUsize) -> io::Result<Self> {
-        let start = |_| Ok(Box::leak(Box::new(runtime()?)).handle().clone());
-        let handles = (1..count.get()).map(start).chain([Ok(Handle::current())]);
+        let start = |_| Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone());
+        let handles = (0..count.get()).map(start);
         Ok(Self { threads: handles.map(|handle| handle.map(Arc::new)).collect::<io::Result<_>>()? })
     }
 

@@ -17,7 +17,6 @@ pub mod http;
 mod log_driver;
 pub mod marker;
 mod metrics;
-mod naps;
 mod node;
 pub mod process;
 mod projection_driver;

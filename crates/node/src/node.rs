@@ -73,7 +73,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
 fn runtime(options: &Options) -> std::io::Result<Runtime> {
     match options.name.is_log() {
         true => crate::log_driver::runtime(),
-        false => client_threads::runtime(),
+        false => client_threads::runtime("links"),
     }
 }
 

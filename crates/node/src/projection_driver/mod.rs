@@ -1,8 +1,7 @@
 //! Drives a projection.
 //!
-//! The core's steps are a task among the clients' own, so a proposal reaches its socket, and an
-//! applied entry its client, without waking another thread. Whatever touches files is in
-//! [`workers`].
+//! The core's steps are a task on the thread that has the links, so a message and the step that it
+//! causes need one wake-up between them. Whatever touches files is in [`workers`].
 
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
@@ -14,7 +13,6 @@ use daybook_cluster::{
     Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
 };
 use daybook_disk::Disk;
-use daybook_format::protocol::ToLog;
 use daybook_format::{LogId, ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
@@ -115,7 +113,6 @@ impl ProjectionHandle {
             applier: Applier::start(&projection, network, waker.clone()),
             peers,
             comparison: comparison.clone(),
-            threads,
         };
         let threads = ClientThreads::start(threads)?;
         Ok((
@@ -231,7 +228,6 @@ struct ProjectionDriver {
     applier: Applier,
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
-    threads: NonZeroUsize,
 }
 
 impl ProjectionDriver {
@@ -244,7 +240,6 @@ impl ProjectionDriver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
         let mut told = State::Recovering;
-        let mut proposed = 0;
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
@@ -255,17 +250,12 @@ impl ProjectionDriver {
                         self.step(input, &mut effects).await;
                     }
                 }
-                () = waker.0.notified() => {
-                    // Clients that are ready to run go first, so that one write carries them all.
-                    tokio::task::yield_now().await;
-                    self.projection.flush(&mut effects);
-                }
+                () = waker.0.notified() => self.projection.flush(&mut effects),
                 _ = ticks.tick() => {
                     self.step(Input::Tick, &mut effects).await;
-                    self.review(&mut told, std::mem::take(&mut proposed));
+                    self.review(&mut told);
                 }
             }
-            proposed += effects.iter().map(proposals).sum::<usize>();
             send(&self.network, &mut effects);
         }
     }
@@ -293,9 +283,9 @@ impl ProjectionDriver {
         }
     }
 
-    fn review(&self, told: &mut State, proposed: usize) {
+    fn review(&self, told: &mut State) {
         let status = self.projection.status();
-        crate::naps::note_load(status.pending_writes, proposed, self.threads.get());
+        workers::note_pending_writes(status.pending_writes);
         if status.state != *told {
             let position = status.replayed.get();
             match &status.state {
@@ -315,13 +305,6 @@ fn from_log(from: LogId, message: &[u8]) -> Option<Input> {
 fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
     let warn = |error: &_| tracing::warn!(%from, %error, "dropped a bad message");
     frame::decode(message).inspect_err(warn).ok()
-}
-
-fn proposals(effect: &Effect) -> usize {
-    match effect {
-        Effect::ToLog(_, ToLog::Propose { proposals, .. }) => proposals.count(),
-        _ => 0,
-    }
 }
 
 fn send(network: &Network, effects: &mut Vec<Effect>) {

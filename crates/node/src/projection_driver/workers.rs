@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -14,12 +14,23 @@ use daybook_store::{Progress, Store, StoreError};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
+use crate::clock;
 use crate::process::{Priority, spawn_worker};
-use crate::{clock, naps};
 
 /// Messages from other projections beyond this many are dropped, and sent again.
 const PEER_QUEUE: usize = 256;
 const AFTER_ERROR: Duration = Duration::from_millis(250);
+
+/// With fewer writes waiting than this, a projection is not crowded.
+const CROWD: usize = 24;
+
+/// A process runs one projection.
+static IS_CROWDED: AtomicBool = AtomicBool::new(false);
+
+/// Call it on each tick.
+pub(super) fn note_pending_writes(pending: usize) {
+    IS_CROWDED.store(pending >= CROWD, Relaxed);
+}
 
 /// One kind of step that the store needs called again and again.
 struct Chore {
@@ -72,7 +83,7 @@ fn rest_after_merging(store: &Store, spent: Spent) -> Duration {
     const LEAST_SHARE: f64 = 0.125;
     const PILE_FROM: f64 = 36.0;
     const PILE_FULL: f64 = 144.0;
-    if !naps::is_crowded() {
+    if !IS_CROWDED.load(Relaxed) {
         return Duration::ZERO;
     }
     let share = (store.runs() as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
