@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
-use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp};
+use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp, Tip};
 
 use super::clock::{Clock, Reading};
 use super::election::Voter;
@@ -22,6 +22,18 @@ const MAX_WAITING_ASKS: usize = 1 << 16;
 /// Each batch costs dozens of packets and wake-ups across the cluster, however small it is.
 const BATCH_GAP: Duration = Duration::from_millis(1);
 
+/// An ask for a fresh commit point.
+#[derive(Debug)]
+struct Ask {
+    client: ClientId,
+    number: u64,
+    /// A quorum must answer this round first.
+    round: u64,
+    /// The commit point when it arrived, or the first of this term. A later one would be no
+    /// fresher, and its reader would wait longer for it to be applied.
+    commit: Option<Tip>,
+}
+
 #[derive(Debug)]
 pub struct Leader {
     /// This term's first entry. No earlier one commits by being counted.
@@ -36,8 +48,7 @@ pub struct Leader {
     heartbeat_at: Time,
     closed_at: Time,
     followers: Vec<Progress>,
-    /// Asks for a fresh commit point, each with the round that must be answered first.
-    asks: VecDeque<(u64, ClientId, u64)>,
+    asks: VecDeque<Ask>,
     clock: Clock,
     pen: Pen,
     desk: Desk,
@@ -90,7 +101,7 @@ impl Leader {
     pub fn end(self, core: &mut Core) {
         core.storage.tail.close();
         let mut clients: Vec<_> =
-            self.desk.clients().chain(self.asks.iter().map(|ask| ask.1)).collect();
+            self.desk.clients().chain(self.asks.iter().map(|ask| ask.client)).collect();
         clients.sort();
         clients.dedup();
         let leadership = Leadership { term: core.term(), leader: None };
@@ -165,7 +176,7 @@ impl Leader {
         if let ToLog::AskCommit { ask } = message {
             let round = if planted("stale-read-index") { 0 } else { self.fresh_round() };
             if self.asks.len() < MAX_WAITING_ASKS {
-                self.asks.push_back((round, client, ask));
+                self.asks.push_back(Ask { client, number: ask, round, commit: None });
             }
             return;
         }
@@ -238,12 +249,16 @@ impl Leader {
         if self.asks.is_empty() || core.storage.commit() < self.first {
             return;
         }
+        let arrived = self.asks.iter_mut().rev().take_while(|ask| ask.commit.is_none());
+        arrived.for_each(|ask| ask.commit = Some(core.storage.commit_tip()));
         let rounds = self.reports(core).map(|report| report.round);
         let answered =
             rounds.filter(|&it| self.has_quorum(core, |report| report.round >= it)).max();
-        let (commit, clock) = (core.storage.commit_tip(), self.time(core));
+        let clock = self.time(core);
         let leader = Leadership { term: core.term(), leader: Some(core.config.id) };
-        while let Some((_, client, ask)) = self.asks.pop_front_if(|ask| Some(ask.0) <= answered) {
+        while let Some(Ask { client, number: ask, commit: Some(commit), .. }) =
+            self.asks.pop_front_if(|ask| Some(ask.round) <= answered)
+        {
             core.out.client(client, FromLog::Commit { ask, commit, clock, leader });
         }
     }
