@@ -38,6 +38,41 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is {{ $value }} s behind the log"}
 
+      - alert: DaybookReplicaSlow
+        expr: avg_over_time(daybook_log_slow[2m]) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a slow link or too little processor time"}
+
+      - alert: DaybookReplicaCutOff
+        expr: daybook_log_cut_off == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs, but hears no quorum"}
+
+      - alert: DaybookLeaderUnsteady
+        expr: >-
+          sum(increase(daybook_log_elections_for_silence_total[30m]))
+          + sum(increase(daybook_log_elections_for_slowness_total[30m])) > 3
+        labels: {severity: warning}
+        annotations: {summary: "Silent or slow leaders keep being replaced"}
+
+      - alert: DaybookMarkerLost
+        expr: daybook_log_keeps_marker == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A restart of {{ $labels.instance }} will count as a lost disk"}
+
+      - alert: DaybookProjectionSheddingClients
+        expr: max_over_time(daybook_projection_sheds_clients[2m]) == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is too slow, and sends its clients elsewhere"}
+
+      - alert: DaybookClientsWaiting
+        expr: histogram_quantile(0.5, rate(daybook_sql_wait_seconds_bucket[2m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Half of {{ $labels.instance }}'s requests wait {{ $value }} s or more"}
+
       - alert: DaybookRecoveringForLong
         expr: daybook_serving == 0
         for: 30m

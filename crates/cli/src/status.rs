@@ -6,7 +6,7 @@ use anyhow::bail;
 use daybook_cluster::Config;
 use daybook_evidence::compare::Standing;
 use daybook_node::Survey;
-use daybook_node::advice::{Advice, advise};
+use daybook_node::advice::{Advice, advise, all_clear};
 use daybook_node::report::{Report, RoleReport};
 
 use crate::common::{ConfigArg, block_on, say};
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         say!("{}", crate::table::render(&rows(&survey, &config)));
         if advice.is_empty() {
-            say!("All is well.");
+            say!("{}", all_clear(&survey));
         }
         tell(&advice);
     }
@@ -87,7 +87,11 @@ fn progress(node: &Report) -> (Option<u64>, String) {
     match &node.role {
         _ if node.process.is_none() => (None, node.problem.clone().unwrap_or_default()),
         RoleReport::Log(log) => {
-            (log.commit_position, if log.leader { "leader" } else { "" }.into())
+            let role = if log.leader { "leader, " } else { "" };
+            let reach = log.quorum_round_trip_us.map_or("hears no quorum".into(), |micros| {
+                format!("round trip {:.1} ms", micros as f64 / 1000.0)
+            });
+            (log.commit_position, format!("{role}{reach}"))
         }
         RoleReport::Projection(projection) => {
             let hash = projection.applied_hash.as_ref();

@@ -35,6 +35,7 @@ pub use job::{Done, Job, Lane};
 pub use message::PeerMessage;
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
+pub use standing::FILE as MARKER_FILE;
 pub use status::{Counters, Measurements, Role, Status, Trouble};
 
 /// The bugs that `daybook_format::probe::plant` can plant in this crate.

@@ -15,7 +15,7 @@ use crate::storage::segment::open_if_present;
 use crate::storage::vote::Vote;
 use crate::{Config, LogError, record};
 
-const FILE: &str = "marker";
+pub const FILE: &str = "marker";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::advice::advise;
+use crate::advice::{advise, all_clear};
 use crate::survey::{Cause, exchange};
 use crate::{Node, Survey};
 
@@ -30,7 +30,8 @@ impl Surroundings for Outlook {
     async fn health(&self) -> Value {
         let roster = self.0.membership.roster();
         let survey = Survey::take(self.0.membership.cluster(), &roster).await;
-        json!({ "advice": advise(&survey, roster.generation), "nodes": survey.nodes })
+        let (advice, all_clear) = (advise(&survey, roster.generation), all_clear(&survey));
+        json!({ "advice": advice, "all_clear": all_clear, "nodes": survey.nodes })
     }
 
     fn peers(&self) -> Vec<String> {

@@ -33,8 +33,27 @@ pub fn folder(root: &Path, cluster: ClusterId, replica: &Member) -> PathBuf {
 pub(crate) struct MarkerPlace {
     pub disk: Arc<dyn Disk>,
     pub boot: u128,
-    /// Whether a marker written here outlasts this process.
-    pub lasting: bool,
+    /// `None` if a marker written here will not outlast this process.
+    pub folder: Option<PathBuf>,
+}
+
+/// The file that a running replica writes its marker to. Once that is deleted or replaced, the
+/// writes still succeed, but the next process will not find them.
+pub(crate) struct KeptMarker {
+    path: PathBuf,
+    inode: u64,
+}
+
+impl KeptMarker {
+    /// Call it once the replica has opened its marker.
+    pub fn find(folder: PathBuf) -> Option<Self> {
+        let path = folder.join(daybook_log::MARKER_FILE);
+        Some(Self { inode: fs::metadata(&path).ok()?.ino(), path })
+    }
+
+    pub fn is_in_place(&self) -> bool {
+        fs::metadata(&self.path).is_ok_and(|file| file.ino() == self.inode)
+    }
 }
 
 impl MarkerPlace {
@@ -50,7 +69,7 @@ impl MarkerPlace {
                     folder = %folder.display(), %error,
                     "no marker can be kept, so this replica must be confirmed after each restart",
                 );
-                Ok(Self { disk: Arc::new(SimDisk::new(0)), boot: rand::random(), lasting: false })
+                Ok(Self { disk: Arc::new(SimDisk::new(0)), boot: rand::random(), folder: None })
             }
         }
     }
@@ -67,7 +86,7 @@ impl MarkerPlace {
             return Err(io::Error::other("other users can write to the folder"));
         }
         disk.lock()?;
-        Ok(Self { disk: Arc::new(disk), boot, lasting: true })
+        Ok(Self { disk: Arc::new(disk), boot, folder: Some(folder.into()) })
     }
 }
 
@@ -82,7 +101,7 @@ mod tests {
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
         let folder = root.path().join("log1");
         let first = MarkerPlace::open(&folder).unwrap();
-        assert!(first.lasting);
+        assert!(first.folder.is_some());
         assert!(matches!(MarkerPlace::open(&folder), Err(NodeError::InUse(_))));
 
         let boot = first.boot;
@@ -90,6 +109,6 @@ mod tests {
         assert_eq!(MarkerPlace::open(&folder).unwrap().boot, boot);
 
         fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
-        assert!(!MarkerPlace::open(&folder).unwrap().lasting);
+        assert!(MarkerPlace::open(&folder).unwrap().folder.is_none());
     }
 }

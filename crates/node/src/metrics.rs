@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_evidence::compare::Standing;
 use daybook_log::{Role as LogRole, Status, Trouble};
+use daybook_wire::{WAIT_BUCKETS_MS, Waits};
 
 use crate::Node;
 use crate::node::Role;
@@ -22,6 +23,17 @@ impl Page {
         _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}");
     }
 
+    fn waits(&mut self, name: &str, waits: Waits, help: &str) {
+        let (name, mut count) = (format!("daybook_{name}"), 0);
+        _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} histogram");
+        let edges = WAIT_BUCKETS_MS.iter().map(|&millis| (millis as f64 / 1000.0).to_string());
+        for (edge, more) in edges.chain(["+Inf".into()]).zip(waits.counts) {
+            count += more;
+            _ = writeln!(self.0, "{name}_bucket{{le=\"{edge}\"}} {count}");
+        }
+        _ = writeln!(self.0, "{name}_sum {}\n{name}_count {count}", waits.total.as_secs_f64());
+    }
+
     fn flag(&mut self, name: &str, value: bool, help: &str) {
         self.add(name, u8::from(value), help);
     }
@@ -33,6 +45,7 @@ pub(crate) fn render(node: &Node) -> String {
     match &node.role {
         Role::Log(handle) => {
             log(&mut page, &handle.status());
+            page.flag("log_keeps_marker", handle.keeps_marker(), "Whether its marker is in place.");
             tree(&mut page, handle.tree.status());
         }
         Role::Projection(handle) => {
@@ -76,6 +89,16 @@ fn log(page: &mut Page, status: &Status) {
     page.add("log_last_position", status.last, "The last entry that it holds.");
     page.add("log_feeds", status.feeds, "Projections that it feeds.");
     page.add("log_elections_total", counters.elections_started, "Elections that it started.");
+    page.add("log_elections_for_silence_total", counters.elections_for_silence, "Those that followed a leader's silence.");
+    page.add("log_elections_for_slowness_total", counters.elections_for_slowness, "Those that followed a leader's slowness.");
+    page.flag("log_slow", status.measured.is_slow, "Whether its round trips are clearly longer than another replica's, and than they were.");
+    page.flag("log_cut_off", status.measured.quorum_round_trip.is_none(), "Whether it hears too few replicas for a quorum.");
+    if let Some(time) = status.measured.quorum_round_trip {
+        page.add("log_quorum_round_trip_seconds", time.as_secs_f64(), "What a commit would spend on the network if it led.");
+    }
+    if let Some(time) = status.measured.election_timeout {
+        page.add("log_election_timeout_seconds", time.as_secs_f64(), "How long it lets its leader be silent.");
+    }
     page.add("log_accepted_total", counters.proposals_accepted, "Transactions that it accepted as leader.");
     page.add("log_rebased_rows_total", counters.rows_rebased, "Busy rows that it rebased as leader.");
     page.add("log_conflicts_total", counters.refused_conflict, "Proposals refused for a conflict.");
@@ -104,6 +127,8 @@ fn projection(page: &mut Page, handle: &ProjectionHandle) {
     if let Some(age) = status.staleness {
         page.add("projection_staleness_seconds", age.as_secs_f64(), "The age of the newest commit point that it has applied.");
     }
+    page.flag("projection_sheds_clients", handle.shedding.strain().is_shedding, "Whether it is too slow, and sends its clients elsewhere.");
+    page.waits("sql_wait_seconds", handle.server.waits(), "From reading a client's request to having its answer.");
     page.add("projection_apply_rate", status.apply_rate, "Entries that it can apply in a second.");
     page.add("projection_pending_writes", status.pending_writes, "Transactions that wait for the leader.");
     page.add("projection_conflicts_total", status.conflicts, "Proposals that the leader refused for a conflict.");

@@ -76,6 +76,10 @@ pub struct LogReport {
     pub confirmed: bool,
     /// Whether it will still be confirmed after its process restarts.
     pub keeps_marker: bool,
+    /// What a commit would spend on the network if it led. `None` if it hears no quorum.
+    pub quorum_round_trip_us: Option<u64>,
+    /// Whether that is clearly longer than another replica's, and than its own has been.
+    pub slow: bool,
     pub tree: Option<TreeStatus>,
 }
 
@@ -95,6 +99,8 @@ pub struct ProjectionReport {
     pub apply_rate: Option<u64>,
     pub source: Option<Peer>,
     pub rebuild: Option<Rebuild>,
+    /// Whether it sends its clients elsewhere, because it cannot answer in time and others can.
+    pub sheds_clients: bool,
     /// Of its rows with its peers'.
     pub comparison: Option<Standing>,
 }

@@ -25,5 +25,5 @@ pub use client::{Ack, Attempts, Finish, LastWrite, ReadAt, Savepoint, Transactio
 pub use config::{Config, FeedFrom, Host, TICK};
 pub use driver::{Effect, Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
-pub use peers::{PeerInput, PeerMessage, Standing};
+pub use peers::{PeerInput, PeerMessage, Standing, Strain};
 pub use status::{RebuildProgress, State, Status};

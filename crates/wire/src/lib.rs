@@ -4,6 +4,7 @@
 //! A request that ends in Sync costs one read and one write. Left out: replication, the function
 //! call message, GSSAPI, and every login method but SCRAM-SHA-256.
 
+mod attendance;
 mod backend;
 mod connection;
 mod frontend;
@@ -16,6 +17,7 @@ mod tls;
 
 use daybook_value::SqlError;
 
+pub use attendance::{WAIT_BUCKETS_MS, Waits};
 pub use input::MAX_MESSAGE_BYTES;
 pub use server::Server;
 pub use tls::{Tls, TlsError};

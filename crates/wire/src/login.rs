@@ -47,9 +47,9 @@ impl Door {
     pub async fn admit(
         &self,
         socket: TcpStream,
-        is_draining: bool,
+        dismissal: Option<&'static str>,
     ) -> Option<(Stream, Input, Session)> {
-        match tokio::time::timeout(LOGIN_TIME_LIMIT, self.try_admit(socket, is_draining))
+        match tokio::time::timeout(LOGIN_TIME_LIMIT, self.try_admit(socket, dismissal))
             .await
             .ok()?
         {
@@ -64,14 +64,14 @@ impl Door {
     async fn try_admit(
         &self,
         socket: TcpStream,
-        is_draining: bool,
+        dismissal: Option<&'static str>,
     ) -> Result<Option<(Stream, Input, Session)>, Fault> {
         let _place = self.waiting.acquire().await;
         socket.set_nodelay(true)?;
         let (peer, tls) = (socket.peer_addr()?, self.tls.read().clone());
         let Some(mut stream) = self.secure(socket, &tls).await? else { return Ok(None) };
         let mut input = Input::new();
-        match self.log_in(&mut stream, &mut input, peer, &tls, is_draining).await {
+        match self.log_in(&mut stream, &mut input, peer, &tls, dismissal).await {
             Ok(session) => Ok(session.map(|session| (stream, input, session))),
             Err(Fault::Statement(error) | Fault::Fatal(error)) => {
                 Messages::default().error(Severity::Fatal, &error).send(&mut stream).await?;
@@ -121,7 +121,7 @@ impl Door {
         input: &mut Input,
         peer: SocketAddr,
         tls: &Tls,
-        is_draining: bool,
+        dismissal: Option<&'static str>,
     ) -> Result<Option<Session>, Fault> {
         let Startup { role, settings, unknown_options, is_newer } =
             match read_opening(stream).await? {
@@ -129,8 +129,8 @@ impl Door {
                 Opening::Cancel(key) => return Ok(self.cancel(key)),
                 Opening::AskTls | Opening::AskGss => Err(violation("TLS has already started"))?,
             };
-        if is_draining {
-            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this projection is shutting down"))?;
+        if let Some(reason) = dismissal {
+            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, reason))?;
         }
         let mut out = Messages::default();
         if is_newer || !unknown_options.is_empty() {

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -12,9 +12,10 @@ use daybook_lock::Mutex;
 use daybook_session::Engine;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::Tls;
+use crate::attendance::{Attendance, Attendee};
 use crate::connection::Connection;
 use crate::login::Door;
+use crate::{Tls, Waits};
 
 /// The pause after a failed `accept`, and between looks at a drain's progress.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -26,9 +27,9 @@ pub struct Server(Arc<Shared>);
 
 struct Shared {
     door: Door,
-    is_draining: Arc<AtomicBool>,
+    attendance: Arc<Attendance>,
     /// Each session's task, registered once so that an ordinary read pays nothing for draining.
-    sessions: Mutex<HashMap<u64, Waker>>,
+    sessions: Mutex<HashMap<u64, (Waker, Arc<Attendee>)>>,
     next_session: AtomicU64,
 }
 
@@ -36,7 +37,7 @@ impl Server {
     pub fn new(tls: Tls, engine: Engine) -> Self {
         Self(Arc::new(Shared {
             door: Door::new(tls, engine),
-            is_draining: Arc::default(),
+            attendance: Arc::new(Attendance::new()),
             sessions: Mutex::default(),
             next_session: AtomicU64::new(0),
         }))
@@ -65,21 +66,41 @@ impl Server {
 
     /// Serves one client, from the first byte that it sends. Give each a task of its own.
     pub async fn connection(&self, socket: TcpStream) {
-        let is_draining = &self.0.is_draining;
+        let attendance = &self.0.attendance;
         // Boxed so that the login's state is freed, not carried for the life of the connection.
-        let admitted = Box::pin(self.0.door.admit(socket, is_draining.load(SeqCst))).await;
+        let admitted = Box::pin(self.0.door.admit(socket, attendance.dismissal())).await;
         let Some((stream, input, session)) = admitted else { return };
         let registered = Registered(&self.0, self.0.next_session.fetch_add(1, Relaxed));
         let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
-        self.0.sessions.lock().insert(registered.1, waker);
-        Box::pin(Connection::new(stream, session, Arc::clone(is_draining)).run(input)).await;
+        let attendee = Arc::new(Attendee::new(attendance.clone()));
+        self.0.sessions.lock().insert(registered.1, (waker, attendee.clone()));
+        Box::pin(Connection::new(stream, session, attendee).run(input)).await;
+    }
+
+    /// Sends clients away as [`Server::drain`] does, or stops doing so.
+    pub fn shed(&self, is_shedding: bool) {
+        self.0.attendance.is_shedding.store(is_shedding, SeqCst);
+        self.wake_sessions();
+    }
+
+    fn wake_sessions(&self) {
+        self.0.sessions.lock().values().for_each(|(task, _)| task.wake_by_ref());
+    }
+
+    pub fn waits(&self) -> Waits {
+        self.0.attendance.waits()
+    }
+
+    /// How many requests that are still unanswered have waited for longer than this.
+    pub fn waiting_longer_than(&self, time: Duration) -> usize {
+        self.0.sessions.lock().values().filter(|(_, it)| it.waited() > Some(time)).count()
     }
 
     /// Refuses new connections with `57P03`, and ends each session with `57P01` once it is idle
     /// outside a transaction. Returns when none is left.
     pub async fn drain(&self) {
-        self.0.is_draining.store(true, SeqCst);
-        self.0.sessions.lock().values().for_each(Waker::wake_by_ref);
+        self.0.attendance.is_draining.store(true, SeqCst);
+        self.wake_sessions();
         while !self.0.sessions.lock().is_empty() {
             tokio::time::sleep(PAUSE).await;
         }

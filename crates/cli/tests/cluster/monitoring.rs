@@ -17,7 +17,7 @@ async fn every_metric_that_an_alert_names_is_served() {
         for line in str::from_utf8(&page).unwrap().lines().filter(|line| !line.starts_with('#')) {
             let (name, value) = line.split_once(' ').unwrap();
             assert!(value.parse::<f64>().is_ok(), "{line}");
-            served.insert(name.to_owned());
+            served.extend(name.split('{').next().map(String::from));
         }
     }
     let words = ALERTS.split(|c: char| !c.is_ascii_lowercase() && c != '_');
@@ -25,6 +25,15 @@ async fn every_metric_that_an_alert_names_is_served() {
         words.filter(|word| word.starts_with("daybook_")).map(String::from).collect();
     assert!(named.len() > 10);
     assert_eq!(named.difference(&served).next(), None);
+}
+
+#[tokio::test]
+async fn status_warns_of_markers_that_were_deleted_while_their_replicas_ran() {
+    let mut cluster = Cluster::up(3, 1).await;
+    let warning = "will count as a lost disk on log1, log2 and log3";
+    assert!(!cluster.run("status").await.contains(warning));
+    cluster.lose_markers();
+    assert!(cluster.run("status").await.contains(warning));
 }
 
 #[tokio::test]

@@ -5,13 +5,15 @@ use daybook_evidence::compare::Standing;
 use serde::Serialize;
 
 use crate::Survey;
-use crate::report::{NodeState, Process, Report};
+use crate::report::{LogReport, NodeState, Process, Report};
 
 const DAY: u64 = 24 * 60 * 60;
 /// Certificates are due for renewal this long before they expire.
 pub const RENEW_WITHIN_SECONDS: u64 = 30 * DAY;
 const LOW_DISK_BYTES: u64 = 2 << 30;
 const LAGGING_MS: u64 = 3000;
+/// A replica or a comparison is not called behind for fewer entries than this.
+const MANY_ENTRIES: u64 = 100_000;
 const CLOCK_SKEW_SECONDS: u64 = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -24,7 +26,7 @@ fn advice(wrong: impl Into<String>, remedy: impl Into<String>) -> Advice {
     Advice { wrong: wrong.into(), remedy: remedy.into() }
 }
 
-/// The most serious comes first. Empty if all is well.
+/// The most serious comes first. If there is none, [`all_clear`] says on what grounds.
 pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     if survey.nodes.iter().all(|node| node.state == NodeState::Down) {
         return vec![advice(
@@ -40,8 +42,43 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
+    found.extend(uncompared(survey));
     found.extend(upkeep(survey, generation));
     found
+}
+
+/// What to say when there is no advice. It claims no more than has been checked.
+pub fn all_clear(survey: &Survey) -> String {
+    match compared_up_to(survey) {
+        Some(0) => "Nothing is known to be wrong, but not all rows have been compared yet.".into(),
+        Some(position) => format!("All is well. Rows agree up to position {position}."),
+        None => {
+            "Nothing is known to be wrong. One projection has no peer to compare rows with.".into()
+        }
+    }
+}
+
+/// How far every serving projection's rows have agreed with a peer's. `None` with fewer than two.
+fn compared_up_to(survey: &Survey) -> Option<u64> {
+    let serving =
+        survey.nodes.iter().filter(|node| node.is_serving()).filter_map(Report::projection);
+    let agreed = serving.map(|projection| match projection.comparison {
+        Some(Standing::Agreed { position }) => position.get(),
+        _ => 0,
+    });
+    agreed.clone().min().filter(|_| agreed.count() > 1)
+}
+
+fn uncompared(survey: &Survey) -> Option<Advice> {
+    let (agreed, commit) = (compared_up_to(survey)?, survey.commit_position()?);
+    (commit.saturating_sub(agreed) > agreed.max(MANY_ENTRIES)).then(|| {
+        advice(
+            format!(
+                "Most rows are unchecked: they are compared up to position {agreed} of {commit}."
+            ),
+            "Nothing, if the history has just grown. If this lasts, raise `compare_percent`.",
+        )
+    })
 }
 
 fn list(names: &[Peer]) -> String {
@@ -158,6 +195,11 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
             ),
             format!("{wait} Stop no other log replica until it is serving."),
         )),
+        (Some(log), _) if survey.leader().is_some() => hindrance(name, log, commit),
+        (_, Some(projection)) if projection.sheds_clients => Some(advice(
+            format!("{name} cannot answer in time, and sends its clients to other projections."),
+            "Check its disk, its processor and its network. It takes clients again by itself.",
+        )),
         (_, Some(projection)) if recovering && survey.leader().is_some() => {
             let progress = match &projection.rebuild {
                 Some(copy) => format!(
@@ -181,6 +223,21 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
         }
         _ => None,
     }
+}
+
+/// What keeps a serving log replica from doing its share.
+fn hindrance(name: Peer, log: &LogReport, commit: u64) -> Option<Advice> {
+    let behind = commit.saturating_sub(log.last_position?);
+    let wrong = match log.quorum_round_trip_us {
+        None => format!("{name} runs, but hears too few of the other log replicas for a quorum."),
+        Some(micros) if log.slow => {
+            format!("{name} is slow: its round trips to the others take {} ms.", micros / 1000)
+        }
+        // Reports are taken a moment apart, and a busy log grows meanwhile.
+        Some(_) if behind > MANY_ENTRIES * 5 => format!("{name} is {behind} entries behind."),
+        Some(_) => return None,
+    };
+    Some(advice(wrong, "Check its network, its processor and its disk. No write is lost."))
 }
 
 fn down(survey: &Survey) -> Option<Advice> {
@@ -256,7 +313,8 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
         (
             names(survey, |node| is_running(node) && node.log().is_some_and(|l| !l.keeps_marker)),
             "A restart of the process will count as a lost disk on",
-            "Give it a folder on tmpfs with `--marker-dir`. Its log says what is in the way.",
+            "If its marker was deleted, restart one replica at a time, waiting for each to serve. \
+             Otherwise give it a folder on tmpfs with `--marker-dir`; its log says what is in the way.",
         ),
     ];
     let failing = checks.into_iter().filter(|(nodes, ..)| !nodes.is_empty());

@@ -1,5 +1,5 @@
 use super::*;
-use crate::report::{LogReport, ProjectionReport, Rebuild, RoleReport};
+use crate::report::{ProjectionReport, Rebuild, RoleReport};
 
 /// Five log replicas led by `log1`, and `proj1` at index 5.
 fn healthy() -> Survey {
@@ -22,6 +22,8 @@ fn healthy() -> Survey {
         let (leader, term) = (number == 1, Some(1));
         let log = LogReport {
             tree: None,
+            quorum_round_trip_us: Some(900),
+            slow: false,
             leader,
             commit_position,
             last_position,
@@ -118,4 +120,47 @@ fn trouble_that_is_still_to_come_is_named() {
         "The clock is more than 30 s from the others' on log3.",
     ];
     assert_eq!(wrongs(&survey), expected);
+}
+
+#[test]
+fn slow_and_cut_off_nodes_are_named() {
+    let mut survey = healthy();
+    for (index, node) in survey.nodes.iter_mut().enumerate() {
+        match (index, &mut node.role) {
+            (1, RoleReport::Log(log)) => {
+                (log.slow, log.quorum_round_trip_us) = (true, Some(31_400))
+            }
+            (2, RoleReport::Log(log)) => log.quorum_round_trip_us = None,
+            (_, RoleReport::Projection(projection)) => projection.sheds_clients = true,
+            _ => {}
+        }
+    }
+    let expected = [
+        "log2 is slow: its round trips to the others take 31 ms.",
+        "log3 runs, but hears too few of the other log replicas for a quorum.",
+        "proj1 cannot answer in time, and sends its clients to other projections.",
+    ];
+    assert_eq!(wrongs(&survey), expected);
+}
+
+#[test]
+fn all_is_well_only_as_far_as_rows_have_been_compared() {
+    let with = |agreed: Option<u64>, commit| {
+        let mut survey = healthy();
+        survey.nodes.push(survey.nodes[5].clone());
+        let position = agreed.map(daybook_format::Position::new);
+        for node in &mut survey.nodes {
+            match &mut node.role {
+                RoleReport::Log(log) => (log.commit_position, log.last_position) = (commit, commit),
+                RoleReport::Projection(projection) => {
+                    projection.comparison = position.map(|position| Standing::Agreed { position });
+                }
+            }
+        }
+        wrongs(&survey).pop().unwrap_or_else(|| all_clear(&survey))
+    };
+    assert_eq!(with(Some(850), Some(900)), "All is well. Rows agree up to position 850.");
+    assert!(with(None, Some(900)).starts_with("Nothing is known to be wrong, but not all rows"));
+    assert!(with(Some(1421), Some(78_000_000)).starts_with("Most rows are unchecked"));
+    assert!(all_clear(&healthy()).ends_with("no peer to compare rows with."));
 }

@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::marker::MarkerPlace;
+use crate::marker::{KeptMarker, MarkerPlace};
 use crate::node::{Condition, Driver};
 use crate::prover::{Prover, TreeGauges};
 use crate::remote_log::RemoteLog;
@@ -52,7 +52,7 @@ async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
 
 pub(crate) struct LogHandle {
     inbox: Arc<Inbox>,
-    keeps_marker: bool,
+    marker: Option<KeptMarker>,
     pub tree: Arc<TreeGauges>,
 }
 
@@ -76,7 +76,10 @@ impl LogHandle {
         tokio::spawn(inbox.clone().receive(events));
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
-        Ok((Self { inbox, keeps_marker: marker.lasting, tree }, tokio::spawn(driver)))
+        Ok((
+            Self { inbox, marker: marker.folder.and_then(KeptMarker::find), tree },
+            tokio::spawn(driver),
+        ))
     }
 
     /// Waits for the step in progress.
@@ -90,6 +93,10 @@ impl LogHandle {
 
     pub fn status(&self) -> Status {
         self.inspect(Replica::status)
+    }
+
+    pub fn keeps_marker(&self) -> bool {
+        self.marker.as_ref().is_some_and(KeptMarker::is_in_place)
     }
 
     pub fn condition(&self) -> Condition {
@@ -107,7 +114,12 @@ impl LogHandle {
                 last_position: Some(status.last.get()),
                 term: Some(status.term.0),
                 confirmed: status.confirmed,
-                keeps_marker: self.keeps_marker,
+                keeps_marker: self.keeps_marker(),
+                quorum_round_trip_us: status
+                    .measured
+                    .quorum_round_trip
+                    .map(|it| it.as_micros() as u64),
+                slow: status.measured.is_slow,
                 tree: Some(self.tree.status()),
             }),
         }

@@ -33,10 +33,12 @@ use crate::{NodeError, clock};
 
 mod applier;
 mod comparison;
+mod shedding;
 mod workers;
 
 use applier::Applier;
 use comparison::Comparison;
+use shedding::Shedding;
 pub(crate) use workers::StoreHealth;
 
 /// How long a stopping projection waits for its clients' transactions.
@@ -48,6 +50,7 @@ pub(crate) struct ProjectionHandle {
     pub server: Server,
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
+    pub shedding: Shedding,
     threads: ClientThreads,
 }
 
@@ -98,7 +101,7 @@ impl ProjectionHandle {
         let options = daybook_session::Options {
             receipt_key,
             name: membership.me().to_string(),
-            disk: Some(disk),
+            disk: Some(disk.clone()),
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
@@ -106,6 +109,7 @@ impl ProjectionHandle {
         tokio::spawn(engine.clone().housekeep());
         tokio::spawn(follow_certificate(membership.clone(), server.clone()));
 
+        let shedding = Shedding::start(&projection, &server, disk, membership, network);
         let peers = workers::start(&projection, network, membership, &health);
         let driver = ProjectionDriver {
             projection: projection.clone(),
@@ -113,10 +117,11 @@ impl ProjectionHandle {
             applier: Applier::start(&projection, network, waker.clone()),
             peers,
             comparison: comparison.clone(),
+            shedding: shedding.clone(),
         };
         let threads = ClientThreads::start(threads)?;
         Ok((
-            Self { projection, engine, server, health, comparison, threads },
+            Self { projection, engine, server, health, comparison, shedding, threads },
             tokio::spawn(driver.run(events, waker)),
         ))
     }
@@ -145,6 +150,7 @@ impl ProjectionHandle {
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
             comparison: Some(self.comparison.progress().standing),
+            sheds_clients: self.shedding.strain().is_shedding,
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),
                 copied_bytes: copy.copied_bytes,
@@ -228,6 +234,7 @@ struct ProjectionDriver {
     applier: Applier,
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
+    shedding: Shedding,
 }
 
 impl ProjectionDriver {
@@ -273,6 +280,8 @@ impl ProjectionDriver {
             Event::Message { from: sender @ Peer::Projection(from), message } => {
                 match decode(sender, &message)? {
                     PeerMessage::Compare(message) => self.comparison.hear(from, &message),
+                    PeerMessage::AskStrain => self.shedding.answer(from),
+                    PeerMessage::Strain(strain) => self.shedding.hear(from, strain),
                     message => _ = self.peers.try_send(PeerInput::FromPeer(from, message)),
                 }
                 None

@@ -59,6 +59,9 @@ pub enum PeerMessage {
     },
     /// Belongs to the standing comparison, which runs beside the projection.
     Compare(Bytes),
+    /// These two belong to the node too, which decides when to send its clients elsewhere.
+    AskStrain,
+    Strain(Strain),
 }
 
 impl PeerMessage {
@@ -73,6 +76,13 @@ pub struct Standing {
     pub applied: Position,
     pub durable: Position,
     pub disk_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strain {
+    /// What any request there might have to wait.
+    pub delay: std::time::Duration,
+    pub is_shedding: bool,
 }
 
 pub(crate) struct Peers {

@@ -10,8 +10,6 @@ mod simple;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use daybook_session::{Call, Interrupter, Reply, Session, Then, TransactionStatus};
@@ -22,6 +20,7 @@ use self::copy::Copying;
 use self::extended::Portals;
 use self::held::Held;
 use crate::Fault;
+use crate::attendance::Attendee;
 use crate::backend::{Messages, Severity};
 use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
@@ -59,12 +58,12 @@ pub struct Connection {
     is_flush_due: bool,
     /// The last thing that the client asked has been answered with ReadyForQuery.
     is_ready: bool,
-    /// The server wakes this task after it sets this.
-    is_draining: Arc<AtomicBool>,
+    /// The server wakes this task when it begins to send clients away.
+    attendee: Arc<Attendee>,
 }
 
 impl Connection {
-    pub fn new(stream: Stream, session: Session, is_draining: Arc<AtomicBool>) -> Self {
+    pub fn new(stream: Stream, session: Session, attendee: Arc<Attendee>) -> Self {
         Self {
             stream,
             interrupter: session.interrupter(),
@@ -76,7 +75,7 @@ impl Connection {
             flow: Flow::Simple,
             is_flush_due: false,
             is_ready: true,
-            is_draining,
+            attendee,
         }
     }
 
@@ -152,6 +151,7 @@ impl Connection {
         }
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
+        self.attendee.end_wait();
         Ok(self.out.send(&mut self.stream).await?)
     }
 
@@ -164,9 +164,10 @@ impl Connection {
         let mut filled = pin!(input.fill(&mut self.stream, self.held.first_offset()));
         let Some(limit) = self.session.idle_limit() else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
-                Poll::Pending if self.is_ready && self.is_draining.load(SeqCst) => {
-                    let message = "this projection is shutting down; connect to another";
-                    Poll::Ready(Err(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))))
+                Poll::Pending if self.is_ready => {
+                    self.attendee.all.dismissal().map_or(Poll::Pending, |why| {
+                        Poll::Ready(Err(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, why))))
+                    })
                 }
                 polled => polled.map_err(Fault::from),
             })
@@ -194,6 +195,7 @@ impl Connection {
             (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
         }
         self.is_ready = false;
+        self.attendee.begin_wait();
         self.close_ended_portals();
         // An error at Sync is followed by ReadyForQuery at once, as after a simple query.
         self.flow = match tag {

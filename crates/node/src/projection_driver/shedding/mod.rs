@@ -1,0 +1,126 @@
+//! Sending clients elsewhere while this projection cannot serve them in time and its peers can.
+//!
+//! Until some request is late it sends no message and does not touch the disk.
+
+mod judge;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use daybook_cluster::{Lane, Membership, Network, Peer};
+use daybook_disk::Disk;
+use daybook_format::ProjectionId;
+use daybook_lock::Mutex;
+use daybook_projection::{PeerMessage, Projection, State, Strain};
+use daybook_wire::Server;
+use tokio::time::sleep;
+
+use crate::clock;
+use judge::{Judge, LATE};
+
+const REVIEW_GAP: Duration = Duration::from_millis(100);
+/// Written and synced to time the disk. Its name is removed at once.
+const PROBE_FILE: &str = "probe";
+
+#[derive(Clone)]
+pub(crate) struct Shedding(Arc<Shared>);
+
+struct Shared {
+    projection: Projection,
+    network: Network,
+    judge: Mutex<Judge>,
+    disk: Mutex<DiskTimes>,
+}
+
+#[derive(Default)]
+struct DiskTimes {
+    probing_since: Option<Instant>,
+    last: Duration,
+}
+
+impl Shedding {
+    pub fn start(
+        projection: &Projection,
+        server: &Server,
+        disk: Arc<dyn Disk>,
+        membership: &Arc<Membership>,
+        network: &Network,
+    ) -> Self {
+        let shedding = Self(Arc::new(Shared {
+            projection: projection.clone(),
+            network: network.clone(),
+            judge: Mutex::new(Judge::new(projection.config().id)),
+            disk: Mutex::default(),
+        }));
+        tokio::spawn(shedding.clone().watch(server.clone(), disk, membership.clone()));
+        shedding
+    }
+
+    /// What would delay any request here: how stale its rows are, or how long its disk takes.
+    pub fn strain(&self) -> Strain {
+        let staleness = self.0.projection.status().staleness.unwrap_or_default();
+        let is_shedding = self.0.judge.lock().is_shedding();
+        let disk = self.0.disk.lock();
+        let probing = disk.probing_since.map(|since| since.elapsed()).unwrap_or_default();
+        Strain { delay: staleness.max(disk.last).max(probing), is_shedding }
+    }
+
+    /// A projection that is not serving could take nobody's clients, so it says nothing.
+    pub fn answer(&self, to: ProjectionId) {
+        if self.0.projection.status().state == State::Serving {
+            self.send(to, &PeerMessage::Strain(self.strain()));
+        }
+    }
+
+    pub fn hear(&self, from: ProjectionId, strain: Strain) {
+        self.0.judge.lock().hear(clock::time(), from, strain);
+    }
+
+    fn send(&self, to: ProjectionId, message: &PeerMessage) {
+        self.0.network.send(Peer::Projection(to), Lane::Main, message);
+    }
+
+    async fn watch(self, server: Server, disk: Arc<dyn Disk>, membership: Arc<Membership>) {
+        let (own, mut ended_late) = (self.0.projection.config().id, 0);
+        loop {
+            sleep(REVIEW_GAP).await;
+            let before = ended_late;
+            ended_late = server.waits().longer_than(LATE.as_millis() as u64);
+            let late = (ended_late - before) as u32 + server.waiting_longer_than(LATE) as u32;
+            let (was_shedding, roster) = (self.0.judge.lock().is_shedding(), membership.roster());
+            if late > 0 || was_shedding {
+                self.probe(&disk);
+                let peers = roster.projections().filter(|&id| id != own);
+                peers.for_each(|peer| self.send(peer, &PeerMessage::AskStrain));
+            } else {
+                self.0.disk.lock().last = Duration::ZERO;
+            }
+            let delay = self.strain().delay;
+            let mut judge = self.0.judge.lock();
+            judge.review(clock::time(), delay, late, roster.projections().count());
+            match (was_shedding, judge.is_shedding()) {
+                (false, true) => tracing::warn!(?delay, "too slow, so sending clients elsewhere"),
+                (true, false) => tracing::info!("taking clients again"),
+                _ => continue,
+            }
+            server.shed(judge.is_shedding());
+        }
+    }
+
+    /// Starts a probe of the disk, unless one is under way.
+    fn probe(&self, disk: &Arc<dyn Disk>) {
+        let (shared, disk, began) = (self.0.clone(), disk.clone(), Instant::now());
+        if *self.0.disk.lock().probing_since.get_or_insert(began) != began {
+            return;
+        }
+        tokio::task::spawn_blocking(move || {
+            // A full or failing disk is the store's to report. Only the time matters here.
+            _ = disk.create(PROBE_FILE).and_then(|file| {
+                disk.remove(PROBE_FILE)?;
+                file.write_at(0, &[0])?;
+                file.sync()
+            });
+            *shared.disk.lock() = DiskTimes { probing_since: None, last: began.elapsed() };
+        });
+    }
+}
