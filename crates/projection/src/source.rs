@@ -18,6 +18,9 @@ const MAX_PATIENCE: Duration = Duration::from_millis(480);
 /// that often is, because it is distant or because this projection is slow, gets the usual.
 const STUMBLE: Duration = Duration::from_millis(15);
 const STEADY: Duration = Duration::from_secs(1);
+/// A source that stumbles over this many commit points in a row is raced against the other
+/// followers, since it may be slow. If this projection is the slow one, none of them will win.
+const STUMBLES_TO_RACE: u32 = 3;
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often a healthy source is compared with the preferred one. The wait grows fourfold each
 /// time that the preferred one has to be left again, since the link to it may be too slow.
@@ -45,6 +48,8 @@ pub(crate) struct Source {
     awaited: Option<(Position, Time)>,
     /// Since when it has sent each awaited commit point within [`STUMBLE`].
     steady_since: Option<Time>,
+    stumbles: u32,
+    race: Race,
     patience: Duration,
     return_every: Duration,
     return_due: Time,
@@ -53,6 +58,17 @@ pub(crate) struct Source {
     probed_at: Time,
     probe: Option<u64>,
     leader: Option<LogId>,
+}
+
+/// One probe, sent to the source and its rivals at once.
+#[derive(Clone, Copy)]
+enum Race {
+    NotBefore(Time),
+    Began(Time),
+    /// That replica answered then, and the source has not yet.
+    LedBy(LogId, Time),
+    /// Its next answer makes it the source.
+    WonBy(LogId, Time),
 }
 
 impl Source {
@@ -68,6 +84,8 @@ impl Source {
             is_doubted: false,
             awaited: None,
             steady_since: None,
+            stumbles: 0,
+            race: Race::NotBefore(now),
             patience: PATIENCE,
             return_every: RETURN_EVERY,
             return_due: now + RETURN_EVERY,
@@ -98,7 +116,8 @@ impl Source {
         if commit > self.commit {
             (self.commit, self.is_doubted) = (commit, false);
         }
-        if self.awaited.take_if(|(awaited, _)| *awaited <= commit).is_some() {
+        if let Some((_, since)) = self.awaited.take_if(|(awaited, _)| *awaited <= commit) {
+            self.stumbles = if now.since(since) >= STUMBLE { self.stumbles + 1 } else { 0 };
             self.steady_since.get_or_insert(now);
         }
         // It speaks, so no large entry is in the way.
@@ -159,8 +178,11 @@ impl Source {
             // Its link is fast enough as a rule, so there is no reason to stay away for long.
             (self.healthy_at, self.owed, self.returned_at) = (None, known, None);
         }
-        let others = (0..self.logs).map(LogId).filter(|&log| log != self.current);
-        let targets: Vec<LogId> = if !self.is_troubled(now) {
+        let current = self.current;
+        let others = (0..self.logs).map(LogId).filter(|&log| log != current);
+        let targets: Vec<LogId> = if let Some(runners) = self.run_race(now) {
+            runners
+        } else if !self.is_troubled(now) {
             let due = now >= self.return_due;
             if due {
                 self.return_due = now + self.return_every;
@@ -181,13 +203,35 @@ impl Source {
         targets
     }
 
+    /// The replicas to probe, if a race begins now or has been won.
+    fn run_race(&mut self, now: Time) -> Option<Vec<LogId>> {
+        match self.race {
+            _ if self.is_troubled(now) => self.race = Race::NotBefore(now + STEADY / 2),
+            Race::NotBefore(due) if now >= due && self.stumbles >= STUMBLES_TO_RACE => {
+                (self.race, self.probe, self.stumbles) = (Race::Began(now), None, 0);
+                let may_run = |log: &LogId| *log == self.current || Some(*log) != self.leader;
+                return Some((0..self.logs).map(LogId).filter(may_run).collect());
+            }
+            Race::Began(since) | Race::WonBy(_, since) if now.since(since) >= STEADY => {
+                self.race = Race::NotBefore(now)
+            }
+            Race::LedBy(rival, since) if now.since(since) >= STUMBLE => {
+                reached("source-outrun");
+                (self.race, self.probe) = (Race::WonBy(rival, now), None);
+                return Some(vec![rival]);
+            }
+            _ => {}
+        }
+        None
+    }
+
     pub fn probe_number(&self) -> Option<u64> {
         self.probe
     }
 
     /// `log` answered the probe. Returns whether it is now the source.
     pub fn offered(&mut self, now: Time, log: LogId) -> bool {
-        if self.is_troubled(now) {
+        if self.is_troubled(now) || matches!(self.race, Race::WonBy(winner, _) if winner == log) {
             reached("source-replaced");
             self.patience = MAX_PATIENCE.min(self.patience * 2);
             if let Some(returned) = self.returned_at.take() {
@@ -199,13 +243,21 @@ impl Source {
                 };
             }
             self.return_due = now + self.return_every;
+        } else if let Race::Began(_) | Race::LedBy(..) = self.race {
+            if log == self.current {
+                (self.race, self.probe) = (Race::NotBefore(now + STEADY / 2), None);
+            } else if let Race::Began(_) = self.race {
+                self.race = Race::LedBy(log, now);
+            }
+            return false;
         } else if log != self.preferred() || log == self.current {
             return false;
         } else {
             self.returned_at = Some(now);
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
-        (self.awaited, self.steady_since) = (None, None);
+        (self.awaited, self.steady_since, self.stumbles) = (None, None, 0);
+        self.race = Race::NotBefore(now);
         true
     }
 }
@@ -245,6 +297,23 @@ mod tests {
             waits.push(now.since(left).as_secs());
         }
         assert_eq!(waits, [2, 8, 32, 128, 128]);
+    }
+
+    #[test]
+    fn a_source_that_is_always_late_is_left_only_for_one_that_answers_sooner() {
+        for (source_answers, expected) in [(true, LogId(0)), (false, LogId(2))] {
+            let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 1), Time(0));
+            for tick in 1..100 {
+                let (now, known) = (Time(0) + crate::TICK * tick as u32, Position::new(tick));
+                source.heard(now, Position::new(tick.saturating_sub(4)), known);
+                let mut asked = source.probe(now, None, known, tick);
+                asked.retain(|&log| log == LogId(2) || (log == LogId(0) && source_answers));
+                for log in asked.into_iter().rev() {
+                    source.offered(now, log);
+                }
+            }
+            assert_eq!(source.current(), expected);
+        }
     }
 
     /// How long a source is waited for once it falls silent, after two seconds of `lag_ticks`.
