@@ -1,17 +1,21 @@
 //! Opening a connection between two members.
 //!
-//! 1. In the clear, each side names its format version, its cluster and itself. This decides
+//! 1. In the clear, each side names its newest cluster version, its cluster and itself. This decides
 //!    nothing; it lets a mistake be refused by name instead of by a TLS alert.
 //! 2. Mutual TLS. Each side checks that the other's certificate is for the name it gave, and
 //!    that today's roster lists that key.
-//! 3. The dialler names its lane, and the other side accepts or gives its reason.
+//! 3. The dialler names its lane and its versions. The other side gives its own, or its reason
+//!    for refusing. They then speak the newest version that both support.
+//!
+//! Every release must keep these steps, since they come before any version is agreed.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use daybook_format::ClusterId;
+use daybook_format::{ClusterId, ClusterVersion};
 use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -20,15 +24,13 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{Address, ClusterError, Lane, Membership, Peer, frame, tls};
 
-/// Covers every message between members. Nodes of different versions refuse each other.
-pub const FORMAT_VERSION: u32 = 2;
-
 /// Opens every connection between members. No SQL, HTTP or TLS client starts with its first byte.
 pub const MAGIC: [u8; 8] = *b"\xDBdaybook";
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(4);
 /// The system repeats a lost SYN only after a second, so new attempts overlap the old.
 const ATTEMPT_GAP: Duration = Duration::from_millis(200);
+const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
 const GREETING_BYTES: usize = 1024;
 /// TLS would otherwise read from the socket 4 KiB at a time, and write 64 KiB at a time.
 const SOCKET_BUFFER_BYTES: usize = 256 << 10;
@@ -41,8 +43,10 @@ pub enum HandshakeError {
     Unreachable(#[from] io::Error),
     #[error("it is not a Daybook node")]
     NotDaybook,
-    #[error("it speaks format version {0}, and this build speaks {FORMAT_VERSION}")]
-    OtherVersion(u32),
+    #[error("its build is of cluster version {newest}, and this node needs {needed} or later")]
+    TooOld { newest: ClusterVersion, needed: ClusterVersion },
+    #[error("it needs cluster version {0} or later, and this build is of {NEWEST}")]
+    TooNew(ClusterVersion),
     #[error("it is {name} of cluster {theirs}, and this is cluster {ours}")]
     OtherCluster { name: Peer, theirs: ClusterId, ours: ClusterId },
     #[error("it is {found}, not {wanted}; check the addresses in cluster.toml")]
@@ -55,8 +59,23 @@ pub enum HandshakeError {
     Refused(String),
 }
 
+/// The cluster versions in which a node can take part.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Versions {
+    oldest: ClusterVersion,
+    newest: ClusterVersion,
+}
+
+impl Versions {
+    fn of(membership: &Membership) -> Self {
+        Self { oldest: membership.version(), newest: NEWEST }
+    }
+}
+
 /// An authenticated connection.
 pub struct Connection {
+    /// The newest that both builds support.
+    pub version: ClusterVersion,
     pub peer: Peer,
     pub lane: Lane,
     pub certificate: CertificateDer<'static>,
@@ -78,10 +97,12 @@ pub async fn dial(
             return Err(HandshakeError::OtherNode { found, wanted: peer });
         }
         let mut connection = secure(membership, peer, lane, socket).await?;
-        frame::send(&mut connection.stream, &lane).await?;
-        let verdict: Result<(), String> =
+        frame::send(&mut connection.stream, &(lane, Versions::of(membership))).await?;
+        let verdict: Result<Versions, String> =
             frame::receive(&mut connection.stream, GREETING_BYTES).await.map_err(tls_error)?;
-        verdict.map(|()| connection).map_err(HandshakeError::Refused)
+        let theirs = verdict.map_err(HandshakeError::Refused)?;
+        connection.agree(membership, theirs)?;
+        Ok(connection)
     })
     .await
 }
@@ -120,11 +141,13 @@ pub async fn accept(
         let peer = greet(membership, &mut socket).await?;
         let acceptor = TlsAcceptor::from(membership.credentials().accept.clone());
         let mut stream = acceptor.accept(buffered(socket)).await.map_err(tls_error)?;
-        let lane = frame::receive(&mut stream, GREETING_BYTES).await?;
+        let (lane, theirs) = frame::receive(&mut stream, GREETING_BYTES).await?;
         let mut connection = Connection::new(peer, lane, stream.into());
         let verdict = membership.vouch(peer, &connection.certificate);
+        let verdict = verdict.map(|()| Versions::of(membership));
         frame::send(&mut connection.stream, &verdict.as_ref().map_err(ToString::to_string)).await?;
         verdict?;
+        connection.agree(membership, theirs)?;
         Ok(connection)
     })
     .await
@@ -137,8 +160,26 @@ impl Connection {
             TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER_BYTES)),
         }
         let chain = stream.get_ref().1.peer_certificates().expect("both sides need a certificate");
-        Self { peer, lane, certificate: chain[0].clone().into_owned(), stream }
+        let certificate = chain[0].clone().into_owned();
+        Self { version: ClusterVersion::OLDEST, peer, lane, certificate, stream }
     }
+
+    fn agree(&mut self, membership: &Membership, theirs: Versions) -> Result<(), HandshakeError> {
+        if theirs.oldest > NEWEST {
+            return Err(HandshakeError::TooNew(theirs.oldest));
+        }
+        self.version = theirs.newest.min(NEWEST);
+        check_version(membership, theirs.newest)
+    }
+}
+
+/// Refuses a peer whose build the cluster has left behind.
+pub(crate) fn check_version(
+    membership: &Membership,
+    newest: ClusterVersion,
+) -> Result<(), HandshakeError> {
+    let needed = membership.version();
+    if newest < needed { Err(HandshakeError::TooOld { newest, needed }) } else { Ok(()) }
 }
 
 /// Connects to the first of a host's addresses that answers.
@@ -172,7 +213,7 @@ async fn greet(membership: &Membership, socket: &mut TcpStream) -> Result<Peer, 
     socket.set_nodelay(true)?;
     let ours = membership.cluster();
     let mut greeting = MAGIC.to_vec();
-    frame::put(&mut greeting, &FORMAT_VERSION);
+    frame::put(&mut greeting, &NEWEST);
     frame::put(&mut greeting, &(ours, membership.me()));
     socket.write_all(&greeting).await?;
 
@@ -181,9 +222,10 @@ async fn greet(membership: &Membership, socket: &mut TcpStream) -> Result<Peer, 
     if magic != MAGIC {
         return Err(HandshakeError::NotDaybook);
     }
-    let version = frame::receive(socket, GREETING_BYTES).await?;
-    if version != FORMAT_VERSION {
-        return Err(HandshakeError::OtherVersion(version));
+    // One that this build could talk to, but for the cluster's version, is told so once TLS is up.
+    let newest = frame::receive(socket, GREETING_BYTES).await?;
+    if newest < ClusterVersion::OLDEST {
+        check_version(membership, newest)?;
     }
     let (theirs, name) = frame::receive(socket, GREETING_BYTES).await?;
     if theirs != ours {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_format::ClusterId;
+use daybook_format::{ClusterId, ClusterVersion};
 use daybook_lock::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
@@ -16,6 +16,8 @@ pub struct Membership {
     config: Config,
     roster: watch::Sender<Arc<Roster>>,
     credentials: watch::Sender<Arc<Credentials>>,
+    /// The newest that this node knows the log to have switched on.
+    version: watch::Sender<ClusterVersion>,
     /// Held while a file and its copy in memory change together.
     changing: Mutex<()>,
 }
@@ -34,6 +36,7 @@ impl Membership {
             roster: watch::Sender::new(Arc::new(config.roster.clone())),
             config,
             credentials: watch::Sender::new(Arc::new(credentials)),
+            version: watch::Sender::new(ClusterVersion::OLDEST),
             changing: Mutex::new(()),
         };
         membership.vouch(me, &membership.credentials().certificate)?;
@@ -63,6 +66,21 @@ impl Membership {
 
     pub fn watch_roster(&self) -> watch::Receiver<Arc<Roster>> {
         self.roster.subscribe()
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        *self.version.borrow()
+    }
+
+    pub fn watch_version(&self) -> watch::Receiver<ClusterVersion> {
+        self.version.subscribe()
+    }
+
+    /// Takes up a version that has committed. One beyond this build is left for the handshake.
+    pub fn learn_version(&self, committed: ClusterVersion) {
+        let is_news = |known| known < committed && committed <= ClusterVersion::NEWEST;
+        self.version
+            .send_if_modified(|known| is_news(*known).then(|| *known = committed).is_some());
     }
 
     pub fn credentials(&self) -> Arc<Credentials> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_cluster::handshake::{self, FORMAT_VERSION, HandshakeError, MAGIC};
+use daybook_cluster::handshake::{self, HandshakeError, MAGIC};
 use daybook_cluster::{
     Address, Authority, ClusterError, Config, Event, Home, KeyFile, Lane, Layout, Membership,
     Network, Peer, frame,
@@ -105,11 +105,11 @@ async fn another_cluster_or_version_is_refused_by_name() {
     assert!(listener.starts_with(&format!("it is proj1 of cluster {}", pair.config.cluster)));
 
     let mut greeting = MAGIC.to_vec();
-    frame::put(&mut greeting, &(FORMAT_VERSION + 1));
+    frame::put(&mut greeting, &2_u32);
     let mut socket = handshake::connect(&pair.config.layout().logs[0]).await.unwrap();
     socket.write_all(&greeting).await.unwrap();
     let refusal = pair.accept(&pair.load(LOG)).await.err().unwrap();
-    assert!(matches!(refusal, HandshakeError::OtherVersion(v) if v == FORMAT_VERSION + 1));
+    assert!(matches!(refusal, HandshakeError::TooOld { newest, .. } if newest.0 == 2));
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! An entry's canonical bytes: a header that the leader writes, then a body of outcomes.
 
 use crate::codec::{DecodeError, Decoder, put_bytes, put_varint};
-use crate::key::{HORIZON, horizon_from};
-use crate::{ClusterId, Incarnation, LinkName, Position, Space, Term, Timestamp};
+use crate::key::{HORIZON, VERSION, horizon_from};
+use crate::{ClusterId, ClusterVersion, Incarnation, LinkName, Position, Space, Term, Timestamp};
 
 /// Entries of the first release, and each genesis.
 const UNSALTED_VERSION: u8 = 1;
@@ -97,6 +97,15 @@ impl<'a> Write<'a> {
             Some(Space::RESERVED) => Err(DecodeError::Invalid("key space")),
             Some(Space::CLUSTER) if self.key == HORIZON && horizon_from(self.value).is_none() => {
                 Err(DecodeError::Invalid("horizon"))
+            }
+            // An older build must neither commit nor apply the entry that leaves it behind.
+            Some(Space::CLUSTER) if self.key == VERSION => {
+                match ClusterVersion::decode(self.value)? {
+                    newer if newer > ClusterVersion::NEWEST => {
+                        Err(DecodeError::UnknownVersion(newer.0))
+                    }
+                    _ => Ok(()),
+                }
             }
             _ => Ok(()),
         }

@@ -11,7 +11,7 @@ pub struct Space(pub u32);
 impl Space {
     pub const PREFIX_BYTES: usize = 4;
 
-    /// Holds [`HORIZON`] and [`SCHEMA`], the only keys with a meaning below SQL.
+    /// Holds [`HORIZON`], [`SCHEMA`] and [`VERSION`], the only keys with a meaning below SQL.
     pub const CLUSTER: Self = Self(0);
 
     /// No entry may write here, so that every range has an end. The store uses it for itself.
@@ -38,6 +38,9 @@ pub const HORIZON: &[u8] = b"\0\0\0\0horizon";
 /// Written by every entry that changes a table's definition, a role or a grant, and read by
 /// every transaction. Its version therefore names one catalog.
 pub const SCHEMA: &[u8] = b"\0\0\0\0schema";
+
+/// The [`crate::ClusterVersion`], as one byte. It only rises.
+pub const VERSION: &[u8] = b"\0\0\0\0version";
 
 pub fn horizon_value(horizon: Position) -> [u8; 8] {
     horizon.get().to_be_bytes()

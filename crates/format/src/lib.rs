@@ -18,6 +18,7 @@ pub mod pull;
 mod rebase;
 pub mod row;
 mod time;
+mod version;
 
 pub use batch::{Batch, BatchBuilder};
 pub use chain::{Hash, Tip};
@@ -30,3 +31,4 @@ pub use proposal::{Guess, Proposal, Reads, Refusal, TurnKind};
 pub use proposals::{Proposals, ProposalsBuilder, Proposed, RebaseAt, WriteAt};
 pub use rebase::{Rebase, Step};
 pub use time::{Now, Time, Timestamp};
+pub use version::ClusterVersion;

@@ -46,7 +46,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for member in &config.roster.node {
-        let disk = folder::open(&home.data_folder(member.name), config.cluster, member.name)?;
+        let (disk, _) = folder::open(&home.data_folder(member.name), config.cluster, member.name)?;
         if member.name.is_log() {
             disks.push(disk);
         }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use daybook_cluster::{Address, ClusterError};
+use daybook_format::ClusterVersion;
 use daybook_log::LogError;
 use daybook_store::StoreError;
 
@@ -29,6 +30,13 @@ pub enum NodeError {
 
     #[error("{path} holds the data of {found}, and this node is {wanted}; name another folder")]
     OtherData { path: PathBuf, found: String, wanted: String },
+
+    #[error(
+        "{path} holds data of cluster version {version}, and this build is of {}; install a \
+         newer one",
+        ClusterVersion::NEWEST
+    )]
+    NewerData { path: PathBuf, version: ClusterVersion },
 
     #[error("{0} already exists; a new cluster needs a folder of its own")]
     Occupied(PathBuf),

@@ -6,16 +6,22 @@ use std::sync::Arc;
 
 use daybook_cluster::Peer;
 use daybook_disk::{Disk, RealDisk};
-use daybook_format::ClusterId;
+use daybook_format::{ClusterId, ClusterVersion};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::NodeError;
 
 /// Holds one line twice, so that damage is not mistaken for another cluster's label.
 const LABEL: &str = "label";
+/// Comes before the cluster version, which ends the line.
+const LAYOUT: &str = ", layout ";
 
-/// Creates the folder if it is missing.
-pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>, NodeError> {
+/// Creates the folder if it is missing. Also gives the cluster version that its files may be of.
+pub fn open(
+    path: &Path,
+    cluster: ClusterId,
+    node: Peer,
+) -> Result<(Arc<RealDisk>, ClusterVersion), NodeError> {
     let failed = |cause: io::Error| match cause.kind() {
         io::ErrorKind::WouldBlock => NodeError::InUse(path.into()),
         _ => NodeError::Folder { path: path.into(), cause },
@@ -24,18 +30,40 @@ pub fn open(path: &Path, cluster: ClusterId, node: Peer) -> Result<Arc<RealDisk>
     let disk = if node.is_log() { disk } else { disk.waiting_with(step_aside) };
     disk.lock().map_err(failed)?;
 
-    let role = if node.is_log() { "log replica" } else { "projection" };
-    let wanted = format!("a {role} of cluster {cluster}, layout 1");
-    let label = disk.read(LABEL).map_err(failed)?.unwrap_or_default();
-    let label = String::from_utf8_lossy(&label);
-    match label.lines().collect::<Vec<_>>()[..] {
-        [found, again] if found == again && found == wanted => {}
-        [found, again] if found == again => {
+    let text = disk.read(LABEL).map_err(failed)?.unwrap_or_default();
+    let text = String::from_utf8_lossy(&text);
+    let (wanted, mut found_version) = (owner_of(cluster, node), None);
+    if let [line, again] = text.lines().collect::<Vec<_>>()[..]
+        && line == again
+    {
+        let (found, layout) = line.rsplit_once(LAYOUT).unwrap_or((line, ""));
+        if found != wanted {
             return Err(NodeError::OtherData { path: path.into(), found: found.into(), wanted });
         }
-        _ => disk.replace(LABEL, format!("{wanted}\n{wanted}\n").as_bytes()).map_err(failed)?,
+        found_version = layout.parse().ok().map(ClusterVersion);
     }
-    Ok(Arc::new(disk))
+    let version = found_version.unwrap_or(ClusterVersion::OLDEST).max(ClusterVersion::OLDEST);
+    if version > ClusterVersion::NEWEST {
+        return Err(NodeError::NewerData { path: path.into(), version });
+    }
+    if found_version != Some(version) {
+        label(&disk, (cluster, node), version).map_err(failed)?;
+    }
+    Ok((Arc::new(disk), version))
+}
+
+pub fn label(
+    disk: &dyn Disk,
+    (cluster, node): (ClusterId, Peer),
+    version: ClusterVersion,
+) -> io::Result<()> {
+    let line = format!("{}{LAYOUT}{version}\n", owner_of(cluster, node));
+    disk.replace(LABEL, line.repeat(2).as_bytes())
+}
+
+fn owner_of(cluster: ClusterId, node: Peer) -> String {
+    let role = if node.is_log() { "log replica" } else { "projection" };
+    format!("a {role} of cluster {cluster}")
 }
 
 /// Lookups and writes read the store on the threads that serve connections. Before one waits for

@@ -24,6 +24,7 @@ mod prover;
 mod remote_log;
 pub mod report;
 pub mod survey;
+mod upgrade;
 
 pub use control::{Control, ControlError};
 pub use create::{create, found};

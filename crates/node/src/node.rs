@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
+use daybook_format::ClusterVersion;
 use daybook_format::protocol::{Answer, Query};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep};
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::log_driver::LogHandle;
 use crate::projection_driver::ProjectionHandle;
 use crate::report::{NodeState, Process, Report, RoleReport};
-use crate::{NodeError, client_threads, folder, front, marker, process};
+use crate::{NodeError, client_threads, folder, front, marker, process, upgrade};
 
 /// A killed predecessor may take this long to let go of the data folder.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
@@ -81,7 +82,9 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
     let signalled = process::stop_signal(options.supervised)?;
     let (name, cluster) = (options.name, membership.cluster());
     let member = membership.first_config().member(name)?;
-    let disk = patiently(|| folder::open(&options.data, cluster, name)).await?;
+    let (disk, version) = patiently(|| folder::open(&options.data, cluster, name)).await?;
+    membership.learn_version(version);
+    tokio::spawn(upgrade::keep_label(membership.clone(), disk.clone(), version));
 
     let (network, events) = Network::start(membership.clone());
     let (role, driver) = match name {
@@ -96,6 +99,14 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
             let threads = options.threads.unwrap_or_else(cores);
             let (projection, driver) =
                 ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
+            let engine = projection.engine.clone();
+            // A crash may have come between applying a version and labelling the folder.
+            if let Ok(version) = engine.cluster_version()
+                && version > ClusterVersion::NEWEST
+            {
+                return Err(NodeError::NewerData { path: options.data.clone(), version });
+            }
+            tokio::spawn(upgrade::follow_log(engine, membership.clone(), network.clone()));
             (Role::Projection(projection), driver)
         }
         Peer::Operator => unreachable!("the roster does not list the operator"),

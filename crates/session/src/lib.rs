@@ -32,6 +32,7 @@ mod stream;
 mod syntax;
 mod system;
 mod transaction;
+mod version;
 mod witness;
 
 pub use caller::{CancelKey, Interrupter};

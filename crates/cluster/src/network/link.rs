@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Buf;
+use daybook_format::ClusterVersion;
 use daybook_lock::Mutex;
 use rustls::pki_types::CertificateDer;
 use serde::Serialize;
@@ -15,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use super::{Event, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
-use crate::handshake::Connection;
+use crate::handshake::{Connection, check_version};
 use crate::{Peer, Roster};
 
 /// A queue this long takes no more. The cores' own windows are far smaller.
@@ -35,6 +36,7 @@ const SILENT_BEATS: u32 = 5;
 pub(super) enum Kind {
     Message,
     Roster,
+    Version,
     Busy,
 }
 
@@ -79,7 +81,7 @@ struct Link<'a> {
 
 /// Runs a connection, and returns why it ended.
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
-    let Connection { peer, lane, certificate, stream } = connection;
+    let Connection { version, peer, lane, certificate, stream } = connection;
     let (heard, wrote, stalled, excused) = Default::default();
     let link = Link { shared, outbox, peer, lane, heard, wrote, stalled, excused };
     let (reader, writer) = tokio::io::split(stream);
@@ -87,7 +89,7 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
         biased;
         failure = link.write(writer) => failure,
         failure = link.read(reader) => failure,
-        failure = link.supervise(&certificate) => failure,
+        failure = link.supervise(&certificate, version) => failure,
     };
     match reason.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the peer closed it"),
@@ -128,6 +130,9 @@ impl Link<'_> {
                 match message.try_get_u8() {
                     Err(_empty) => {}
                     Ok(kind) if kind == Kind::Roster as u8 => self.adopt(frame::decode(&message)?),
+                    Ok(kind) if kind == Kind::Version as u8 => {
+                        self.shared.membership.learn_version(frame::decode(&message)?);
+                    }
                     Ok(kind) if kind == Kind::Busy as u8 => {
                         let limit = LONGEST_WORK.min(frame::decode(&message)?);
                         self.excused.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
@@ -162,8 +167,15 @@ impl Link<'_> {
         }
     }
 
-    /// Keeps the beat, passes each new roster on, and ends the link if its key is revoked.
-    async fn supervise(&self, certificate: &CertificateDer<'_>) -> io::Result<Infallible> {
+    /// Keeps the beat, and passes each new roster and cluster version on. Ends the link if its key
+    /// is revoked, or its `version` is left behind.
+    async fn supervise(
+        &self,
+        certificate: &CertificateDer<'_>,
+        version: ClusterVersion,
+    ) -> io::Result<Infallible> {
+        let mut versions = self.shared.membership.watch_version();
+        versions.mark_changed();
         let mut rosters = self.shared.membership.watch_roster();
         rosters.mark_changed();
         let mut beats = interval(BEAT);
@@ -179,6 +191,10 @@ impl Link<'_> {
                     if self.lane == Lane::Main && roster.generation > 1 {
                         self.outbox.push(Kind::Roster, &*roster);
                     }
+                }
+                _ = versions.changed() => {
+                    check_version(&self.shared.membership, version).map_err(io::Error::other)?;
+                    self.outbox.push(Kind::Version, &self.shared.membership.version());
                 }
                 () = self.outbox.closed.notified() => return Err(io::Error::other("replaced")),
             }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use daybook_format::ClusterVersion;
 use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -82,6 +83,8 @@ struct Shared {
     membership: Arc<Membership>,
     events: mpsc::Sender<Event>,
     open: Mutex<BTreeMap<(Peer, Lane), Arc<Outbox>>>,
+    /// What was agreed with each peer when it last connected.
+    versions: Mutex<BTreeMap<Peer, ClusterVersion>>,
     /// Why each peer that answers was not connected to.
     refusals: Mutex<BTreeMap<Peer, String>>,
     traffic: Traffic,
@@ -91,8 +94,9 @@ impl Network {
     /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE);
-        let (open, refusals, traffic) = Default::default();
-        let network = Self(Arc::new(Shared { membership, events, open, refusals, traffic }));
+        let (open, versions, refusals, traffic) = Default::default();
+        let network =
+            Self(Arc::new(Shared { membership, events, open, versions, refusals, traffic }));
         tokio::spawn(network.clone().follow_roster());
         (network, receiver)
     }
@@ -128,6 +132,7 @@ impl Network {
     pub async fn serve(&self, connection: Connection) {
         let (peer, lane) = (connection.peer, connection.lane);
         let outbox = Arc::new(Outbox::default());
+        self.0.versions.lock().insert(peer, connection.version);
         let older = self.0.open.lock().insert((peer, lane), outbox.clone());
         self.0.traffic.connections.fetch_add(1, Relaxed);
         self.0.refusals.lock().remove(&peer);
@@ -152,6 +157,16 @@ impl Network {
     pub fn connected(&self) -> Vec<Peer> {
         let open = self.0.open.lock();
         open.keys().filter(|(_, lane)| *lane == Lane::Main).map(|(peer, _)| *peer).collect()
+    }
+
+    /// The newest version that every member supports, if all of them are connected.
+    pub fn common_version(&self) -> Option<ClusterVersion> {
+        let (connected, membership) = (self.connected(), &self.0.membership);
+        let (versions, roster) = (self.0.versions.lock(), membership.roster());
+        let mut others = roster.node.iter().map(|it| it.name).filter(|it| *it != membership.me());
+        others.try_fold(ClusterVersion::NEWEST, |common, peer| {
+            connected.contains(&peer).then(|| common.min(versions[&peer]))
+        })
     }
 
     /// Peers that answer but cannot be connected to, each with the reason.

@@ -40,6 +40,12 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
         schema: "daybook",
         ..function("table_id", &[Type::Text], Type::Int8, table_id)
     },
+    SystemFunction {
+        schema: "daybook",
+        ..function("cluster_version", &[], Type::Int4, |system, _| {
+            Ok(Value::Int(crate::version::version_at(system.snapshot)?.0.into()))
+        })
+    },
     evidence::CHECKPOINT,
     evidence::CHECKPOINT_OF_SIZE,
     evidence::RECEIPT,

@@ -1,0 +1,36 @@
+//! The cluster version: one number for what nodes say to each other, store, and answer.
+//!
+//! A log entry raises it, once every member's build supports the new one. So a build may send a
+//! new message only to a peer that supports it, may store a new format only once it has learned
+//! of that entry, and may give a new answer only at that entry's position or later.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::DecodeError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u8);
+
+impl ClusterVersion {
+    /// That of a log in which no entry has written [`crate::key::VERSION`].
+    pub const FIRST: Self = Self(3);
+    /// The oldest in which this build can run.
+    pub const OLDEST: Self = Self(3);
+    pub const NEWEST: Self = Self(3);
+
+    /// Reads the value of [`crate::key::VERSION`].
+    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
+        match *value {
+            [number] => Ok(Self(number)),
+            _ => Err(DecodeError::Invalid("cluster version")),
+        }
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
