@@ -86,6 +86,10 @@ class Administrator(Client):
             if self.shared.stop.wait(0.1):
                 return
 
+    def ask_for_checkpoint(self) -> None:
+        self._move()
+        self._perform(Operation([Step("checkpoint")]))
+
     def change_password(self, passwords: deque[str]) -> None:
         passwords.append(secrets.token_hex(8))
         steps = [Step("set_password", [passwords[-1]])]
@@ -108,6 +112,7 @@ def administrators(shared: Shared, name: str, logins: Writer, seed: int) -> None
         *[(Administrator.use_forms, 0.05)] * 2,
         (Administrator.constrain, 0.4),
         *[(Administrator.spoil, 0.1)] * 3,
+        (Administrator.ask_for_checkpoint, 0.3),
         (Administrator.retain, 10.0),
         (Administrator.read_held, 10.0),
         (partial(Administrator.change_password, passwords=passwords), 2.0),

@@ -4,6 +4,7 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import reduce
 
 from findings import Findings, Rule
 from record import LogRow
@@ -77,20 +78,32 @@ def decode(data: bytes) -> Entry:
     return Entry(position, time, kind, actor, request_id, reason, salt, horizon)
 
 
+def _leaf(data: bytes) -> bytes:
+    return hashlib.sha256(b"\0" + data).digest()
+
+
+def _node(left: bytes, right: bytes) -> bytes:
+    return hashlib.sha256(b"\1" + left + right).digest()
+
+
 def extend(previous: bytes, data: bytes) -> bytes:
-    return hashlib.sha256(previous + hashlib.sha256(b"\0" + data).digest()).digest()
+    return hashlib.sha256(previous + _leaf(data)).digest()
 
 
 class Chain:
     """The log at the end of the run. Lists are indexed by position."""
 
-    def __init__(self, rows: Iterable[LogRow], findings: Findings) -> None:
+    def __init__(self, rows: Iterable[LogRow], sizes: set[int], findings: Findings) -> None:
         digest = bytes(32)
         self.hashes, self.times = [digest.hex()], [0]
         #: Clients' entries, by the name that the client gave its write.
         self.tagged: dict[str, list[Entry]] = defaultdict(list)
         #: The horizon that each of these positions set.
         self.horizons: dict[int, int] = {}
+        #: The RFC 6962 root at each of `sizes`.
+        self.roots: dict[int, bytes] = {}
+        #: The roots of the complete subtrees, largest first.
+        subtrees: list[bytes] = []
         salts = {b""}
         for row in rows:
             data = bytes.fromhex(row.bytes)
@@ -110,6 +123,12 @@ class Chain:
             digest = bytes.fromhex(row.hash)
             self.hashes.append(row.hash)
             self.times.append(entry.time)
+            subtrees.append(_leaf(data))
+            size = len(self.hashes) - 1
+            for _ in range((size & -size).bit_length() - 1):
+                subtrees[-2:] = [_node(*subtrees[-2:])]
+            if size in sizes:
+                self.roots[size] = reduce(lambda right, left: _node(left, right), subtrees[::-1])
             if entry.horizon is not None:
                 self.horizons[entry.position] = entry.horizon
             if entry.kind == TRANSACTION and entry.actor:

@@ -21,6 +21,7 @@ from client import Connection, Failure, cells
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
 from statements import AUDITOR, CLERK, FIRST_PASSWORD, SCHEMA, SETUP, TABLES, TRACE
+from stocktaking import stocktakers
 
 SAMPLE_SECONDS = 0.05
 LOG_PAGE = 5_000
@@ -71,7 +72,7 @@ def set_up(connection: Connection, url: str, out: Writer) -> int:
     for sql in SCHEMA + [f"CREATE ROLE {r} LOGIN PASSWORD '{p}'" for r, p in roles.items()]:
         connection.ask(f"SET daybook.reason = '{SETUP}'")
         connection.ask(sql)
-    seeded = ("accounts", "counters", "staff", "wards", "doses")
+    seeded = ("accounts", "counters", "staff", "stock", "wards", "doses")
     seed = Operation([Step(f"seed_{name}") for name in seeded], tag="0")
     connection.perform(seed)
     if seed.outcome != OK:
@@ -151,6 +152,8 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
         workload.clients(shared, f"w{number}", options.clients, pause, options.seed)
     elif number == options.processes:
         workload.crowd(shared, f"w{number}", options.rate / 3, options.seed)
+    elif number == options.processes + 1:
+        stocktakers(shared, f"w{number}", options.rate / 6, options.seed)
     else:
         logins = Writer(options.out, "clerk")
         administrators(shared, f"w{number}", logins, options.seed)
@@ -163,7 +166,7 @@ def load_cluster(options: argparse.Namespace, url: str, origin: int) -> None:
     context = multiprocessing.get_context("spawn")
     workers = [
         context.Process(target=work, args=(options, url, number, origin), daemon=True)
-        for number in range(options.processes + 2)
+        for number in range(options.processes + 3)
     ]
     watchers = [
         threading.Thread(target=watch, args=(address, out, stop))
@@ -196,7 +199,9 @@ def main() -> None:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for the record")
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=16, help="in each process")
-    parser.add_argument("--rate", type=float, default=1500, help="a second; the crowd adds a third")
+    parser.add_argument(
+        "--rate", type=float, default=1500, help="a second; the others add over half"
+    )
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     url = options.url_file.read_text().strip()

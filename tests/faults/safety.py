@@ -1,5 +1,6 @@
 """The rules that need no model: what the log must hold, and which positions may be shown when."""
 
+from base64 import b64encode
 from bisect import bisect_right
 from collections import defaultdict
 from itertools import pairwise
@@ -167,6 +168,10 @@ def hashes(history: History, findings: Findings) -> None:
         rows = [(str(p), f"\\x{chain.hash(p)}") for p in range(after + 1, min(until, end) + 1)]
         same = operation.results == [summarize(len(rows), rows)]
         findings.expect(Rule.HASH, same, "differs:", operation)
+    for operation in history.acknowledged("checkpoint"):
+        root = b64encode(chain.roots.get(operation.position, b"")).decode()
+        same = operation.results == [summarize(1, [(str(operation.position), root)])]
+        findings.expect(Rule.HASH, same, f"the root is {root}:", operation)
 
 
 def monotonic(history: History, findings: Findings) -> None:

@@ -9,6 +9,7 @@ ACCOUNTS, COUNTERS, STAFF, NOTES, NOTES_AT_ONCE = 300, 4, 12, 40_000, 20
 DIALS, MODULUS = 2, 1_000_003
 #: With this many rows, a constraint or an index is built in several entries.
 DOSES, WARDS, FORMS = 5_000, 20, 6
+STOCK, KINDS = 1_000, 200
 AUDITOR = "auditor"
 #: A role with no privileges, whose password keeps changing.
 CLERK, FIRST_PASSWORD = "clerk", "first"
@@ -33,6 +34,9 @@ SCHEMA = [
     "CREATE TABLE tickets (id BIGINT PRIMARY KEY, x BIGINT NOT NULL UNIQUE)",
     "CREATE TABLE wards (id BIGINT PRIMARY KEY)",
     "CREATE TABLE doses (id BIGINT PRIMARY KEY, mg BIGINT, ward BIGINT, code BIGINT)",
+    "CREATE TABLE stock (id BIGINT PRIMARY KEY, kind BIGINT, shelf BIGINT, amount BIGINT)",
+    "CREATE INDEX stock_by_shelf ON stock (shelf)",
+    "CREATE TABLE tallies (id BIGINT PRIMARY KEY, x BIGINT NOT NULL)",
     f"CREATE TABLE forms {_FORM_COLUMNS}",
     f"CREATE TABLE drafts {_FORM_COLUMNS}",
 ]
@@ -48,6 +52,8 @@ TABLES = {
     "notes": "id, body",
     "dials": "id, x, trail",
     "tickets": "id, x",
+    "stock": "id, kind, shelf, amount",
+    "tallies": "id, x",
     "wards": "id",
     "doses": "id, mg, ward, code",
 }
@@ -126,6 +132,14 @@ def _password(sql: str) -> Statement:
     return Statement(sql, "UPDATE access SET password = $1", counts=False, pasted=True)
 
 
+def _tally(query: str) -> Statement:
+    """Mixes the query's one value into tally `$1`."""
+    return Statement(
+        f"INSERT INTO tallies (id, x) VALUES ($1, coalesce(({query}), 0))"
+        f" ON CONFLICT (id) DO UPDATE SET x = (tallies.x * 3 + excluded.x) % {MODULUS}"
+    )
+
+
 def _history(table: str, column: str) -> Statement:
     columns = f"id, {column}, _position, _until, _op, _reason"
     return Statement(
@@ -157,6 +171,7 @@ STATEMENTS = {
     "seed_accounts": _seed("accounts", [f"{i}, 100" for i in range(ACCOUNTS)]),
     "seed_counters": _seed("counters", [f"{i}, 0, 'open'" for i in range(COUNTERS)]),
     "seed_staff": _seed("staff", [f"{i}, {i // 3}, 1" for i in range(STAFF)]),
+    "seed_stock": _seed("stock", [f"{i}, {i % KINDS}, {i % KINDS}, {i}" for i in range(STOCK)]),
     "seed_wards": _seed("wards", [f"{i}" for i in range(WARDS)]),
     "seed_doses": _seed("doses", [f"{i}, 1, {i % WARDS}, {i}" for i in range(DOSES)]),
     "increment": Statement(_INCREMENT),
@@ -258,6 +273,32 @@ STATEMENTS = {
     ),
     "revoke": _call(
         f"REVOKE SELECT ON accounts FROM {AUDITOR}", "UPDATE access SET granted = 0 WHERE granted"
+    ),
+    "stock_item": Statement(
+        "INSERT INTO stock (id, kind, shelf, amount) VALUES ($1, $2, $2, $3) ON CONFLICT DO NOTHING"
+    ),
+    "rekind_item": Statement("UPDATE stock SET kind = $2 WHERE id = $1"),
+    "reshelve_item": Statement("UPDATE stock SET shelf = $2 WHERE id = $1"),
+    "refill_item": Statement("UPDATE stock SET amount = amount + $2 WHERE id = $1"),
+    "remove_item": Statement("DELETE FROM stock WHERE id = $1"),
+    "refill_kind": Statement("UPDATE stock SET amount = (amount * 3 + $2) % 1009 WHERE kind = $1"),
+    "remove_kind": Statement("DELETE FROM stock WHERE kind = $1 AND amount % 4 = 0"),
+    "tally_kind": _tally("SELECT sum(amount) FROM stock WHERE kind = $2"),
+    "tally_last": _tally("SELECT amount FROM stock WHERE kind <> $2 ORDER BY id DESC LIMIT 1"),
+    "tally_first": _tally("SELECT amount FROM stock WHERE shelf > $2 ORDER BY shelf, id LIMIT 1"),
+    "tally_extremes": _tally("SELECT max(id) - min(id) + $2 FROM stock"),
+    "tally_shelf": _tally("SELECT sum(amount) FROM stock WHERE shelf = $2 AND kind % 2 = 0"),
+    "tally_absent": _tally(
+        "SELECT count(*) FROM stock s WHERE id < 8 AND NOT EXISTS"
+        " (SELECT 1 FROM stock o WHERE o.shelf = s.kind + $2 AND o.id > s.id AND o.amount % 3 = 0)"
+    ),
+    "stock_of": _in_key_order("SELECT id, amount FROM stock {at} WHERE kind = $1"),
+    "shelved_on": _in_key_order("SELECT id, amount FROM stock {at} WHERE shelf = $1"),
+    "newest_stock": Statement("SELECT id, kind FROM stock {at} ORDER BY id DESC LIMIT 3"),
+    "checkpoint": Statement(
+        "SELECT split_part(note, chr(10), 2), split_part(note, chr(10), 3)"
+        " FROM daybook.checkpoint() AS note",
+        modelled=False,
     ),
     "set_retention": _call(
         "CALL daybook.set_retention($1)",

@@ -390,6 +390,11 @@ def projection_showed_a_discarded_entry(record: Record) -> None:
     find(record, "log").results[0] += "0"
 
 
+@caught_by(Rule.HASH)
+def checkpoint_of_another_tree(record: Record) -> None:
+    find(record, "checkpoint").results[0] += "A"
+
+
 @caught_by(Rule.STALE_AFTER)
 def answered_long_after_losing_the_log(record: Record) -> None:
     for sample in record.samples:
