@@ -10,7 +10,7 @@ use daybook_catalog::ReadLogMode;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
-use self::known::{KNOWN, Known, Rule};
+use self::known::{KNOWN, Known, REASON, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, SERVER_VERSION};
 pub use self::known::{boolean, is_utf8};
 
@@ -21,7 +21,8 @@ const MAX_SETTING_BYTES: usize = 8192;
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// What SHOW gives, in the order of `KNOWN`. Invariant: the fields below agree with it.
-    texts: Vec<Text>,
+    /// The request id and the reason have only their fields, so setting them copies none of this.
+    texts: Arc<Vec<Text>>,
     /// The application's own, whose names have a dot.
     custom: Arc<BTreeMap<String, Text>>,
     pub zone: TimeZone,
@@ -44,7 +45,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let mut settings = Self {
-            texts: KNOWN.iter().map(|known| Text::new_static(known.default)).collect(),
+            texts: Arc::new(KNOWN.iter().map(|known| Text::new_static(known.default)).collect()),
             custom: Arc::default(),
             zone: TimeZone::default(),
             request_id: Text::default(),
@@ -77,6 +78,8 @@ impl Settings {
             Some((_, known)) if known.name == READ_ONLY => {
                 Ok((READ_ONLY, if self.is_read_only() { "on" } else { "off" }))
             }
+            Some((_, known)) if known.name == REQUEST_ID => Ok((REQUEST_ID, &self.request_id)),
+            Some((_, known)) if known.name == REASON => Ok((REASON, &self.reason)),
             Some((place, known)) => Ok((known.name, &self.texts[place])),
             None => match self.custom.get(&name.to_ascii_lowercase()) {
                 Some(value) => Ok((name, value)),
@@ -92,7 +95,8 @@ impl Settings {
     /// The settings that clients are told of, where they differ from `before`.
     pub fn reported(&self, before: Option<&Self>) -> impl Iterator<Item = (&'static str, &str)> {
         let is_new = move |place: usize| before.is_none_or(|b| b.texts[place] != self.texts[place]);
-        (KNOWN.iter().enumerate())
+        let is_same = before.is_some_and(|before| Arc::ptr_eq(&before.texts, &self.texts));
+        (KNOWN[..if is_same { 0 } else { KNOWN.len() }].iter().enumerate())
             .filter(move |(place, known)| known.is_reported && is_new(*place))
             .map(|(place, known)| (known.name, self.texts[place].as_str()))
     }
@@ -103,7 +107,10 @@ impl Settings {
             return Err(SqlError::limit(message));
         }
         let Some((place, known)) = find(name) else { return self.set_custom(name, value) };
-        self.texts[place] = known.apply(self, value)?;
+        let text = known.apply(self, value)?;
+        if ![REQUEST_ID, REASON].contains(&known.name) {
+            Arc::make_mut(&mut self.texts)[place] = text;
+        }
         Ok(())
     }
 
@@ -127,7 +134,7 @@ impl Settings {
     /// Sets what a client cannot.
     pub fn fix(&mut self, name: &str, value: &str) {
         let (place, _) = find(name).expect("only known settings are fixed");
-        self.texts[place] = value.into();
+        Arc::make_mut(&mut self.texts)[place] = value.into();
     }
 
     fn set_custom(&mut self, name: &str, value: &str) -> Result<()> {
@@ -146,7 +153,7 @@ impl Settings {
 
     /// Clears what applies to one write transaction only.
     fn clear_label(&mut self) {
-        for name in [REQUEST_ID, known::REASON] {
+        for name in [REQUEST_ID, REASON] {
             self.set(name, "").expect("an empty label is valid");
         }
     }
