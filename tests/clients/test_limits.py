@@ -87,7 +87,6 @@ STATEMENTS: dict[str, Callable[[], str]] = {
     "nested operands": lambda: "SELECT " + nested(f"{LARGE} || (", "''", ")", 90),
     "nested arguments": lambda: "SELECT " + nested(f"concat({LARGE}, '', ", "''", ")", 90),
     "returned row": lambda: f"INSERT INTO t VALUES (1) RETURNING {numbered(LARGE, 100)}",
-    "savepoints": lambda: "BEGIN;" + "SAVEPOINT s;" * 101,
     "prepared statements": lambda: numbered("PREPARE p{n} AS SELECT 1", 10_001, ";"),
     "request id": lambda: f"SET daybook.request_id = '{'x' * 257}'",
 }
@@ -129,3 +128,12 @@ def test_too_many_connections_are_refused(capped: str) -> None:
             for _ in range(20):
                 stack.enter_context(psycopg.connect(capped))
         assert_unharmed(first)
+
+
+def test_a_savepoint_past_the_limit_is_refused(capped: str) -> None:
+    with psycopg.connect(capped, autocommit=True) as db:
+        db.execute("BEGIN")
+        db.execute(b"SAVEPOINT s;" * 100_000)
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            db.execute("SAVEPOINT s")
+        assert_unharmed(db)

@@ -64,6 +64,11 @@ impl Plan {
         self.direct.is_some()
     }
 
+    /// Whether it calls a function that may give another value, or take time, at each call.
+    pub fn is_volatile(&self) -> bool {
+        self.is_volatile
+    }
+
     /// Runs the query if that takes no more than about a thousand versions and one thread, and
     /// returns its number of rows. Otherwise the sink gets nothing: call [`Plan::execute`].
     pub fn try_direct(&self, env: &Env, sink: &mut Sink) -> Result<Option<u64>> {

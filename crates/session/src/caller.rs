@@ -15,6 +15,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
+use crate::holdings::SessionHoldings;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
 
@@ -36,6 +37,7 @@ pub(crate) struct Caller {
     pub key: CancelKey,
     /// What the current statement may still wait.
     pub waits: WaitBudget,
+    pub holdings: SessionHoldings,
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
     canceled: Notify,
@@ -134,6 +136,7 @@ impl Engine {
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },
                     waits: WaitBudget::default(),
+                    holdings: SessionHoldings::default(),
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
                     unsent: Unsent::default(),

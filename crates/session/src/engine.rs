@@ -12,14 +12,15 @@ use daybook_query::Limits;
 use daybook_value::Result;
 use daybook_write::Writer;
 use ring::hmac;
-use tokio::sync::Semaphore;
 
 use crate::caller::Callers;
 use crate::counts::Counts;
+use crate::holdings::Holdings;
 use crate::login::Turnstiles;
 use crate::plans::Sources;
 use crate::read_log::ReadLog;
 use crate::settings::Settings;
+use crate::threads::Threads;
 use crate::transaction::Budget;
 use crate::{CancelKey, Stats};
 
@@ -27,12 +28,15 @@ use crate::{CancelKey, Stats};
 pub struct Options {
     /// Sessions at once, counting those still logging in.
     pub max_connections: usize,
-    /// Statements that run on threads of their own at once. Others wait, up to their wait limit.
+    /// Queries that run on threads of their own at once, and as many writes. Others wait, up to
+    /// their wait limit.
     pub max_long_statements: usize,
     /// Memory, cores and time for one statement.
     pub limits: Limits,
     /// What open transactions' statements, kept results and writes may take together.
     pub transaction_memory_bytes: usize,
+    /// What all sessions' cursors, portals and unread rows may take together.
+    pub cursor_memory_bytes: usize,
     /// An open transaction keeps old files from being deleted, so it may not idle for ever.
     pub max_idle_in_transaction: Duration,
     /// How long a request id is remembered, by the log's clock.
@@ -55,6 +59,7 @@ impl Default for Options {
             max_long_statements: 256,
             limits: Limits::default(),
             transaction_memory_bytes: 2 << 30,
+            cursor_memory_bytes: 1 << 30,
             max_idle_in_transaction: Duration::from_secs(3600),
             request_id_lifetime: Duration::from_secs(30 * 86_400),
             receipt_key: None,
@@ -81,7 +86,8 @@ pub(crate) struct Shared {
     pub default_settings: Settings,
     pub callers: Callers,
     pub turnstiles: Turnstiles,
-    pub long_statements: Arc<Semaphore>,
+    pub threads: Threads,
+    pub holdings: Holdings,
     pub transaction_memory: Budget,
     pub counts: Counts,
     pub read_log: ReadLog,
@@ -102,7 +108,8 @@ impl Engine {
             sources: Sources::new(options.limits),
             callers: Callers::default(),
             turnstiles: Turnstiles::default(),
-            long_statements: Arc::new(Semaphore::new(options.max_long_statements)),
+            threads: Threads::new(options.max_long_statements),
+            holdings: Holdings::default(),
             transaction_memory: Budget::new(options.transaction_memory_bytes),
             counts: Counts::default(),
             read_log: ReadLog::new(&options),
@@ -119,8 +126,7 @@ impl Engine {
     }
 
     pub fn stats(&self) -> Stats {
-        let long_statements =
-            self.0.options.max_long_statements - self.0.long_statements.available_permits();
+        let long_statements = self.0.threads.running();
         self.0.counts.stats(self.0.callers.count(), long_statements, &self.0.read_log)
     }
 

@@ -11,7 +11,6 @@ use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Timestamp, Value};
 use daybook_write::{Drawn, Run};
-use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::caller::Caller;
@@ -46,6 +45,8 @@ pub struct Sight<'a> {
     pub today: &'a Catalog,
     /// If set, a patient query gives rows of one value, which holds any number of encoded rows.
     pub packer: Option<&'a CopyEncoder>,
+    /// The query is going on after a stop, and has been recorded already.
+    pub is_resumed: bool,
 }
 
 impl Job {
@@ -181,7 +182,9 @@ impl Job {
                 };
                 return self.witness_read(asked, at, false).and(result).map(|_| true);
             }
-            self.witness_read(asked, at, true)?;
+            if !sight.is_resumed {
+                self.witness_read(asked, at, true)?;
+            }
             context.limits.account().charge(|| match plan.explain {
                 None if let Some(packer) = sight.packer => {
                     let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);
@@ -245,35 +248,4 @@ fn check_role(caller: &Caller, today: &Catalog) -> Result<()> {
     }
     let message = format!("role \"{}\" has been dropped, or may no longer log in", caller.name);
     Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
-}
-
-/// Work on a thread of its own.
-pub struct Long<T>(JoinHandle<T>);
-
-impl<T: Send + 'static> Long<T> {
-    /// Waits for a free thread, up to the wait limit.
-    pub async fn start(caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> Result<Self> {
-        let shared = &caller.engine.0;
-        let free = caller.within_wait_limit(shared.long_statements.clone().acquire_owned());
-        let busy = || {
-            let (running, wait_limit) = (shared.options.max_long_statements, caller.waits.limit());
-            let message =
-                format!("waited {wait_limit:?} for one of {running} long statements to end");
-            SqlError::new(SqlState::WAIT_LIMIT, message)
-        };
-        let permit = caller.unless_canceled(async { free.await.ok_or_else(busy) }).await?;
-        let held = (permit, Arc::clone(&caller.long_work));
-        Ok(Self(tokio::task::spawn_blocking(move || {
-            let _held = held;
-            work()
-        })))
-    }
-
-    pub async fn finish(self) -> Result<T> {
-        self.0.await.map_err(|error| SqlError::internal(format!("the statement failed: {error}")))
-    }
-
-    pub async fn run(caller: &Caller, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-        Self::start(caller, work).await?.finish().await
-    }
 }

@@ -204,5 +204,5 @@ pub(crate) fn check_kept_size(bytes: usize) -> Result<()> {
     }
     let limit = MAX_KEPT_RESULT_BYTES >> 20;
     Err(SqlError::limit(format!("a result that is kept in memory may take at most {limit} MiB"))
-        .with_hint("Read it to its end before the next statement, and without a request id."))
+        .with_hint("Fetch fewer rows at a time, or read without a request id."))
 }

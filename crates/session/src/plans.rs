@@ -86,6 +86,11 @@ impl ReadPlan {
         if self.explain.is_some() { "EXPLAIN" } else { "SELECT" }
     }
 
+    /// Whether it gives the same rows each time that it runs at one position.
+    pub fn is_repeatable(&self) -> bool {
+        self.explain.is_none() && !self.query.is_volatile()
+    }
+
     pub fn outcome(&self, layout: Layout, rows: Rows) -> Outcome {
         let count = self.explain.is_none().then_some(rows.len() as u64);
         Outcome::with_rows(Tag::new(self.command(), count), layout, rows)

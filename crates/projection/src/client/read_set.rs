@@ -18,11 +18,13 @@ const MAX_LIVE_KEYS: usize = 1 << 14;
 /// Past this many keys, it is quicker to look at what has been written than at what was read.
 const FEW_KEYS: usize = 1 << 10;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct ReadSet {
     /// The keys' bytes, back to back.
     bytes: Vec<u8>,
     keys: Vec<KeyRead>,
+    /// None of this many first keys is a peek, or rebased.
+    plain_keys: usize,
     ranges: Vec<KeyRange>,
     watched: Vec<Watched>,
     /// Spaces that count as read in full.
@@ -32,6 +34,7 @@ pub(super) struct ReadSet {
 }
 
 /// A range within one space, where only the changes that its watch notices are conflicts.
+#[derive(Clone)]
 struct Watched {
     range: KeyRange,
     watch: Arc<dyn Watch>,
@@ -109,7 +112,8 @@ impl ReadSet {
 
     /// Makes every rebased read a plain one again.
     pub fn forget_rebases(&mut self) {
-        let reads = self.keys.iter_mut().filter(|read| read.kind != ReadKind::Live);
+        let first = std::mem::replace(&mut self.plain_keys, self.keys.len());
+        let reads = self.keys[first..].iter_mut().filter(|read| read.kind != ReadKind::Live);
         reads.for_each(|read| read.kind = ReadKind::Whole);
     }
 

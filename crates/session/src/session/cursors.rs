@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
 use crate::copy::CopyOptions;
 use crate::errors::needs_block;
 use crate::statement::Action;
-use crate::{Call, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};
+use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};
 
 const MAX_CURSORS: usize = 100;
+const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
 
 pub(super) struct Cursor {
     pub rows: RowStream,
@@ -27,6 +28,17 @@ impl Session {
         }
         self.next_portal += 1;
         Ok(self.next_portal - 1)
+    }
+
+    /// Counts the arguments of a portal, unless they are small. Keep the claim as long as the call.
+    pub fn claim_arguments(&self, call: &Call) -> Result<Option<Claim>> {
+        let bytes = call.arguments.iter().map(Value::heap_bytes).sum();
+        (bytes > UNCOUNTED_ARGUMENT_BYTES).then(|| Claim::new(self.caller(), bytes)).transpose()
+    }
+
+    /// Counts rows that the client has left for later.
+    pub fn set_aside(&self, rows: &mut RowStream) -> Result<()> {
+        rows.set_aside(self.caller())
     }
 
     /// The number from which portals have ended since the last call, if any have.
@@ -47,7 +59,8 @@ impl Session {
         if self.cursors.len() >= MAX_CURSORS {
             return Err(SqlError::limit(format!("at most {MAX_CURSORS} cursors may be open")));
         }
-        let rows = self.open_query(sql, call, None, Then::More).await?;
+        let mut rows = self.open_query(sql, call, None, Then::More).await?;
+        self.set_aside(&mut rows)?;
         self.cursors.insert(name.into(), Cursor { rows, number });
         Ok(Outcome::of("DECLARE CURSOR"))
     }
@@ -58,6 +71,7 @@ impl Session {
     }
 
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
+        self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
         let rows = &mut self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?.rows;
         if is_move {
             let mut moved = 0;

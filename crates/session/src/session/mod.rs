@@ -247,7 +247,7 @@ impl Session {
         {
             Added::Streaming(rows) => {
                 Box::pin(self.release()).await?;
-                Ok(Reply::Streaming(Box::new(rows)))
+                Ok(Reply::Streaming(rows))
             }
             Added::Held if is_last => {
                 self.commit().await?;

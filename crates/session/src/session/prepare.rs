@@ -9,7 +9,6 @@ use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::Session;
 use crate::engine::Shared;
-use crate::job::Long;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
 use crate::request::{self, Record};
 use crate::statement::Action;
@@ -159,7 +158,7 @@ impl Session {
             return Ok(planned);
         }
         let source = Arc::clone(source);
-        Long::run(self.caller(), move || source.plan(&catalog)).await?
+        self.caller().on_thread(move || source.plan(&catalog)).await?
     }
 
     /// Today's catalog, with the transaction's own changes.
@@ -181,7 +180,7 @@ impl Session {
             return work(self.shared(), sql);
         }
         let (engine, sql) = (self.caller().engine.clone(), sql.to_owned());
-        Long::run(self.caller(), move || work(&engine.0, &sql)).await?
+        self.caller().on_thread(move || work(&engine.0, &sql)).await?
     }
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.

@@ -11,7 +11,7 @@ use daybook_value::{Result, SqlError};
 
 use super::Session;
 use crate::engine::wall_clock;
-use crate::job::{Job, Long, Pace, Sight};
+use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::statement::Action;
 use crate::stream::{self, Start};
@@ -36,9 +36,14 @@ impl Query {
         plan
     }
 
-    fn run(&self, pace: Pace, packer: Option<&CopyEncoder>, sink: &mut Sink<'_>) -> Result<bool> {
-        let sight =
-            Sight { reader: &self.snapshot, snapshot: &self.snapshot, today: &self.today, packer };
+    fn run(
+        &self,
+        pace: Pace,
+        (packer, is_resumed): (Option<&CopyEncoder>, bool),
+        sink: &mut Sink<'_>,
+    ) -> Result<bool> {
+        let (snapshot, today) = (&self.snapshot, &*self.today);
+        let sight = Sight { reader: snapshot, snapshot, today, packer, is_resumed };
         self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
     }
 }
@@ -92,7 +97,7 @@ impl Session {
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
         let mut rows = Rows::default();
-        let reply = match query.run(Pace::Brief, None, &mut |row| rows.keep(row))? {
+        let reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row))? {
             true => Reply::Done(query.plan().outcome(layout, rows)),
             false => Box::pin(self.read_long(query)).await?,
         };
@@ -110,7 +115,7 @@ impl Session {
             None => {
                 let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
                 let plan = move || job.plan(&source, &catalog, Pace::Patient);
-                let planned = Box::pin(Long::run(self.caller(), plan)).await??;
+                let planned = Box::pin(self.caller().on_thread(plan)).await??;
                 planned.expect("a patient job always plans")
             }
         };
@@ -128,18 +133,18 @@ impl Session {
         let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
         let copy = query.job.call.copy.as_deref().filter(|_| plan.explain.is_none());
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
-        let is_packed = packer.is_some();
-        let (mut sender, receiver) = stream::channel(&query.job);
-        let running = Long::start(self.caller(), move || {
-            let result = query.run(Pace::Patient, packer.as_ref(), &mut |row| sender.push(row));
-            sender.finish(result.map(drop));
-        });
-        let running = running.await?;
-        match receiver.start(&layout, plan.command()).await {
-            Ok(start) if is_packed => Ok(Reply::Streaming(Box::new(start.packed(layout)))),
-            Ok(Start::Whole(rows)) => Ok(Reply::Done(plan.outcome(layout, rows))),
-            Ok(Start::Long(rows)) => Ok(Reply::Streaming(Box::new(rows))),
-            Err(error) => running.finish().await.and(Err(error)),
-        }
+        let job = query.job.clone();
+        let source = stream::Source {
+            is_repeatable: plan.is_repeatable(),
+            is_packed: packer.is_some(),
+            digest: None,
+            query: Box::new(move |is_resumed, sink| {
+                query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
+            }),
+        };
+        Ok(match stream::start(&job, source, &layout, plan.command()).await? {
+            Start::Whole(rows) => Reply::Done(plan.outcome(layout, rows)),
+            Start::Long(rows, _) => Reply::Streaming(Box::new(rows)),
+        })
     }
 }

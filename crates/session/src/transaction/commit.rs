@@ -114,13 +114,14 @@ impl Work {
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
+        if !self.streams.is_empty() && self.note_rows_taken() {
+            Box::pin(self.run_again()).await?;
+            Box::pin(self.settle()).await?;
+        }
         if !self.tried_to_write {
             return Box::pin(self.commit_reads(released)).await;
         }
         self.name_request(settings)?;
-        if self.streaming.is_some() {
-            Box::pin(self.reclaim()).await?;
-        }
         let position = loop {
             if let Some(position) = self.try_commit(&settings.reason).await? {
                 break position;

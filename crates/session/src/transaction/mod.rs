@@ -27,9 +27,10 @@ pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
 use crate::caller::Caller;
 use crate::errors::{conflict, is_transient};
-use crate::job::{Job, Long, Pace};
+use crate::job::{Job, Pace};
 use crate::request::Fingerprint;
 use crate::settings::{Scopes, Settings};
+use crate::stream::Digest;
 use crate::witness::Event;
 use crate::{Outcome, RowStream};
 
@@ -48,10 +49,12 @@ struct Step {
 pub struct Work {
     caller: Arc<Caller>,
     attempts: Attempts,
-    /// `None` before the first run, and after one that was spoilt or lent to `streaming`.
+    /// `None` before the first run, and after one that was spoilt or while it is `lent`.
     /// Invariant: otherwise it has performed `steps`, up to `failure` if there is one.
     run: Option<Run>,
-    streaming: Option<Streaming>,
+    /// The run, if the last of `streams` has it.
+    lent: Option<Arc<Run>>,
+    streams: Vec<Streaming>,
     steps: Vec<Step>,
     /// How many of `steps` the client has been given. Invariant: none until `is_fresh`.
     seen: usize,
@@ -81,7 +84,7 @@ pub struct Work {
 pub enum Added {
     Held,
     /// Every earlier result must be released first.
-    Streaming(RowStream),
+    Streaming(Box<RowStream>),
 }
 
 impl Work {
@@ -90,7 +93,8 @@ impl Work {
             caller: Arc::clone(caller),
             attempts: caller.engine.0.projection.attempts(settings.wait_limit),
             run: None,
-            streaming: None,
+            lent: None,
+            streams: Vec::new(),
             steps: Vec::new(),
             seen: 0,
             failure: None,
@@ -155,7 +159,7 @@ impl Work {
                 Ok((effect, None)) => Ok(effect),
                 Ok((effect, Some(rows))) => {
                     self.steps.push(Step { order, result: Ok(effect) });
-                    return Ok(Added::Streaming(rows));
+                    return Ok(Added::Streaming(Box::new(rows)));
                 }
                 Err(error) if self.failure.is_some() => return Err(error),
                 Err(error) => Err(error),
@@ -218,7 +222,7 @@ impl Work {
     }
 
     fn held_bytes(&self) -> usize {
-        self.transcript_bytes + self.run.as_ref().map_or(0, |run| run.txn.written_bytes())
+        self.transcript_bytes + self.run.as_ref().map_or(0, |run| run.txn.held_bytes())
     }
 
     fn charge(&mut self, bytes: usize) -> Result<()> {
@@ -234,7 +238,7 @@ impl Work {
 
     /// Readies the run for a statement that comes after the client has waited for a result.
     async fn catch_up(&mut self, job: &Job) -> Result<()> {
-        self.reclaim().await?;
+        self.reclaim();
         let shared = job.shared();
         // This also refuses if the projection has been cut off for too long to know its roles.
         let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
@@ -292,7 +296,7 @@ impl Work {
 
     /// Performs every step on a fresh snapshot, up to the first error that has not been seen.
     async fn run_again(&mut self) -> Result<()> {
-        self.reclaim().await?;
+        self.note_rows_taken();
         let txn = self.begin(true).await?;
         let was_fresh = std::mem::replace(&mut self.is_fresh, true);
         if let Some(run) = &self.run
@@ -347,15 +351,14 @@ impl Work {
 
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {
         let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
-        if step.result.as_ref().is_ok_and(|effect| effect.streamed.is_some()) {
-            return self
-                .lend(step.order.clone(), |run, order| {
-                    match run.stream(&order.job, &mut |_| Ok(())) {
-                        (_, Err(error)) if is_transient(&error) => Err(error),
-                        (digest, _) => Ok(Effect::of_stream(digest)),
-                    }
-                })
-                .await;
+        if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
+            let repeat = move |run: &mut Run, order: &Order| {
+                let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
+                digest
+                    .repeat(earlier, |sink| run.stream(&order.job, false, sink))
+                    .map(Effect::of_stream)
+            };
+            return self.lend(step.order.clone(), repeat).await;
         }
         match run.perform(&step.order, Pace::Brief)? {
             Some(effect) => Ok(effect),
@@ -380,7 +383,7 @@ impl Work {
         work: impl FnOnce(&mut Run, &Order) -> Result<Effect> + Send + 'static,
     ) -> Result<Effect> {
         let mut run = self.run.take().expect("a run has begun");
-        let (result, run) = Long::run(&self.caller, move || (work(&mut run, &order), run)).await?;
+        let (result, run) = self.caller.on_thread(move || (work(&mut run, &order), run)).await?;
         self.run = Some(run);
         result
     }

@@ -7,9 +7,8 @@ use daybook_format::Position;
 use daybook_projection::{Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{Drawn, FollowUp, LateRow, Stamp};
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
@@ -17,11 +16,11 @@ use crate::plans::{Plan, Planned, Source};
 use crate::request::{self, Fingerprint, Record};
 use crate::settings::Scopes;
 use crate::statement::Action;
+use crate::stream::Prefix;
 use crate::syntax::Command;
-use crate::{Layout, Notice, Outcome, Rows, Tag};
+use crate::{Notice, Outcome, Rows, Tag};
 
-/// Each holds a copy of the keys written before it.
-const MAX_SAVEPOINTS: usize = 100;
+const MAX_SAVEPOINTS: usize = 100_000;
 
 /// What one statement gave.
 #[derive(Default)]
@@ -33,7 +32,7 @@ pub struct Effect {
     pub late: Option<Box<LateRow>>,
     pub follow_up: Option<Box<FollowUp>>,
     /// Stands for rows that were streamed to the client and not kept.
-    pub streamed: Option<u128>,
+    pub streamed: Option<Prefix>,
 }
 
 impl From<Outcome> for Effect {
@@ -43,7 +42,7 @@ impl From<Outcome> for Effect {
 }
 
 impl Effect {
-    pub fn of_stream(digest: u128) -> Self {
+    pub fn of_stream(digest: Prefix) -> Self {
         Self { streamed: Some(digest), ..Self::default() }
     }
 
@@ -88,6 +87,7 @@ pub struct Repeat {
 }
 
 /// What a savepoint returns to.
+#[derive(Clone)]
 pub struct Mark {
     name: String,
     writes: Savepoint,
@@ -167,24 +167,25 @@ impl Run {
         }
     }
 
-    /// Runs a query into `sink`, and returns a digest of all that it gave, its error included.
-    pub fn stream(&self, job: &Job, sink: &mut Sink<'_>) -> (u128, Result<()>) {
-        let (mut digest, mut bytes) = (Xxh3::new(), Vec::new());
-        let result = self.query(job).and_then(|(source, planned)| {
-            let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
-            let Layout { columns, .. } = job.layout(&planned);
-            digest.update(format!("{columns:?}").as_bytes());
-            let mut sink = |row: &[Value]| {
-                bytes.clear();
-                bytes.push(b'r');
-                request::put_row(&mut bytes, columns.iter().map(|column| column.ty), row);
-                digest.update(&bytes);
-                sink(row)
-            };
-            job.read((source, &planned, plan), &self.sight(), Pace::Patient, &mut sink).map(drop)
-        });
-        result.as_ref().err().inspect(|error| digest.update(error.message.as_bytes()));
-        (digest.digest128(), result)
+    /// A copy that goes on from here, while a query keeps this one.
+    pub fn fork(&self) -> Self {
+        Self {
+            txn: self.txn.fork(),
+            catalog: Arc::clone(&self.catalog),
+            today: self.today.clone(),
+            drawn: Arc::clone(&self.drawn),
+            savepoints: self.savepoints.clone(),
+            // A request with an id streams nothing.
+            repeat: None,
+        }
+    }
+
+    /// Runs a query into `sink`.
+    pub fn stream(&self, job: &Job, is_resumed: bool, sink: &mut Sink<'_>) -> Result<()> {
+        let (source, planned) = self.query(job)?;
+        let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
+        let sight = Sight { is_resumed, ..self.sight() };
+        job.read((source, &planned, plan), &sight, Pace::Patient, sink).map(drop)
     }
 
     pub fn query<'a>(&self, job: &'a Job) -> Result<(&'a Source, Arc<Planned>)> {
@@ -197,7 +198,13 @@ impl Run {
 
     fn sight(&self) -> Sight<'_> {
         let today = self.today.as_ref().unwrap_or(&self.catalog);
-        Sight { reader: &self.txn, snapshot: self.txn.snapshot(), today, packer: None }
+        Sight {
+            reader: &self.txn,
+            snapshot: self.txn.snapshot(),
+            today,
+            packer: None,
+            is_resumed: false,
+        }
     }
 
     fn target(&mut self, order: &Order) -> Target<'_> {
@@ -251,7 +258,12 @@ impl Run {
                 catalog: Arc::clone(&self.catalog),
                 scopes: order.scopes.clone().expect("a savepoint comes with the settings"),
             }),
-            Command::Release(name) => self.savepoints.truncate(self.find_savepoint(name)?),
+            Command::Release(name) => {
+                self.savepoints.truncate(self.find_savepoint(name)?);
+                if self.savepoints.is_empty() {
+                    self.txn.release_savepoints();
+                }
+            }
             Command::RollbackTo(name) => {
                 let place = self.find_savepoint(name)?;
                 self.savepoints.truncate(place + 1);

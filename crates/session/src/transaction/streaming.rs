@@ -1,20 +1,28 @@
 //! Long queries inside a transaction. Their rows are not kept: a digest stands for them.
+//!
+//! A query borrows the run. If it is unfinished when the next statement comes, as a cursor is, it
+//! keeps that run and the transaction goes on with a copy. Rows that the client takes after that
+//! are not among the copy's reads, so the transaction runs again before it commits.
 
+use std::sync::Arc;
+
+use daybook_format::Position;
 use daybook_value::Result;
 
 use super::run::Run;
 use super::{Effect, Work};
-use crate::RowStream;
-use crate::job::{Job, Long};
+use crate::job::Job;
 use crate::plans::Plan;
-use crate::stream::{self, Rest, Start};
+use crate::stream::{self, Digest, Seen, Source, Start};
+use crate::{Claim, RowStream};
 
-/// A query that has the run, and is sending its rows to the client.
+/// A query whose rows are going to the client.
 pub struct Streaming {
-    query: Long<(Run, u128)>,
-    rest: Option<Rest>,
     /// Its place among the steps.
     place: usize,
+    /// The snapshot that it reads.
+    position: Position,
+    seen: Seen,
 }
 
 impl Work {
@@ -22,42 +30,61 @@ impl Work {
     pub(super) async fn start_stream(&mut self, job: &Job) -> Result<(Effect, Option<RowStream>)> {
         let (_, planned) = self.current().query(job)?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
-        let run = self.run.take().expect("a run has begun");
-        let position = run.position();
-        let (mut sender, receiver) = stream::channel(job);
-        let moved = job.clone();
-        let query = Long::start(&job.caller, move || {
-            let (digest, result) = run.stream(&moved, &mut |row| sender.push(row));
-            sender.finish(result);
-            (run, digest)
-        });
-        let (query, layout) = (query.await?, job.layout(&planned));
-        let whole = match receiver.start(&layout, plan.command()).await {
-            Ok(Start::Long(rows)) => {
-                self.streaming =
-                    Some(Streaming { query, rest: rows.rest(), place: self.steps.len() });
-                self.position = Some(position);
-                return Ok((Effect::of_stream(0), Some(rows)));
+        let claim = Claim::new(&job.caller, self.current().txn.held_bytes())?;
+        let run = Arc::new(self.run.take().expect("a run has begun"));
+        let (position, layout) = (run.position(), job.layout(&planned));
+        let (lent, moved) = (Arc::clone(&run), job.clone());
+        let source = Source {
+            query: Box::new(move |is_resumed, sink| {
+                let _held_with_the_run = &claim;
+                lent.stream(&moved, is_resumed, sink)
+            }),
+            is_repeatable: plan.is_repeatable(),
+            is_packed: false,
+            digest: Some(Digest::new(Arc::clone(&layout.columns))),
+        };
+        let whole = match stream::start(job, source, &layout, plan.command()).await {
+            Ok(Start::Long(rows, seen)) => {
+                let effect = Effect::of_stream(*seen.lock());
+                self.streams.push(Streaming { place: self.steps.len(), position, seen });
+                (self.lent, self.position) = (Some(run), Some(position));
+                return Ok((effect, Some(rows)));
             }
             Ok(Start::Whole(rows)) => Ok(rows),
             Err(error) => Err(error),
         };
-        self.run = Some(query.finish().await?.0);
+        self.run = Some(take_back(run));
         Ok((plan.outcome(layout, whole?).into(), None))
     }
 
-    /// Waits for a streaming query to end, and takes the run back.
-    pub(super) async fn reclaim(&mut self) -> Result<()> {
-        let Some(Streaming { query, rest, place }) = self.streaming.take() else { return Ok(()) };
-        if let Some(rest) = rest {
-            rest.hurry().await;
-        }
-        let (run, digest) = query.finish().await?;
+    /// Takes the run back from the last query, if that has it.
+    pub(super) fn reclaim(&mut self) {
+        let (Some(run), Some(last)) = (self.lent.take(), self.streams.last()) else { return };
         // If the step was dropped unseen, the run is ahead of the steps and must be made again.
-        if let Some(step) = self.steps.get_mut(place) {
-            step.result = Ok(Effect::of_stream(digest));
-            self.run = Some(run);
-        }
-        Ok(())
+        let Some(step) = self.steps.get_mut(last.place) else {
+            self.streams.pop();
+            return;
+        };
+        step.result = Ok(Effect::of_stream(*last.seen.lock()));
+        self.run = Some(take_back(run));
     }
+
+    /// Makes the steps stand for all that the client has taken. Returns whether the run must be
+    /// made again for that, which one that only reads need not while it has the same snapshot.
+    pub(super) fn note_rows_taken(&mut self) -> bool {
+        self.reclaim();
+        let (mut is_behind, at) = (false, self.run.as_ref().map(Run::position));
+        for Streaming { place, position, seen } in &self.streams {
+            if let Some(Ok(effect)) = self.steps.get_mut(*place).map(|step| &mut step.result) {
+                let seen = *seen.lock();
+                let has_grown = effect.streamed.replace(seen) != Some(seen);
+                is_behind |= has_grown && (self.tried_to_write || at != Some(*position));
+            }
+        }
+        is_behind
+    }
+}
+
+fn take_back(run: Arc<Run>) -> Run {
+    Arc::try_unwrap(run).unwrap_or_else(|lent| lent.fork())
 }

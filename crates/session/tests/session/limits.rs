@@ -147,3 +147,20 @@ async fn a_password_that_changes_during_a_login_no_longer_opens_it() {
         assert_eq!(refusal.code, SqlState::INVALID_PASSWORD);
     }
 }
+
+#[tokio::test]
+async fn each_of_many_rows_can_have_a_savepoint() {
+    let cluster = Cluster::start();
+    let session = &mut cluster.session(0, "admin").await;
+    session.query("CREATE TABLE t (k INT PRIMARY KEY, n INT); BEGIN").await.unwrap();
+    let row = |k: usize| {
+        let ending = ["RELEASE s", "ROLLBACK TO s", "SELECT 1"][k % 3];
+        let before = k.saturating_sub(1);
+        format!(
+            "SAVEPOINT s; INSERT INTO t VALUES ({k}, 0); UPDATE t SET n = n + 1 WHERE k = {before}; {ending};"
+        )
+    };
+    session.query(&(0..9000).map(row).collect::<String>()).await.unwrap();
+    let all = say(session, "COMMIT; SELECT count(*), sum(n) FROM t").await;
+    assert_eq!(all, ["COMMIT", "| 6000 | 3000"]);
+}

@@ -3,6 +3,7 @@
 mod chains;
 mod concurrency;
 mod copy;
+mod cursors;
 mod limits;
 mod long_work;
 mod past;

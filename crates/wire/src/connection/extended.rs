@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use daybook_session::{Call, Freshness, Reply, RowStream, Statement, Tag, Then};
+use daybook_session::{Call, Claim, Freshness, Reply, RowStream, Statement, Tag, Then};
 use daybook_value::{Context, Result, SqlError, SqlState, Text, Type, Value, binary, text};
 
 use super::results::Presentation;
@@ -20,6 +20,7 @@ struct Portal {
     number: u64,
     presentation: Presentation,
     state: State,
+    _arguments: Option<Claim>,
 }
 
 enum State {
@@ -125,11 +126,13 @@ impl Connection {
         if let Some(columns) = statement.columns() {
             formats.check_count(columns.len(), "columns")?;
         }
+        let call = Call::new(statement, arguments);
         self.portals.insert(Portal {
+            _arguments: self.session.claim_arguments(&call)?,
             number: self.session.open_portal(&name)?,
             name,
             presentation: Presentation { flow: Flow::Extended, formats, is_described: false },
-            state: State::Bound(Call::new(statement, arguments)),
+            state: State::Bound(call),
         })?;
         self.out.signal(Signal::BindComplete);
         Ok(())
@@ -239,10 +242,11 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<(), Fault> {
+        let has_ended = self.stream_rows(&mut rows, formats, limit).await?;
         // A statement that stands alone has committed by now, which has ended its portal.
-        if !self.stream_rows(&mut rows, formats, limit).await?
-            && let Ok(portal) = self.portals.get(name)
-        {
+        self.close_ended_portals();
+        if !has_ended && let Ok(portal) = self.portals.get(name) {
+            self.session.set_aside(&mut rows)?;
             portal.state = State::Suspended(rows);
         }
         Ok(())
@@ -251,8 +255,9 @@ impl Connection {
     /// A query sees its transaction as it was at Bind, so it starts before the next write does.
     pub(super) async fn start_bound_queries(&mut self) -> Result<()> {
         while let Some((name, call)) = self.portals.take_bound_query() {
-            let rows = Box::pin(self.session.start_rows(call, Then::More)).await?;
+            let mut rows = Box::pin(self.session.start_rows(call, Then::More)).await?;
             self.place_released();
+            self.session.set_aside(&mut rows)?;
             self.portals.get(&name)?.state = State::Suspended(Box::new(rows));
         }
         Ok(())

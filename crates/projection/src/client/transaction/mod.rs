@@ -47,6 +47,38 @@ pub struct Transaction {
 struct Writes {
     by_key: BTreeMap<Vec<u8>, Pending>,
     bytes: usize,
+    /// Kept only while there is a savepoint.
+    undo: Option<Undo>,
+}
+
+/// What each write replaced, oldest first.
+#[derive(Clone, Debug, Default)]
+struct Undo {
+    replaced: Vec<(Vec<u8>, Option<Pending>)>,
+    bytes: usize,
+}
+
+impl Writes {
+    /// Gives a key its pending write, or none, and returns the one that it had.
+    fn replace(&mut self, key: Vec<u8>, write: Option<Pending>) -> Option<Pending> {
+        let key_bytes = key.len();
+        self.bytes += write.as_ref().map_or(0, |write| size(key_bytes, write));
+        let old = match write {
+            Some(write) => self.by_key.insert(key, write),
+            None => self.by_key.remove(&key),
+        };
+        self.bytes -= old.as_ref().map_or(0, |old| size(key_bytes, old));
+        old
+    }
+
+    fn set(&mut self, key: Vec<u8>, write: Option<Pending>) {
+        let kept = self.undo.is_some().then(|| key.clone());
+        let old = self.replace(key, write);
+        if let (Some(undo), Some(key)) = (&mut self.undo, kept) {
+            undo.bytes += undo_size(&key, old.as_ref());
+            undo.replaced.push((key, old));
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -57,9 +89,10 @@ struct Pending {
     rebase: Option<Vec<Step>>,
 }
 
-/// A transaction's writes at one moment. Taking one costs a copy of their keys.
+/// A transaction's writes at one moment. It lasts until an earlier one is returned to, or all are
+/// released.
 #[derive(Clone, Debug)]
-pub struct Savepoint(Writes);
+pub struct Savepoint(usize);
 
 impl Transaction {
     pub fn new(snapshot: Snapshot) -> Self {
@@ -111,6 +144,24 @@ impl Transaction {
     /// About the size that the entry would have.
     pub fn written_bytes(&self) -> usize {
         self.writes.bytes
+    }
+
+    /// [`Transaction::written_bytes`], and what its savepoints keep.
+    pub fn held_bytes(&self) -> usize {
+        self.writes.bytes + self.writes.undo.as_ref().map_or(0, |undo| undo.bytes)
+    }
+
+    /// A copy with the same reads and writes. It must not be in a chain.
+    pub fn fork(&self) -> Self {
+        assert!(self.guessing.is_none(), "a run in a chain is never copied");
+        Self {
+            snapshot: self.snapshot.clone(),
+            reads: Mutex::new(self.reads.lock().clone()),
+            writes: self.writes.clone(),
+            guessing: None,
+            locked: self.locked.clone(),
+            ..*self
+        }
     }
 
     /// As [`Reader::get`], but an [`Transaction::update_rebasable`] may follow and stand in for it.
@@ -190,8 +241,7 @@ impl Transaction {
     pub fn delete(&mut self, key: Vec<u8>, old: impl Into<Bytes>) -> Result<(), WriteError> {
         let value = match self.own_op(&key) {
             Some(Op::Insert) => {
-                let undone = self.writes.by_key.remove(&key);
-                self.writes.bytes -= undone.map_or(0, |write| size(&key, &write));
+                self.writes.set(key, None);
                 return Ok(());
             }
             // History must show the row that had committed, not one that never did.
@@ -214,28 +264,36 @@ impl Transaction {
     }
 
     fn write(&mut self, key: Vec<u8>, write: Pending) -> Result<(), TooLarge> {
-        let replaced = self.writes.by_key.get(&key).map_or(0, |old| size(&key, old));
-        let bytes = self.writes.bytes - replaced + size(&key, &write);
-        if bytes > MAX_BODY_BYTES {
+        let replaced = self.writes.by_key.get(&key).map_or(0, |old| size(key.len(), old));
+        if self.writes.bytes - replaced + size(key.len(), &write) > MAX_BODY_BYTES {
             return Err(TooLarge);
         }
-        self.writes.bytes = bytes;
-        self.writes.by_key.insert(key, write);
+        self.writes.set(key, Some(write));
         Ok(())
     }
 
     /// Drops every write and keeps every read, so that an error can be checked like an answer.
     pub fn discard_writes(&mut self) {
-        self.roll_back_to(&Savepoint(Writes::default()));
+        self.writes = Writes::default();
+        self.reads.get_mut().forget_rebases();
     }
 
-    pub fn savepoint(&self) -> Savepoint {
-        Savepoint(self.writes.clone())
+    pub fn savepoint(&mut self) -> Savepoint {
+        Savepoint(self.writes.undo.get_or_insert_default().replaced.len())
+    }
+
+    pub fn release_savepoints(&mut self) {
+        self.writes.undo = None;
     }
 
     /// Drops the writes made since, and keeps every read.
     pub fn roll_back_to(&mut self, savepoint: &Savepoint) {
-        self.writes = savepoint.0.clone();
+        let mut undo = self.writes.undo.take().unwrap_or_default();
+        for (key, old) in undo.replaced.drain(savepoint.0.min(undo.replaced.len())..).rev() {
+            undo.bytes -= undo_size(&key, old.as_ref());
+            self.writes.replace(key, old);
+        }
+        self.writes.undo = Some(undo);
         // A later update of the same key must not pass for one that was undone.
         self.reads.get_mut().forget_rebases();
     }
@@ -346,8 +404,12 @@ impl Transaction {
 
 type MakeWatch<'a> = dyn Fn() -> Arc<dyn Watch> + 'a;
 
-fn size(key: &[u8], write: &Pending) -> usize {
-    key.len() + write.value.len() + WRITE_FRAME_BYTES
+fn size(key_bytes: usize, write: &Pending) -> usize {
+    key_bytes + write.value.len() + WRITE_FRAME_BYTES
+}
+
+fn undo_size(key: &[u8], old: Option<&Pending>) -> usize {
+    size_of::<(Vec<u8>, Pending)>() + key.len() + old.map_or(0, |old| old.value.len())
 }
 
 impl Reader for Transaction {

@@ -1,0 +1,200 @@
+//! Rows on their way from a query's thread to its client, at the client's pace.
+
+mod digest;
+mod producer;
+
+use std::mem;
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
+
+use daybook_value::{Result, Value};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+pub use self::digest::{Digest, Prefix};
+use self::producer::Producer;
+pub use self::producer::Source;
+use crate::caller::Caller;
+use crate::holdings::Claim;
+use crate::job::Job;
+use crate::threads::Lane;
+use crate::{Layout, Outcome, Rows, Tag, errors};
+
+struct Batch {
+    parcel: Result<Parcel>,
+    /// The result up to its end, if the query keeps a digest.
+    seen: Option<Prefix>,
+    is_last: bool,
+}
+
+/// Rows that have been sent. They go back to be freed by the query, whose account they are in.
+type Returns = Mutex<Vec<Rows>>;
+
+/// As much of a result as its client may have read.
+pub type Seen = Arc<Mutex<Prefix>>;
+
+struct Parcel {
+    rows: Rows,
+    claim: Option<Claim>,
+    returns: Weak<Returns>,
+}
+
+impl Deref for Parcel {
+    type Target = Rows;
+
+    fn deref(&self) -> &Rows {
+        &self.rows
+    }
+}
+
+impl From<Rows> for Parcel {
+    fn from(rows: Rows) -> Self {
+        Self { rows, claim: None, returns: Weak::new() }
+    }
+}
+
+impl Drop for Parcel {
+    fn drop(&mut self) {
+        if let Some(returns) = self.returns.upgrade() {
+            returns.lock().push(mem::take(&mut self.rows));
+        }
+    }
+}
+
+pub(crate) enum Start {
+    Whole(Rows),
+    Long(RowStream, Seen),
+}
+
+/// Runs a query on a thread of its own, and waits for its first batch.
+pub(crate) async fn start(
+    job: &Job,
+    source: Source,
+    layout: &Layout,
+    command: &'static str,
+) -> Result<Start> {
+    let permit = job.caller.thread_in_time(Lane::Queries).await?;
+    let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
+    let (caller, deadline) = (Arc::clone(&job.caller), job.deadline());
+    Producer { caller, channel, deadline, batched: 0, batched_bytes: 0 }.start(source, permit);
+    let mut rest = Rest { receiver, seen: Seen::default() };
+    let (mut rows, is_last) = rest.next().await?;
+    if is_last && !is_packed {
+        return Ok(Start::Whole(mem::take(&mut rows.rows)));
+    }
+    let (layout, tag, seen) = (layout.clone(), Tag::counted(command, 0), Arc::clone(&rest.seen));
+    let rest = (!is_last).then_some(rest);
+    Ok(Start::Long(
+        RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed },
+        seen,
+    ))
+}
+
+/// The batches still to come.
+struct Rest {
+    receiver: mpsc::Receiver<Batch>,
+    seen: Seen,
+}
+
+impl Rest {
+    /// The next batch, and whether it is the last.
+    async fn next(&mut self) -> Result<(Parcel, bool)> {
+        // A producer leaves without a last word only at its deadline, or by a panic.
+        let Batch { parcel, seen, is_last } =
+            self.receiver.recv().await.ok_or_else(errors::timed_out)?;
+        if let Some(seen) = seen {
+            *self.seen.lock() = seen;
+        }
+        Ok((parcel?, is_last))
+    }
+}
+
+/// A result read a row at a time. Dropping it stops the query.
+pub struct RowStream {
+    layout: Layout,
+    tag: Tag,
+    rows: Parcel,
+    next: usize,
+    /// `None` once `rows` is the last batch.
+    rest: Option<Rest>,
+    /// Batches whose values the last [`RowStream::collect`] shares. They go back after its outcome
+    /// has gone, so that the query is the one to free them.
+    shared: Vec<Parcel>,
+    /// Each of its rows is one value, which holds several rows of a COPY.
+    pub(crate) is_packed: bool,
+}
+
+impl RowStream {
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The tag for a client that has just been given the last `rows` rows.
+    pub fn tag(&self, rows: u64) -> Tag {
+        Tag { command: self.tag.command.clone(), count: self.tag.count.map(|_| rows) }
+    }
+
+    /// After an error, call [`crate::Session::abort`].
+    pub async fn next(&mut self) -> Result<Option<&[Value]>> {
+        self.next_row(false).await
+    }
+
+    async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {
+        while self.next == self.rows.len() {
+            let Some(rest) = &mut self.rest else { return Ok(None) };
+            let (rows, is_last) = rest.next().await?;
+            self.rest.take_if(|_| is_last);
+            let mut spent = mem::replace(&mut self.rows, rows);
+            // What is collected has a limit of its own.
+            spent.claim = None;
+            self.shared.extend(will_share.then_some(spent));
+            self.next = 0;
+        }
+        self.next += 1;
+        Ok(Some(self.rows.row(self.next - 1)))
+    }
+
+    /// Call once the outcome of the last [`RowStream::collect`] is likely to be gone.
+    pub(crate) fn return_collected(&mut self) {
+        self.shared.clear();
+    }
+
+    /// Reads up to `limit` more rows into memory.
+    pub async fn collect(&mut self, limit: u64) -> Result<Outcome> {
+        let mut rows = Rows::default();
+        while (rows.len() as u64) < limit
+            && let Some(row) = self.next_row(true).await?
+        {
+            rows.keep(row)?;
+        }
+        Ok(Outcome::with_rows(self.tag(rows.len() as u64), self.layout.clone(), rows))
+    }
+
+    /// Counts its rows among what the session holds, now that the client has left it open.
+    pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>) -> Result<()> {
+        if self.rows.claim.is_none() {
+            self.rows.claim = Some(Claim::new(caller, self.rows.memory_bytes())?);
+        }
+        Ok(())
+    }
+}
+
+/// An outcome without a table gives no columns and no rows.
+impl From<Outcome> for RowStream {
+    fn from(outcome: Outcome) -> Self {
+        let (layout, rows) = match outcome.table.map(Arc::unwrap_or_clone) {
+            Some(table) => (table.layout, table.rows),
+            None => (Layout { columns: [].into(), context: Default::default() }, Rows::default()),
+        };
+        let tag = outcome.tag.unwrap_or(Tag::counted("SELECT", 0));
+        Self {
+            layout,
+            tag,
+            rows: rows.into(),
+            next: 0,
+            rest: None,
+            shared: Vec::new(),
+            is_packed: false,
+        }
+    }
+}

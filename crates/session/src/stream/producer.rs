@@ -1,0 +1,188 @@
+//! The query's end of a stream.
+//!
+//! A query waits for its client for about as long as it has itself run. Then it reads ahead, stops
+//! and gives up its thread. When the client comes back for more, it runs again on the same snapshot
+//! and skips what has been sent, since one statement at one position always gives the same rows.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_query::Sink;
+use daybook_value::{Result, Value};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Batch, Digest, Parcel, Returns};
+use crate::caller::Caller;
+use crate::holdings::Claim;
+use crate::threads::{Lane, Permit};
+use crate::{Rows, errors};
+
+/// A result that fits in one batch is not streamed at all.
+const BATCH_BYTES: usize = 256 << 10;
+const LEAST_PATIENCE: Duration = Duration::from_millis(100);
+/// A query that stops first reads ahead as much as its client has taken, up to this.
+const MAX_AHEAD_BYTES: usize = 16 << 20;
+
+/// Runs the query from its first row. It is told whether it has run before.
+pub type Query = dyn Fn(bool, &mut Sink<'_>) -> Result<()> + Send;
+
+pub struct Source {
+    pub query: Box<Query>,
+    /// Whether it would give the same rows again. If not, it keeps its thread.
+    pub is_repeatable: bool,
+    /// Each row is one value, which holds any number of encoded rows.
+    pub is_packed: bool,
+    pub digest: Option<Digest>,
+}
+
+pub(super) struct Producer {
+    pub caller: Arc<Caller>,
+    pub channel: mpsc::Sender<Batch>,
+    pub deadline: Instant,
+    /// How much is in batches already: bytes if it is packed, or else rows.
+    pub batched: usize,
+    /// The memory that those batches took.
+    pub batched_bytes: usize,
+}
+
+/// One run of the query.
+struct Pass<'a> {
+    producer: &'a mut Producer,
+    digest: &'a mut Option<Digest>,
+    is_packed: bool,
+    is_repeatable: bool,
+    to_skip: usize,
+    rows: Rows,
+    returns: Arc<Returns>,
+    /// When it began, moved on by the time spent waiting for the client.
+    began: Instant,
+    /// Batches that the client was not there for.
+    ahead: Vec<Batch>,
+    ahead_bytes: usize,
+    has_stopped: bool,
+}
+
+impl Producer {
+    pub fn start(self, source: Source, permit: Permit) {
+        tokio::task::spawn_blocking(move || self.run(source, permit));
+    }
+
+    fn run(mut self, mut source: Source, permit: Permit) {
+        let mut pass = Pass {
+            to_skip: self.batched,
+            producer: &mut self,
+            digest: &mut source.digest,
+            is_packed: source.is_packed,
+            is_repeatable: source.is_repeatable,
+            rows: Rows::default(),
+            returns: Arc::default(),
+            began: Instant::now(),
+            ahead: Vec::new(),
+            ahead_bytes: 0,
+            has_stopped: false,
+        };
+        let result = (source.query)(pass.to_skip > 0, &mut |row| pass.push(row));
+        let Pass { rows, mut ahead, has_stopped, .. } = pass;
+        drop(permit);
+        if has_stopped {
+            tokio::spawn(self.deliver(ahead, Some(source)));
+            return;
+        }
+        let seen = source.digest.as_mut().and_then(|digest| digest.end(&result).ok());
+        // First, so that whoever gets the last batch finds that the query has let go.
+        drop(source);
+        let last = Batch { parcel: result.map(|()| rows.into()), seen, is_last: true };
+        ahead.extend(match ahead.is_empty() {
+            true => self.channel.try_send(last).err().map(|full| full.into_inner()),
+            false => Some(last),
+        });
+        if !ahead.is_empty() {
+            tokio::spawn(self.deliver(ahead, None));
+        }
+    }
+
+    /// Hands over what was read ahead, and starts again once the client has taken it all.
+    async fn deliver(self, ahead: Vec<Batch>, source: Option<Source>) {
+        let taken = async {
+            for batch in ahead {
+                self.channel.send(batch).await.ok()?;
+            }
+            let source = source?;
+            self.channel.reserve().await.ok()?;
+            Some((source, self.caller.thread(Lane::Queries).await))
+        };
+        if let Ok(Some((source, permit))) = timeout_at(self.deadline, taken).await {
+            self.start(source, permit);
+        }
+    }
+}
+
+impl Pass<'_> {
+    fn push(&mut self, row: &[Value]) -> Result<()> {
+        if self.has_stopped {
+            return Err(errors::canceled());
+        }
+        let size = match row {
+            [Value::Bytes(bytes)] if self.is_packed => bytes.len(),
+            _ => 1,
+        };
+        match (self.to_skip, row) {
+            (0, _) => self.rows.push(row),
+            (skip, [Value::Bytes(bytes)]) if skip < size => {
+                self.rows.push(&[Value::bytes(&bytes[skip..])])
+            }
+            _ => {
+                self.to_skip -= size;
+                return Ok(());
+            }
+        }
+        self.producer.batched += size - mem::take(&mut self.to_skip);
+        self.digest.iter_mut().for_each(|digest| digest.push(row));
+        if self.rows.memory_bytes() < BATCH_BYTES { Ok(()) } else { self.end_batch() }
+    }
+
+    fn end_batch(&mut self) -> Result<()> {
+        let (rows, returns) = (mem::take(&mut self.rows), Arc::downgrade(&self.returns));
+        let bytes = rows.memory_bytes();
+        // Its encoding takes about as much again.
+        let (claim, is_over_budget) = match Claim::new(&self.producer.caller, 2 * bytes) {
+            Err(refusal) if self.ahead.is_empty() => return Err(refusal),
+            Err(_) => (None, true),
+            Ok(claim) => (Some(claim), false),
+        };
+        let seen = self.digest.as_ref().map(Digest::so_far);
+        let batch = Batch { parcel: Ok(Parcel { rows, claim, returns }), seen, is_last: false };
+        if let Some(unsent) = self.send(batch)? {
+            // Two batches are sent before the client has asked for any.
+            let taken =
+                (self.producer.batched_bytes - self.ahead_bytes).saturating_sub(2 * BATCH_BYTES);
+            self.ahead.push(unsent);
+            self.ahead_bytes += bytes;
+            self.has_stopped = is_over_budget || self.ahead_bytes >= taken.min(MAX_AHEAD_BYTES);
+        }
+        self.producer.batched_bytes += bytes;
+        drop(mem::take(&mut *self.returns.lock()));
+        if self.has_stopped { Err(errors::canceled()) } else { Ok(()) }
+    }
+
+    /// Gives the batch back if the client is away.
+    fn send(&mut self, batch: Batch) -> Result<Option<Batch>> {
+        let (Producer { channel, deadline, .. }, now) = (&*self.producer, Instant::now());
+        if !self.ahead.is_empty() {
+            return if channel.is_closed() { Err(errors::canceled()) } else { Ok(Some(batch)) };
+        }
+        let patience = now + LEAST_PATIENCE.max(now - self.began);
+        let until = if self.is_repeatable { patience.min(*deadline) } else { *deadline };
+        let room = Handle::current().block_on(async { timeout_at(until, channel.reserve()).await });
+        self.began += now.elapsed();
+        match room {
+            Ok(room) => room.map_err(|_| errors::canceled())?.send(batch),
+            Err(_) if until == *deadline => return Err(errors::timed_out()),
+            Err(_) => return Ok(Some(batch)),
+        }
+        Ok(None)
+    }
+}
