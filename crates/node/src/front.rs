@@ -12,6 +12,7 @@ use daybook_lock::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::descriptors::{Acceptor, Slot};
 use crate::node::Role;
 use crate::{Node, control, http};
 
@@ -74,9 +75,10 @@ struct Front {
 pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
     let routes = http::routes(node.clone());
     let front = Arc::new(Front { node, routes, last_refusal: Mutex::new(None) });
+    let acceptor = Acceptor::new(listener);
     loop {
-        match listener.accept().await {
-            Ok((socket, from)) => drop(tokio::spawn(front.clone().route(socket, from))),
+        match acceptor.accept().await {
+            Ok((socket, from, slot)) => drop(tokio::spawn(front.clone().route(socket, from, slot))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(Duration::from_millis(100)).await;
@@ -86,7 +88,7 @@ pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
 }
 
 impl Front {
-    async fn route(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
+    async fn route(self: Arc<Self>, socket: TcpStream, from: SocketAddr, slot: Slot) {
         let Some(protocol) = sniff(&socket).await else { return };
         _ = socket.set_nodelay(true);
         // Boxed, so that each connection is not as large as all of these.
@@ -98,7 +100,7 @@ impl Front {
             }
             Protocol::Sql => {
                 if let Role::Projection(projection) = &self.node.role {
-                    projection.serve_sql(socket);
+                    projection.serve_sql(socket, slot);
                 }
             }
         }

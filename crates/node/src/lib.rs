@@ -10,6 +10,7 @@ mod clock;
 mod console;
 mod control;
 mod create;
+mod descriptors;
 mod error;
 mod folder;
 mod front;

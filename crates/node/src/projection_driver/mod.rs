@@ -27,6 +27,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::client_threads::ClientThreads;
+use crate::descriptors::{Descriptors, Slot};
 use crate::node::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
@@ -126,9 +127,12 @@ impl ProjectionHandle {
         ))
     }
 
-    pub fn serve_sql(&self, socket: TcpStream) {
+    pub fn serve_sql(&self, socket: TcpStream, slot: Slot) {
         let server = self.server.clone();
-        self.threads.serve(socket, async move |socket| server.connection(socket).await);
+        self.threads.serve(socket, async move |socket| {
+            server.connection(socket).await;
+            drop(slot);
+        });
     }
 
     pub fn condition(&self, address: &Address) -> Condition {
@@ -183,6 +187,7 @@ fn open_store(
     let whole = usual.tail_bytes + usual.filter_bytes + usual.cache_bytes;
     let share = |bytes: usize| (bytes >> 20) * (settings.store_memory_mib << 20) / (whole >> 20);
     let options = Options {
+        max_open_files: Descriptors::of_process().store_files,
         tail_bytes: share(usual.tail_bytes),
         filter_bytes: share(usual.filter_bytes),
         cache_bytes: share(usual.cache_bytes),
@@ -202,10 +207,11 @@ fn open_store(
 }
 
 fn session_options(settings: &Settings) -> daybook_session::Options {
-    let mut options = daybook_session::Options {
-        max_connections: settings.max_connections,
-        ..Default::default()
-    };
+    let max_connections = settings.max_connections.min(Descriptors::of_process().sessions);
+    if max_connections < settings.max_connections {
+        tracing::warn!(max_connections, "the limit on open files allows only this many sessions");
+    }
+    let mut options = daybook_session::Options { max_connections, ..Default::default() };
     options.limits.process_memory_bytes = settings.query_memory_mib << 20;
     options.limits.memory_bytes = options.limits.process_memory_bytes / 4 * 3;
     options.limits.time = Duration::from_secs(settings.query_limit_seconds);
