@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use daybook_format::{KeyRange, Position, Refusal, Space};
-use smallvec::SmallVec;
 
 /// A proposal is checked against at most about this many writes, to keep the leader quick.
 /// Past that it is too old, and the projection checks most of the way itself.
@@ -60,10 +59,38 @@ impl RangeSet {
 
 #[derive(Debug, Default)]
 struct SpaceWrites {
-    /// In order of position.
-    writes: VecDeque<(Position, SmallVec<[u8; 32]>)>,
+    /// Each write's position and the length of its key, in order of position.
+    writes: VecDeque<(Position, usize)>,
+    /// Their keys, end to end, after `dead_bytes` of forgotten ones.
+    keys: Vec<u8>,
+    dead_bytes: usize,
     /// Writes up to this position may be missing.
     forgotten: Position,
+}
+
+impl SpaceWrites {
+    /// Returns the length of the key that was forgotten to make room, if one was.
+    fn record(&mut self, position: Position, key: &[u8]) -> Option<usize> {
+        let is_full = self.writes.len() == MAX_CHECKED_WRITES;
+        let oldest = self.writes.pop_front_if(|_| is_full);
+        if let Some((oldest, length)) = oldest {
+            self.forgotten = oldest;
+            self.dead_bytes += length;
+        }
+        if self.dead_bytes > self.keys.len() / 2 {
+            self.keys.drain(..std::mem::take(&mut self.dead_bytes));
+        }
+        self.writes.push_back((position, key.len()));
+        self.keys.extend_from_slice(key);
+        oldest.map(|(_, length)| length)
+    }
+
+    fn newest_first(&self) -> impl Iterator<Item = (Position, &[u8])> {
+        self.writes.iter().rev().scan(self.keys.len(), |end, &(position, length)| {
+            *end -= length;
+            Some((position, &self.keys[*end..*end + length]))
+        })
+    }
 }
 
 #[derive(Debug)]
@@ -84,13 +111,9 @@ impl WrittenKeys {
     pub fn record(&mut self, position: Position, key: &[u8]) {
         let space =
             self.spaces.entry(Space::of(key).expect("a decoded key has a space")).or_default();
-        if space.writes.len() == MAX_CHECKED_WRITES
-            && let Some((oldest, key)) = space.writes.pop_front()
-        {
-            space.forgotten = oldest;
-            self.bytes -= OVERHEAD_BYTES + key.len();
+        if let Some(length) = space.record(position, key) {
+            self.bytes -= OVERHEAD_BYTES + length;
         }
-        space.writes.push_back((position, SmallVec::from_slice(key)));
         self.bytes += OVERHEAD_BYTES + key.len();
         if self.bytes > self.max_bytes {
             (self.spaces, self.bytes, self.forgotten) = (BTreeMap::new(), 0, position);
@@ -101,13 +124,32 @@ impl WrittenKeys {
     pub fn check(&self, snapshot: Position, ranges: &RangeSet) -> Result<(), Refusal> {
         let mut oldest = self.forgotten;
         for (_, space) in self.spaces.iter().filter(|(space, _)| ranges.enters(**space)) {
-            let mut newer =
-                space.writes.iter().rev().take_while(|(position, _)| *position > snapshot);
-            if let Some(&(with, _)) = newer.find(|(_, key)| ranges.contains(key)) {
+            let mut newer = space.newest_first().take_while(|(position, _)| *position > snapshot);
+            if let Some((with, _)) = newer.find(|(_, key)| ranges.contains(key)) {
                 return Err(Refusal::Conflict { with });
             }
             oldest = oldest.max(space.forgotten);
         }
         if snapshot < oldest { Err(Refusal::TooOld { oldest }) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_keys_of_a_space_are_found_however_many_were_forgotten() {
+        let key = |n: u64| format!("\0\0\0\x09{n}").into_bytes();
+        let (mut written, last) = (WrittenKeys::new(1 << 20), 5 * MAX_CHECKED_WRITES as u64);
+        (1..=last).for_each(|n| written.record(Position::new(n), &key(n)));
+        let oldest = Position::new(last - MAX_CHECKED_WRITES as u64);
+        let check =
+            |snapshot, n| written.check(snapshot, &RangeSet::new(vec![KeyRange::single(&key(n))]));
+        for with in [oldest.next(), Position::new(last)] {
+            assert_eq!(check(oldest, with.get()), Err(Refusal::Conflict { with }));
+            assert_eq!(check(with, with.get()), Ok(()));
+        }
+        assert_eq!(check(oldest.previous(), oldest.get()), Err(Refusal::TooOld { oldest }));
     }
 }
