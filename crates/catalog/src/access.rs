@@ -26,7 +26,8 @@ pub struct Role {
     pub name: String,
     pub login: bool,
     pub superuser: bool,
-    /// From [`ClusterKey::seal`]. A role without one cannot log in.
+    /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
+    /// out of date: see [`Role::with_current_password`].
     pub sealed_verifier: Option<String>,
     /// The roles whose privileges it inherits. Invariant: there is no cycle.
     pub member_of: BTreeSet<RoleId>,

@@ -1,62 +1,154 @@
-//! Catalogs already decoded, by version.
+//! Catalogs already decoded. A new one is made from a near one and the records that differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use daybook_format::{Position, key};
 use daybook_lock::RwLock;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::SqlError;
+use daybook_value::Result;
 
 use crate::Catalog;
+use crate::record::{Scope, relations_range};
 
-/// How many catalogs are kept. The oldest version goes first.
-const CAPACITY: usize = 64;
+/// Each has its own map of roles, and few but today's are wanted.
+const WHOLE_CAPACITY: usize = 16;
+/// These share all that they have in common.
+const DEFINITIONS_CAPACITY: usize = 8192;
 
 /// One for each process. It must only ever see readers of one cluster.
 #[derive(Debug, Default)]
 pub struct CatalogCache {
-    by_version: RwLock<BTreeMap<Position, Cached>>,
+    whole: RwLock<Versions>,
+    definitions: RwLock<Versions>,
+    timeline: RwLock<Timeline>,
 }
 
-#[derive(Debug)]
-struct Cached {
-    catalog: Arc<Catalog>,
-    /// It is the catalog of every position from its version up to here.
+#[derive(Debug, Default)]
+struct Versions {
+    by_version: BTreeMap<Position, Arc<Catalog>>,
+    /// In order of arrival.
+    order: VecDeque<Position>,
+}
+
+/// The entries that changed a table's or a view's definition.
+#[derive(Debug, Default)]
+struct Timeline {
+    /// Rising. The first stands for all that came before it, and is a horizon.
+    changes: Vec<Position>,
     through: Position,
 }
 
 impl CatalogCache {
-    /// The catalog at a snapshot's position. Usually reads nothing.
-    pub fn of(&self, snapshot: &Snapshot) -> Result<Arc<Catalog>, SqlError> {
-        let (position, changed) = (snapshot.position(), snapshot.view().schema_changed());
-        if let Some((&version, cached)) = self.by_version.read().range(..=position).next_back()
-            && (version == changed || position <= cached.through)
-        {
-            return Ok(Arc::clone(&cached.catalog));
-        }
-        let catalog = self.read(snapshot)?;
-        if let Some(cached) = self.by_version.write().get_mut(&catalog.version()) {
-            cached.through = cached.through.max(position);
-        }
-        Ok(catalog)
+    /// The catalog at a snapshot's position. For a recent one, it usually reads nothing.
+    pub fn of(&self, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+        let version = match snapshot.view().schema_changed() {
+            changed if changed <= snapshot.position() => changed,
+            _ => version_in(snapshot)?,
+        };
+        self.find(snapshot, version, Scope::Whole)
     }
 
-    /// The catalog that any reader sees, with a transaction's own changes. Reads one key.
-    pub fn read(&self, reader: &dyn Reader) -> Result<Arc<Catalog>, SqlError> {
-        let version = reader.get(key::SCHEMA)?.map_or(Position::ORIGIN, |found| found.position);
-        if let Some(cached) = self.by_version.read().get(&version) {
-            return Ok(Arc::clone(&cached.catalog));
+    /// The tables and views at a snapshot's position, perhaps without the roles and grants. Changes
+    /// to those cost it nothing.
+    pub fn definitions(&self, snapshot: &Snapshot) -> Result<Arc<Catalog>> {
+        if snapshot.view().schema_changed() <= snapshot.position() {
+            return self.of(snapshot);
         }
-        let catalog = Arc::new(Catalog::load(reader, version)?);
-        if version == Position::UNCOMMITTED {
-            return Ok(catalog);
+        let known = self.timeline.read().version_at(snapshot.position());
+        let version = match known {
+            Some(version) => Some(version),
+            None => self.timeline.write().extend(snapshot)?,
+        };
+        match version {
+            Some(version) => self.find(snapshot, version, Scope::Definitions),
+            None => self.of(snapshot),
         }
-        let mut by_version = self.by_version.write();
-        if by_version.len() >= CAPACITY {
-            by_version.pop_first();
+    }
+
+    /// The catalog that any reader sees, with a transaction's own changes. It may read all of it.
+    pub fn read(&self, reader: &dyn Reader) -> Result<Arc<Catalog>> {
+        let version = version_in(reader)?;
+        match self.whole.read().by_version.get(&version) {
+            Some(cached) => Ok(Arc::clone(cached)),
+            None => Catalog::load(reader, version, Scope::Whole).map(Arc::new),
         }
-        let cached = by_version.entry(version).or_insert(Cached { catalog, through: version });
-        Ok(Arc::clone(&cached.catalog))
+    }
+
+    fn find(&self, snapshot: &Snapshot, version: Position, scope: Scope) -> Result<Arc<Catalog>> {
+        let (versions, capacity) = match scope {
+            Scope::Whole => (&self.whole, WHOLE_CAPACITY),
+            Scope::Definitions => (&self.definitions, DEFINITIONS_CAPACITY),
+        };
+        if let Some(cached) = versions.read().by_version.get(&version) {
+            return Ok(Arc::clone(cached));
+        }
+        let near = versions.read().near(version, snapshot);
+        let catalog = match near {
+            Some((at, near)) => near.moved(at, snapshot, version)?,
+            None => Catalog::load(snapshot, version, scope)?,
+        };
+        Ok(versions.write().insert(catalog, capacity))
+    }
+}
+
+fn version_in(reader: &dyn Reader) -> Result<Position> {
+    Ok(reader.get(key::SCHEMA)?.map_or(Position::ORIGIN, |found| found.position))
+}
+
+impl Versions {
+    /// A neighbour of `version`, with a position that has it and that `snapshot` can compare with.
+    fn near(&self, version: Position, snapshot: &Snapshot) -> Option<(Position, Arc<Catalog>)> {
+        let readable = snapshot.horizon()..=snapshot.view().tip().position;
+        let sides = self.by_version.range(..version).next_back().into_iter();
+        let sides = sides.chain(self.by_version.range(version..).next());
+        let sides = sides.filter(|(at, _)| readable.contains(at));
+        let (&at, near) = sides.min_by_key(|(at, _)| at.get().abs_diff(version.get()))?;
+        Some((at, Arc::clone(near)))
+    }
+
+    /// The newest version is never the one to go.
+    fn insert(&mut self, catalog: Catalog, capacity: usize) -> Arc<Catalog> {
+        let version = catalog.version();
+        if let Some(first) = self.by_version.get(&version) {
+            return Arc::clone(first);
+        }
+        let newest = self.by_version.keys().next_back().copied();
+        if self.order.len() >= capacity
+            && let Some(place) = self.order.iter().position(|&old| Some(old) != newest)
+            && let Some(old) = self.order.remove(place)
+        {
+            self.by_version.remove(&old);
+        }
+        self.order.push_back(version);
+        Arc::clone(self.by_version.entry(version).or_insert(Arc::new(catalog)))
+    }
+}
+
+impl Timeline {
+    fn version_at(&self, position: Position) -> Option<Position> {
+        let last = self.changes.partition_point(|&change| change <= position).checked_sub(1)?;
+        (position <= self.through).then(|| self.changes[last])
+    }
+
+    /// Brings it up to the snapshot's view. `None` if the snapshot is older than all of it.
+    fn extend(&mut self, snapshot: &Snapshot) -> Result<Option<Position>> {
+        let latest = snapshot.view().latest();
+        if snapshot.position() > self.through || self.changes.is_empty() {
+            if self.changes.is_empty() || self.through < latest.horizon() {
+                *self = Self { changes: vec![latest.horizon()], through: latest.horizon() };
+            }
+            let (after, through) = (self.through, latest.position());
+            let (mut records, mut changes) =
+                (latest.history_within(&relations_range(), after, through)?, Vec::new());
+            while let Some(record) = records.next()? {
+                changes.extend(Some(record.position).filter(|&position| position > after));
+            }
+            changes.sort_unstable();
+            changes.dedup();
+            self.changes.append(&mut changes);
+            self.through = through;
+        }
+        Ok(self.version_at(snapshot.position()))
     }
 }

@@ -2,10 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_format::{Position, Space};
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+use crate::record::Scope;
 use crate::{Access, ForeignKey, Index, Role, RoleId, Table, View, spaces};
 
 /// Something that a query can name.
@@ -71,22 +75,50 @@ pub(crate) struct Issued {
 pub struct Catalog {
     pub(crate) version: Position,
     pub(crate) issued: Issued,
-    pub(crate) relations: BTreeMap<Space, Relation>,
+    pub(crate) scope: Scope,
+    definitions_id: u64,
+    /// Persistent, like the names, since the past may need thousands of versions at once.
+    pub(crate) relations: RedBlackTreeMapSync<Space, Relation>,
     pub(crate) access: BTreeMap<Space, Arc<Access>>,
     pub(crate) roles: BTreeMap<RoleId, Arc<Role>>,
     /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
     undisguised: BTreeMap<Space, Relation>,
     /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
-    relation_names: BTreeMap<String, Space>,
+    relation_names: RedBlackTreeMapSync<String, Space>,
     /// Invariant: exactly the names in `roles`.
     role_names: BTreeMap<String, RoleId>,
 }
 
+fn new_definitions_id() -> u64 {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed) + 1
+}
+
 impl Catalog {
-    /// The entry that last changed it. Equal versions mean equal catalogs, except for
+    pub(crate) fn empty(version: Position, scope: Scope) -> Self {
+        Self { version, scope, definitions_id: new_definitions_id(), ..Self::default() }
+    }
+
+    /// The entry that last changed it. Equal versions mean equal whole catalogs, except for
     /// [`Position::UNCOMMITTED`], which a transaction's own changes have.
     pub fn version(&self) -> Position {
         self.version
+    }
+
+    /// Whether it has the roles and grants too.
+    pub fn is_whole(&self) -> bool {
+        self.scope == Scope::Whole
+    }
+
+    /// Within one process, equal numbers mean equal tables and views.
+    pub fn definitions_id(&self) -> u64 {
+        self.definitions_id
+    }
+
+    /// Marks a copy that a transaction has changed.
+    #[must_use]
+    pub fn uncommitted(self) -> Self {
+        Self { version: Position::UNCOMMITTED, ..self }
     }
 
     /// A table or view in the schema `public`.
@@ -145,8 +177,8 @@ impl Catalog {
                 continue;
             };
             seen.undisguised.insert(id, today.clone());
-            seen.relations.insert(id, source.disguise(today));
-            seen.relation_names.insert(source.name.clone(), id);
+            seen.relations.insert_mut(id, source.disguise(today));
+            seen.relation_names.insert_mut(source.name.clone(), id);
         }
         seen
     }
@@ -159,7 +191,7 @@ impl Catalog {
         self.role(*self.role_names.get(name)?)
     }
 
-    pub fn roles(&self) -> impl Iterator<Item = &Role> {
+    pub fn roles(&self) -> impl ExactSizeIterator<Item = &Role> {
         self.roles.values().map(Arc::as_ref)
     }
 
@@ -194,16 +226,23 @@ impl Catalog {
     pub fn put_relation(&mut self, relation: impl Into<Relation>) {
         let relation = relation.into();
         let (id, name) = (relation.id(), relation.name().to_owned());
-        if let Some(old) = self.relations.insert(id, relation) {
-            self.relation_names.remove(old.name());
-        }
-        self.relation_names.insert(name, id);
+        self.take_relation(id);
+        self.relations.insert_mut(id, relation);
+        self.relation_names.insert_mut(name, id);
+    }
+
+    /// Every change to the relations passes here.
+    pub(crate) fn take_relation(&mut self, id: Space) -> Option<Relation> {
+        self.definitions_id = new_definitions_id();
+        let old = self.relations.get(&id)?.clone();
+        self.relations.remove_mut(&id);
+        self.relation_names.remove_mut(old.name());
+        Some(old)
     }
 
     /// Removes a relation. Its grants stay, to govern its past.
     pub fn remove_relation(&mut self, id: Space) {
-        if let Some(old) = self.relations.remove(&id) {
-            self.relation_names.remove(old.name());
+        if let Some(old) = self.take_relation(id) {
             let access = self.access_mut(id);
             access.dropped_as = Some(old.name().to_owned());
             access.was_replaced = old.as_view().is_some_and(|view| view.was_replaced);

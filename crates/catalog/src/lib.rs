@@ -10,6 +10,7 @@ mod cache;
 mod catalog;
 mod genesis;
 mod lineage;
+mod password;
 mod record;
 mod rows;
 mod secret;

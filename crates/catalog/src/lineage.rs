@@ -7,21 +7,17 @@ use daybook_format::{KeyRange, Op, Position, Space};
 use daybook_store::Reader;
 use daybook_value::Result;
 
-use crate::record::{RELATION, decode};
-use crate::{Relation, Table, spaces};
+use crate::record::{decode, relations_range};
+use crate::{Relation, Table};
 
 /// A table's definitions, oldest first: the one in force at the horizon, and every later one.
 #[derive(Clone, Debug, Default)]
 pub struct Lineage(Vec<(Position, Arc<Table>)>);
 
-fn relations_prefix() -> Vec<u8> {
-    [&spaces::CATALOG.prefix()[..], &[RELATION]].concat()
-}
-
 impl Lineage {
     /// Empty for a table that has no committed definition.
     pub fn read(reader: &dyn Reader, table: Space) -> Result<Self> {
-        let key = [&relations_prefix()[..], &table.prefix()].concat();
+        let key = [&relations_range().start[..], &table.prefix()].concat();
         let (mut records, mut definitions) = (reader.history(&KeyRange::single(&key))?, Vec::new());
         while let Some(record) = records.next()? {
             if record.op != Op::Delete
@@ -52,7 +48,7 @@ impl Lineage {
 /// The retained positions at which a relation other than `table` had its name.
 pub fn namesakes(reader: &dyn Reader, table: &Table) -> Result<Vec<Range<Position>>> {
     let quoted = serde_json::to_string(&table.name).expect("a name always encodes");
-    let mut records = reader.history(&KeyRange::prefixed(&relations_prefix()))?;
+    let mut records = reader.history(&relations_range())?;
     let (mut spans, mut holder) = (Vec::<Range<Position>>::new(), Vec::new());
     while let Some(record) = records.next()? {
         if let Some(span) = spans.last_mut().filter(|_| holder == record.key) {

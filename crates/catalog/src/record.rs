@@ -4,23 +4,22 @@
 //! is [`CATALOG_VERSION`], then JSON, so that a reader of the log needs no Daybook to see who
 //! was granted what.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_format::{DecodeError, Position, Space, key};
-use daybook_store::Reader;
+use daybook_format::{DecodeError, KeyRange, Position, Space, key};
+use daybook_store::{Reader, Snapshot};
 use daybook_value::SqlError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Catalog, Relation, spaces};
+use crate::{Catalog, Relation, RoleId, spaces};
 
 pub const CATALOG_VERSION: u8 = 1;
 
 const ACCESS: u8 = b'a';
 const ISSUED: u8 = b'i';
 const ROLE: u8 = b'r';
-pub(crate) const RELATION: u8 = b't';
+const RELATION: u8 = b't';
 
 /// A key to write, or to delete if it has no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,27 +28,83 @@ pub struct Change {
     pub value: Option<Vec<u8>>,
 }
 
+/// Which records a catalog has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Scope {
+    #[default]
+    Whole,
+    /// Tables and views only.
+    Definitions,
+}
+
+impl Scope {
+    fn range(self) -> KeyRange {
+        match self {
+            Self::Whole => spaces::CATALOG.range(),
+            Self::Definitions => relations_range(),
+        }
+    }
+}
+
+pub(crate) fn relations_range() -> KeyRange {
+    KeyRange::prefixed(&[&spaces::CATALOG.prefix()[..], &[RELATION]].concat())
+}
+
+fn kind_and_id(key: &[u8]) -> Result<(u8, u32), DecodeError> {
+    match *key {
+        [_, _, _, _, kind, a, b, c, d] => Ok((kind, u32::from_be_bytes([a, b, c, d]))),
+        _ => Err(DecodeError::Invalid("catalog key")),
+    }
+}
+
 impl Catalog {
-    /// Reads the catalog whose [`key::SCHEMA`] has this version.
-    pub(crate) fn load(reader: &dyn Reader, version: Position) -> Result<Self, SqlError> {
-        let mut catalog = Self::default();
-        catalog.version = version;
-        let mut records = reader.scan(&spaces::CATALOG.range())?;
+    /// Reads the catalog that has this version.
+    pub(crate) fn load(
+        reader: &dyn Reader,
+        version: Position,
+        scope: Scope,
+    ) -> Result<Self, SqlError> {
+        let mut catalog = Self::empty(version, scope);
+        let mut records = reader.scan(&scope.range())?;
         while let Some(record) = records.next()? {
             catalog.absorb(record.key, record.value)?;
         }
         Ok(catalog)
     }
 
-    fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        let &[_, _, _, _, kind, a, b, c, d] = key else {
-            return Err(DecodeError::Invalid("catalog key"));
-        };
-        match kind {
-            ACCESS => {
-                let relation = Space(u32::from_be_bytes([a, b, c, d]));
-                self.access.insert(relation, Arc::new(decode(value)?));
+    /// The catalog of `to`, which has this version, given that this is the one at `from`.
+    pub(crate) fn moved(
+        &self,
+        from: Position,
+        to: &Snapshot,
+        version: Position,
+    ) -> Result<Self, SqlError> {
+        let (early, late) = (from.min(to.position()), from.max(to.position()));
+        let mut changed = to.view().latest().diff(&self.scope.range(), early, late)?;
+        let (mut catalog, mut keys) = (self.clone(), Vec::new());
+        catalog.version = version;
+        // All go before any comes, since two may have swapped names.
+        while let Some(record) = changed.next()? {
+            match kind_and_id(record.key)? {
+                (ACCESS, id) => drop(catalog.access.remove(&Space(id))),
+                (ROLE, id) => catalog.remove_role(RoleId(id)),
+                (RELATION, id) => drop(catalog.take_relation(Space(id))),
+                _ => catalog.issued = Default::default(),
             }
+            keys.push(record.key.to_vec());
+        }
+        for key in keys {
+            if let Some(record) = to.get(&key)? {
+                catalog.absorb(&key, &record.value)?;
+            }
+        }
+        Ok(catalog)
+    }
+
+    fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+        let (kind, id) = kind_and_id(key)?;
+        match kind {
+            ACCESS => drop(self.access.insert(Space(id), Arc::new(decode(value)?))),
             ISSUED => self.issued = decode(value)?,
             ROLE => self.put_role(decode(value)?),
             RELATION => self.put_relation(decode::<Relation>(value)?),
@@ -63,12 +118,20 @@ impl Catalog {
     pub fn changes_since(&self, old: &Self) -> Vec<Change> {
         let schema = Change { key: key::SCHEMA.to_vec(), value: Some(vec![CATALOG_VERSION]) };
         let mut changes = vec![schema];
-        changes.extend(differences(ACCESS, &old.access, &self.access, |id| id.0));
+        changes.extend(differences(
+            ACCESS,
+            old.access.iter(),
+            self.access.iter(),
+            |id| id.0,
+            is_same,
+        ));
         if self.issued != old.issued {
             changes.push(change(ISSUED, 0, Some(&self.issued)));
         }
-        changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0));
-        changes.extend(differences(RELATION, &old.relations, &self.relations, |id| id.0));
+        changes.extend(differences(ROLE, old.roles.iter(), self.roles.iter(), |id| id.0, is_same));
+        let is_same = |old: &Relation, new: &Relation| std::ptr::eq(old, new) || old == new;
+        let (before, after) = (old.relations.iter(), self.relations.iter());
+        changes.extend(differences(RELATION, before, after, |id| id.0, is_same));
         if changes.len() == 1 {
             changes.clear();
         }
@@ -77,26 +140,40 @@ impl Catalog {
     }
 }
 
-fn differences<'a, K: Ord, V: PartialEq + Serialize>(
+fn is_same<V: PartialEq>(old: &Arc<V>, new: &Arc<V>) -> bool {
+    Arc::ptr_eq(old, new) || old == new
+}
+
+/// Both sides are in order of id.
+fn differences<'a, K: 'a, V: Serialize + 'a>(
     kind: u8,
-    old: &'a BTreeMap<K, V>,
-    new: &'a BTreeMap<K, V>,
+    old: impl Iterator<Item = (&'a K, &'a V)>,
+    new: impl Iterator<Item = (&'a K, &'a V)>,
     number: fn(&K) -> u32,
-) -> impl Iterator<Item = Change> {
-    let written = new.iter().filter(|(id, record)| old.get(id) != Some(record));
-    let removed = old.keys().filter(|id| !new.contains_key(id));
-    written
-        .map(move |(id, record)| change(kind, number(id), Some(record)))
-        .chain(removed.map(move |id| change::<V>(kind, number(id), None)))
+    is_same: fn(&V, &V) -> bool,
+) -> Vec<Change> {
+    let (mut old, mut changes) = (old.map(|(id, was)| (number(id), was)).peekable(), Vec::new());
+    for (id, record) in new.map(|(id, record)| (number(id), record)) {
+        while let Some((gone, _)) = old.next_if(|(earlier, _)| *earlier < id) {
+            changes.push(change::<V>(kind, gone, None));
+        }
+        if !old.next_if(|(same, _)| *same == id).is_some_and(|(_, was)| is_same(was, record)) {
+            changes.push(change(kind, id, Some(record)));
+        }
+    }
+    changes.extend(old.map(|(gone, _)| change::<V>(kind, gone, None)));
+    changes
 }
 
 fn change<V: Serialize>(kind: u8, id: u32, record: Option<&V>) -> Change {
-    let value = record.map(|record| {
-        let mut value = vec![CATALOG_VERSION];
-        serde_json::to_writer(&mut value, record).expect("a catalog record always encodes");
-        value
-    });
-    Change { key: [&spaces::CATALOG.prefix()[..], &[kind], &id.to_be_bytes()].concat(), value }
+    let key = [&spaces::CATALOG.prefix()[..], &[kind], &id.to_be_bytes()].concat();
+    Change { key, value: record.map(encode) }
+}
+
+pub(crate) fn encode<V: Serialize>(record: &V) -> Vec<u8> {
+    let mut value = vec![CATALOG_VERSION];
+    serde_json::to_writer(&mut value, record).expect("a catalog record always encodes");
+    value
 }
 
 pub(crate) fn decode<V: DeserializeOwned>(value: &[u8]) -> Result<V, DecodeError> {

@@ -25,6 +25,8 @@ pub const LOG: Space = Space(7);
 pub const PUBLIC_SCHEMA: Space = Space(8);
 /// How far the keys of each dropped table or index have been deleted.
 pub const SWEEPS: Space = Space(9);
+/// Each role's password, if it has been changed.
+pub const PASSWORDS: Space = Space(16);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, Role, RoleId, Verifier};
+use daybook_catalog::{Role, RoleId, Verifier};
 use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
+use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
 use tokio::sync::Mutex;
@@ -61,7 +62,7 @@ impl Engine {
         })?;
         _ = shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT).await;
         let found =
-            roles_in_force(shared).await?.role_named(role).filter(|role| role.login).cloned();
+            role_in(shared, &roles_in_force(shared).await?, role)?.filter(|role| role.login);
         let decoy = decoy(shared, role);
         Ok(Login {
             seat: self.seat(found.as_ref().map_or(RoleId::PUBLIC, |role| role.id), role, peer)?,
@@ -107,9 +108,9 @@ impl Login {
         let hash = hasher.hash_one((&self.seat.0.address, self.role()));
         let _turn = locks[hash as usize % locks.len()].lock().await;
         // The exchange went at the client's pace, and the password may have changed during it.
-        let today = roles_in_force(&engine.0).await?;
-        let secret = |role: &Role| (role.login, role.sealed_verifier.clone());
-        let is_current = |role: &Role| today.role(role.id).map(secret) == Some(secret(role));
+        let today = role_in(&engine.0, &roles_in_force(&engine.0).await?, self.role())?;
+        let secret = |role: &Role| (role.id, role.login, role.sealed_verifier.clone());
+        let is_current = |role: &Role| today.as_ref().map(secret) == Some(secret(role));
         match proof().filter(|_| self.role.as_ref().is_none_or(is_current)) {
             Some(proved) => Ok((self, proved)),
             None => {
@@ -142,11 +143,20 @@ pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Resul
     Ok(Session::new(seat, settings))
 }
 
-/// A catalog with every change to a role that has been acknowledged. Those wait until a projection
+/// The role of this name, with its password.
+pub(crate) fn role_in(shared: &Shared, today: &Snapshot, name: &str) -> Result<Option<Role>> {
+    let catalog = shared.catalogs.of(today)?;
+    // An unknown name costs a lookup too, so that the time taken does not tell.
+    let nobody = Role::new(RoleId::PUBLIC, String::new());
+    let role = catalog.role_named(name).unwrap_or(&nobody).with_current_password(today)?;
+    Ok(Some(role).filter(|role| role.id != nobody.id))
+}
+
+/// A snapshot with every change to a role that has been acknowledged. Those wait until a projection
 /// that lacks them would be refused here.
-pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Arc<Catalog>> {
+pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Snapshot> {
     match shared.projection.read(ReadAt::AtLeast(Position::ORIGIN), FRESH_ROLES_WAIT).await {
-        Ok(today) => shared.catalogs.of(&today),
+        Ok(today) => Ok(today),
         Err(_) => {
             let message = "this projection cannot reach the log, so it cannot check a login";
             Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)

@@ -3,14 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, Role};
+use daybook_catalog::Role;
 use daybook_format::Timestamp;
+use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Shared, wall_clock};
-use crate::login::{check_serving, open, roles_in_force};
+use crate::login::{check_serving, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 
 /// Opens sessions on any projection of the cluster, until it expires or the role's password
@@ -47,13 +48,13 @@ impl Pass {
         Self { tag: hmac::sign(&shared.secret, &claim.signed_bytes(role)).as_ref().into(), claim }
     }
 
-    fn role_in<'a>(&self, today: &'a Catalog, shared: &Shared) -> Result<&'a Role> {
+    fn role_in(&self, today: &Snapshot, shared: &Shared) -> Result<Role> {
         let Self { claim, tag } = self;
-        let holds = |role: &&Role| {
+        let holds = |role: &Role| {
             hmac::verify(&shared.secret, &claim.signed_bytes(role), tag).is_ok()
                 && wall_clock() < claim.expires
         };
-        today.role_named(&claim.role).filter(holds).ok_or_else(|| {
+        role_in(shared, today, &claim.role)?.filter(holds).ok_or_else(|| {
             let message = "this login has expired, or its role has changed; log in again";
             SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
         })
@@ -66,14 +67,14 @@ impl Engine {
         check_serving(&self.0)?;
         let today = roles_in_force(&self.0).await?;
         let role = pass.role_in(&today, &self.0)?;
-        open(self.seat(role.id, &role.name, pass.claim.peer)?, role, asked)
+        open(self.seat(role.id, &role.name, pass.claim.peer)?, &role, asked)
     }
 
     /// Fails with `28000` if this projection knows that the pass no longer holds. It waits for
     /// nothing, so it is too weak to guard any record.
     pub fn check_pass(&self, pass: &Pass) -> Result<()> {
-        match check_serving(&self.0).and_then(|()| self.0.local_catalog()) {
-            Ok(today) => pass.role_in(&today, &self.0).map(drop),
+        match check_serving(&self.0) {
+            Ok(()) => pass.role_in(&self.0.projection.view().latest(), &self.0).map(drop),
             Err(_) => Ok(()),
         }
     }

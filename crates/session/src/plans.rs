@@ -60,7 +60,9 @@ impl Drop for Surplus {
 
 /// A statement bound against one catalog. It depends on no role or setting.
 pub struct Planned {
-    catalog_version: Position,
+    definitions_id: u64,
+    /// The catalog's version, if the plan depends on its roles and grants too.
+    whole_version: Option<Position>,
     /// That catalog, kept only if the statement asks about it.
     pub catalog: Option<Arc<Catalog>>,
     pub plan: Plan,
@@ -176,13 +178,12 @@ impl Source {
     }
 
     fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
-        let (plans, version) = (self.plans.read(), catalog.version());
-        plans
-            .iter()
-            .rev()
-            .map(|(plan, _)| plan)
-            .find(|plan| plan.catalog_version == version)
-            .cloned()
+        let (plans, definitions_id) = (self.plans.read(), catalog.definitions_id());
+        let fits = |plan: &&Arc<Planned>| {
+            plan.definitions_id == definitions_id
+                && plan.whole_version.is_none_or(|version| version == catalog.version())
+        };
+        plans.iter().rev().map(|(plan, _)| plan).find(fits).cloned()
     }
 
     /// It may take long.
@@ -245,7 +246,9 @@ impl Source {
             plan = Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock }));
         }
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
-        Ok(Planned { catalog_version: catalog.version(), catalog: kept, plan, parameters, columns })
+        let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());
+        let definitions_id = catalog.definitions_id();
+        Ok(Planned { definitions_id, whole_version, catalog: kept, plan, parameters, columns })
     }
 }
 

@@ -19,7 +19,10 @@ pub(crate) fn set(txn: &mut Transaction, key: Vec<u8>, value: Option<Vec<u8>>) -
     written.map(|()| existed).map_err(write_error)
 }
 
-pub(crate) fn write_catalog(txn: &mut Transaction, old: &Catalog, new: &Catalog) -> Result<()> {
+/// Returns whether the two differ.
+pub(crate) fn write_catalog(txn: &mut Transaction, old: &Catalog, new: &Catalog) -> Result<bool> {
     let changes = new.changes_since(old);
-    changes.into_iter().try_for_each(|change| set(txn, change.key, change.value).map(drop))
+    changes
+        .into_iter()
+        .try_fold(false, |_, change| set(txn, change.key, change.value).map(|_| true))
 }

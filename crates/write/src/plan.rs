@@ -97,11 +97,6 @@ impl Plan {
         matches!(&self.work, Work::Rows(dml) if dml.is_direct())
     }
 
-    /// Whether later statements of the transaction must read the catalog again.
-    pub fn changes_catalog(&self) -> bool {
-        matches!(self.work, Work::Schema { .. })
-    }
-
     /// Checks privileges, then runs the statement. After an error the transaction may hold part
     /// of its writes, and must discard them.
     pub fn execute(&self, run: &mut Run<'_>) -> Result<Outcome> {

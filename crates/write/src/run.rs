@@ -1,5 +1,7 @@
 //! What one execution of a statement is given, and what it gives back.
 
+use std::sync::Arc;
+
 use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_projection::Transaction;
 use daybook_query::{Context, Env, Extensions};
@@ -34,6 +36,8 @@ pub struct Outcome {
     /// Another way to come by the only one of `rows`.
     pub late: Option<Box<LateRow>>,
     pub notices: Vec<String>,
+    /// The catalog for the transaction's later statements, if this one changed it.
+    pub catalog: Option<Arc<Catalog>>,
     /// For [`Writer::follow_up`], once the transaction has committed.
     pub follow_up: Option<FollowUp>,
 }

@@ -147,7 +147,8 @@ impl Session {
     ) -> Result<Arc<Planned>> {
         match point {
             Some(_) => {
-                self.plan(source, self.shared().catalogs.of(&self.snapshot(point).await?)?).await
+                self.plan(source, self.shared().catalogs.definitions(&self.snapshot(point).await?)?)
+                    .await
             }
             None => self.plan_today(source, false).await,
         }

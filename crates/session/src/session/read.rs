@@ -109,23 +109,32 @@ impl Session {
         let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
         let (source, catalogs, view) =
             (Arc::clone(source), &self.shared().catalogs, snapshot.view());
-        let catalog = catalogs.of(&snapshot)?;
-        let planned = match job.plan(&source, &catalog, Pace::Brief)? {
-            Some(planned) => planned,
-            None => {
-                let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
-                let plan = move || job.plan(&source, &catalog, Pace::Patient);
-                let planned = Box::pin(self.caller().on_thread(plan)).await??;
-                planned.expect("a patient job always plans")
-            }
-        };
-        let is_current = catalog.version() == view.schema_changed();
+        let catalog = catalogs.definitions(&snapshot)?;
+        let mut planned = self.plan_job(&job, &source, &catalog).await?;
+        if planned.catalog.as_ref().is_some_and(|kept| !kept.is_whole()) {
+            planned = Box::pin(self.plan_job(&job, &source, &catalogs.of(&snapshot)?)).await?;
+        }
+        let is_current = snapshot.position() >= view.schema_changed();
         let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
         // A lookup that never asks the time is spared the search for it.
         if matches!(&planned.plan, Plan::Read(plan) if plan.uses_clock || !plan.query.is_direct()) {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }
         Ok(Query { job, source, planned, snapshot, today })
+    }
+
+    async fn plan_job(
+        &self,
+        job: &Job,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Planned>> {
+        if let Some(planned) = job.plan(source, catalog, Pace::Brief)? {
+            return Ok(planned);
+        }
+        let (job, source, catalog) = (job.clone(), source.clone(), catalog.clone());
+        let plan = move || job.plan(&source, &catalog, Pace::Patient);
+        Ok(Box::pin(self.caller().on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
     async fn read_long(&self, query: Query) -> Result<Reply> {

@@ -74,7 +74,7 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
 /// The table of that name at the position read, if the role may read it.
 pub(super) fn named_table(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
     let name = name.as_str().unwrap_or_default();
-    let catalog = system.job.shared().catalogs.of(system.snapshot)?;
+    let catalog = system.job.shared().catalogs.definitions(system.snapshot)?;
     let table = catalog.table(name).ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
     })?;
@@ -102,7 +102,7 @@ impl Feed<'_> {
     }
 
     fn state(&self, snapshot: Snapshot) -> Result<State> {
-        let catalog = self.system.job.shared().catalogs.of(&snapshot)?;
+        let catalog = self.system.job.shared().catalogs.definitions(&snapshot)?;
         let followed = self.only.as_ref().map(|only| {
             let table = catalog.table(&only.name).unwrap_or(only);
             let role = self.system.job.caller.role;

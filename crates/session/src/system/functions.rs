@@ -72,7 +72,7 @@ fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.
 fn table_id(system: &System<'_>, args: &[Value]) -> Result<Value> {
-    let catalog = system.job.shared().catalogs.of(system.snapshot)?;
+    let catalog = system.job.shared().catalogs.definitions(system.snapshot)?;
     let table = args[0].as_str().and_then(|name| catalog.table(name));
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }

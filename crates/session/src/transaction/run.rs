@@ -224,8 +224,8 @@ impl Run {
         }
         let arguments = job.arguments(planned, &job.context())?;
         let done = job.write(self.target(order), &arguments, |run| plan.execute(run))?;
-        if plan.changes_catalog() {
-            self.catalog = job.shared().catalogs.read(&self.txn)?;
+        if let Some(catalog) = done.catalog {
+            self.catalog = catalog;
         }
         let tag = Tag::new(done.command, done.count);
         let mut outcome = match planned.columns {

@@ -1,5 +1,6 @@
 //! Sessions on a cluster in one process.
 
+mod catalogs;
 mod chains;
 mod concurrency;
 mod copy;

@@ -60,8 +60,9 @@ pub(crate) fn execute(
 ) -> Result<Outcome> {
     let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
     editor.edit(statement)?;
-    keys::write_catalog(editor.run.txn, before, &editor.catalog)?;
-    Ok(editor.outcome)
+    let has_changed = keys::write_catalog(editor.run.txn, before, &editor.catalog)?;
+    let catalog = has_changed.then(|| editor.catalog.uncommitted().into());
+    Ok(Outcome { catalog, ..editor.outcome })
 }
 
 /// One statement's work in progress.

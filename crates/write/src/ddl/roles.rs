@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
 
-use daybook_catalog::{Catalog, Role, RoleId, Verifier};
+use daybook_catalog::{Catalog, Change, Role, RoleId, Verifier};
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -8,7 +8,7 @@ use sqlparser::ast;
 use super::Editor;
 use crate::errors::{denied, refuse_if};
 use crate::limits::{self, MAX_PASSWORD_BYTES, MAX_ROLES};
-use crate::names;
+use crate::{keys, names};
 
 const RESERVED: [&str; 5] = ["public", "none", "current_role", "current_user", "session_user"];
 
@@ -54,7 +54,7 @@ impl Editor<'_, '_> {
             return self
                 .skip_if(*if_not_exists, SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
-        limits::check(self.catalog.roles().count() + 1, MAX_ROLES, "a cluster", "roles")?;
+        limits::check(self.catalog.roles().len() + 1, MAX_ROLES, "a cluster", "roles")?;
 
         use ast::RoleOption as O;
         let options = [
@@ -95,7 +95,8 @@ impl Editor<'_, '_> {
             }
             _ => return self.alter_settings(name, operation),
         };
-        let mut role = self.role(name)?.clone();
+        let stored = self.role(name)?.clone();
+        let mut role = stored.with_current_password(self.run.txn)?;
         let only_password = options.iter().all(|o| matches!(o, ast::RoleOption::Password(_)));
         if !(only_password && role.id == self.run.role) {
             self.require_superuser("alter a role, except for its own password")?;
@@ -105,7 +106,11 @@ impl Editor<'_, '_> {
         if role.id == RoleId::ADMINISTRATOR && !is_whole {
             return Err(denied("the administrator must keep LOGIN, SUPERUSER and a password"));
         }
-        self.catalog.put_role(role);
+        if options.iter().any(|option| matches!(option, ast::RoleOption::Password(_))) {
+            let Change { key, value } = role.password_change();
+            keys::set(self.run.txn, key, value)?;
+        }
+        self.catalog.put_role(Role { sealed_verifier: stored.sealed_verifier, ..role });
         self.follow_up().everywhere = true;
         Ok(())
     }
@@ -183,6 +188,7 @@ impl Editor<'_, '_> {
                 .with_detail(format!("owner of {}", owned.name())));
         }
         forget(&mut self.catalog, id);
+        keys::set(self.run.txn, id.password_key(), None)?;
         self.follow_up().everywhere = true;
         Ok(())
     }
