@@ -79,6 +79,9 @@ pub struct Index {
     /// Whether every row has its entry. Writes maintain an index either way; reads use only a
     /// valid one.
     pub valid: bool,
+    /// Whether the history of its entries leads to every retained version of every row.
+    #[serde(default)]
+    pub covers_past: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

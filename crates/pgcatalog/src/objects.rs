@@ -66,6 +66,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         unique: true,
         constraint: Some(KeyKind::PrimaryKey),
         valid: true,
+        covers_past: true,
     });
     key.map(Cow::Owned).into_iter().chain(table.indexes.iter().map(Cow::Borrowed))
 }

@@ -59,7 +59,7 @@ pub(crate) enum Mode {
     Brief,
 }
 
-/// Loops call [`Env::check`] once in this many rows.
+/// Loops call [`Env::check`] at least once in this many rows. It is a power of two.
 pub(crate) const ROWS_PER_CHECK: u32 = 256;
 
 const BRIEF_CHECKS: usize = 3;

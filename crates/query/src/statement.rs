@@ -7,7 +7,7 @@ use daybook_value::{Result, Text, Type, Value};
 
 use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
-use crate::plan::{self, Op, Planner, Step};
+use crate::plan::{self, Planner, Step};
 use crate::tree::{Branch, Generator, Node, Source};
 use crate::{Env, Expr};
 
@@ -46,7 +46,7 @@ impl Plan {
     ) -> Result<Self> {
         let mut direct = None;
         if !is_volatile && is_simple(&query) {
-            direct = Some(Planner::blind().branch(query.clone())?.step).filter(Step::is_lookup);
+            direct = Some(Planner::blind().branch(query.clone())?.step).filter(Step::is_short);
         }
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
@@ -58,8 +58,8 @@ impl Plan {
         &self.columns
     }
 
-    /// Whether [`Plan::try_direct`] is likely to succeed: the query reads no table, or one table
-    /// by the start of its key or of an index.
+    /// Whether [`Plan::try_direct`] is likely to succeed: the query reads each of its few tables
+    /// by the start of a key or of an index, or from one end of it.
     pub fn is_direct(&self) -> bool {
         self.direct.is_some()
     }
@@ -76,9 +76,7 @@ impl Plan {
         if step.is_point() {
             return self.run(step, &self.query.outputs, env, sink).map(Some);
         }
-        if let Op::Scan(scan) = step.source() {
-            scan.check_question(env)?;
-        }
+        step.check_questions(env)?;
         let brief = env.in_mode(Mode::Brief);
         let mut values = Vec::new();
         let outcome = self.run(step, &self.query.outputs, &brief, &mut |row| {
@@ -159,14 +157,17 @@ impl Plan {
     }
 }
 
-/// Whether a query has at most one source of rows, and nothing whose cost is hard to foresee.
+/// Whether a query has few sources of rows, and nothing whose cost is hard to foresee.
 fn is_simple(query: &Branch) -> bool {
+    const MOST_SOURCES: usize = 4;
+    let is_source = |node: &&Node| matches!(node, Node::Scan(_) | Node::Generate(_));
     let is_plain = |node: &Node| match node {
-        Node::Join(join) => join.members.len() <= 1,
         Node::Generate(Generator { source, .. }) => matches!(source, Source::Values),
         Node::Append { .. } | Node::Recursive { .. } => false,
         _ => true,
     };
     let mut exprs = query.node.nodes().flat_map(Node::exprs).chain(&query.outputs);
-    query.node.nodes().all(is_plain) && !exprs.any(Expr::may_be_slow)
+    query.node.nodes().filter(is_source).count() <= MOST_SOURCES
+        && query.node.nodes().all(is_plain)
+        && !exprs.any(Expr::may_be_slow)
 }

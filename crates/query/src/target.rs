@@ -2,7 +2,7 @@
 
 use daybook_value::{Result, SqlError, Value};
 
-use crate::exec::{self, Halt, Row};
+use crate::exec::{self, Halt, Row, ScanPlan};
 use crate::plan::{Planner, Step, Wanted};
 use crate::tree::Node;
 use crate::{Env, Expr, Slots, TableSlots};
@@ -18,7 +18,7 @@ pub struct Target {
     slots: TableSlots,
     needed: Slots,
     width: usize,
-    /// The lookup, if the condition gives the table's whole key and there is no other table.
+    /// The lookup, if the condition gives the whole of a unique key and there is no other table.
     point: Option<Step>,
 }
 
@@ -48,21 +48,22 @@ impl Target {
         if matches!(&self.node, Node::Join(join) if join.members.len() == 1) {
             let step =
                 Planner::blind().plan(self.node.clone(), Wanted::in_order(self.needed.clone()))?;
-            self.point = Some(step).filter(|step| step.as_scan().is_some() && step.is_point());
+            self.point =
+                Some(step).filter(|step| step.as_scan().is_some_and(ScanPlan::names_one_row));
         }
         Ok(())
     }
 
-    /// Whether the condition gives the table's whole key, and there is no other table.
+    /// Whether the condition gives the whole of a unique key, and there is no other table.
     pub fn is_point(&self) -> bool {
         self.point.is_some()
     }
 
-    /// Appends the one key that can match, without reading it. False if the target is not a
-    /// point, or if part of the key is NULL, so that no row matches.
+    /// Appends the one key that can match, without reading its row. False if the target is not
+    /// a point, or if no row can match.
     pub fn point_key(&self, env: &Env, key: &mut Vec<u8>) -> Result<bool> {
         match self.point.as_ref().and_then(Step::as_scan) {
-            Some(scan) => scan.put_prefix(key, &[], env),
+            Some(scan) => scan.put_row_key(key, &[], env),
             None => Ok(false),
         }
     }
@@ -78,7 +79,7 @@ impl Target {
         let mut row = Row::new(self.width);
         if let Some(scan) = self.point.as_ref().and_then(Step::as_scan) {
             let mut key = Vec::with_capacity(64);
-            if !scan.put_prefix(&mut key, &row, env)? {
+            if !scan.put_row_key(&mut key, &row, env)? {
                 return Ok(());
             }
             return Halt::finish(scan.fetch(&key, &mut row, env, &mut |row| Ok(visit(&key, row)?)));

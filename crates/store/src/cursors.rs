@@ -1,4 +1,4 @@
-//! The three ways to read a range: live rows, history and differences.
+//! The ways to read a range: each key's last version, history and differences.
 
 use daybook_format::{Op, Position};
 
@@ -17,8 +17,8 @@ pub enum Deletes {
 pub struct Latest {
     /// Newest source first.
     heap: Heap<dyn Source>,
-    end: Vec<u8>,
-    window: Window,
+    pub end: Vec<u8>,
+    pub window: Window,
     /// The key last returned. Empty at first, which no key is.
     done: Mark,
     /// The position of that key's first version in the source that it came from.
@@ -42,6 +42,16 @@ impl Latest {
 
     /// Moves to the next such version, without decoding its value.
     pub fn next(&mut self, deletes: Deletes) -> Result<Option<&mut (dyn Source + 'static)>> {
+        self.next_live(if deletes == Deletes::Skip { usize::MAX } else { 0 })
+    }
+
+    /// The same for a live row, unless that is past more than `patience` deleted keys: it then
+    /// stops on one of those.
+    #[inline]
+    pub fn next_live(
+        &mut self,
+        mut patience: usize,
+    ) -> Result<Option<&mut (dyn Source + 'static)>> {
         let at = self.window.through;
         loop {
             let is_done = self.heap.top_is_at(&self.done);
@@ -51,7 +61,8 @@ impl Latest {
                 self.heap.mark_top(&mut self.done);
                 let top = self.heap.top().expect("it has just been seen");
                 top.settle(at)?;
-                if top.op() == Op::Delete && deletes == Deletes::Skip {
+                if top.op() == Op::Delete && patience > 0 {
+                    patience -= 1;
                     if top.is_among_dead(at) && self.skip_dead()? {
                         continue;
                     }
@@ -68,6 +79,16 @@ impl Latest {
         }
     }
 
+    /// Where [`Self::next`] left it.
+    #[inline]
+    pub fn top(&mut self) -> Option<&mut (dyn Source + 'static)> {
+        self.heap.top()
+    }
+
+    pub fn skip_to(&mut self, key: &[u8]) -> Result<()> {
+        self.heap.skip_to(key).map(drop)
+    }
+
     /// Jumps over deleted keys, as far as no older source has a row for them to hide.
     /// Returns whether it moved.
     fn skip_dead(&mut self) -> Result<bool> {
@@ -77,18 +98,6 @@ impl Latest {
         let limit = self.heap.least_after_top().unwrap_or(&self.end);
         limit.clone_into(&mut self.limit);
         self.heap.move_top(|top| top.skip_dead(self.window.through, &self.limit)).map(|()| true)
-    }
-}
-
-pub struct Live(pub Latest);
-
-impl Cursor for Live {
-    fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
-        self.0.next(Deletes::Skip)?.map(Source::version).transpose()
-    }
-
-    fn skip_to(&mut self, key: &[u8]) -> Result<()> {
-        self.0.heap.skip_to(key).map(drop)
     }
 }
 

@@ -13,6 +13,7 @@ mod directory;
 mod error;
 mod flush;
 mod folder;
+mod gaps;
 mod heap;
 mod keys;
 mod layout;

@@ -15,6 +15,12 @@ pub struct Version {
     pub value: Bytes,
 }
 
+impl Version {
+    pub fn with_key<'a>(&'a self, key: &'a [u8]) -> VersionRef<'a> {
+        VersionRef { key, position: self.position, op: self.op, value: &self.value }
+    }
+}
+
 /// A version with its key, lent by a [`Cursor`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VersionRef<'a> {
@@ -158,6 +164,10 @@ pub trait Reader: Send + Sync {
     /// Cuts `range` into at most `parts` consecutive ranges of roughly equal work.
     /// The cuts differ between projections, so no answer may depend on them.
     fn split(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>>;
+
+    /// Where to start to read about the last `versions` of each run in `range`, which is not empty.
+    /// It is in the range. It differs between projections.
+    fn start_of_last(&self, range: &KeyRange, versions: u64) -> Result<Vec<u8>>;
 
     /// Roughly how many versions a scan of `range` passes. It differs between projections.
     fn estimate(&self, range: &KeyRange) -> Result<u64>;

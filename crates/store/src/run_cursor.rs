@@ -15,6 +15,9 @@ const MAX_READ_BYTES: usize = 32 << 10;
 /// Stepping over this many versions costs about as much as finding a block by the index.
 const STEPS_BEFORE_SEEK: usize = 128;
 
+/// And over this many, as asking the index page that is at hand.
+const STEPS_BEFORE_LOOKING: usize = 2;
+
 pub struct RunCursor {
     run: Arc<Run>,
     /// Tables with nothing in this window may be passed over.
@@ -127,6 +130,11 @@ impl RunCursor {
         self.read_from(start)
     }
 
+    /// Whether `key` is known to be past the next block.
+    fn is_far(&self, key: &[u8]) -> bool {
+        self.place.page.find(key, Position::ORIGIN) > self.place.entry + 1
+    }
+
     /// Whether the current key goes on past this block.
     fn key_continues(&self) -> bool {
         self.reader.key_continues && self.reader.at_end()
@@ -170,7 +178,10 @@ impl Source for RunCursor {
     }
 
     fn skip_towards(&mut self, key: &[u8]) -> Result<bool> {
-        for _ in 0..STEPS_BEFORE_SEEK {
+        for step in 0..STEPS_BEFORE_SEEK {
+            if step == STEPS_BEFORE_LOOKING && self.is_far(key) {
+                break;
+            }
             if !self.advance()? {
                 return Ok(false);
             }

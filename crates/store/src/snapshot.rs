@@ -2,7 +2,8 @@
 
 use daybook_format::{KeyRange, Position, Timestamp};
 
-use crate::cursors::{Diff, History, Inserts, Latest, Live};
+use crate::cursors::{Diff, History, Inserts, Latest};
+use crate::gaps::Live;
 use crate::source::Window;
 use crate::table::Trail;
 use crate::view::end_of;
@@ -69,7 +70,7 @@ impl Reader for Snapshot {
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live(self.latest(range, self.window())?)))
+        Ok(Box::new(Live::new(self.latest(range, self.window())?, &self.view)))
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
@@ -77,7 +78,10 @@ impl Reader for Snapshot {
     }
 
     fn scan_after(&self, range: &KeyRange, after: Position) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live(self.latest(range, Window { after, through: self.position })?)))
+        Ok(Box::new(Live::new(
+            self.latest(range, Window { after, through: self.position })?,
+            &self.view,
+        )))
     }
 
     fn history_within(
@@ -177,6 +181,15 @@ impl Reader for Snapshot {
         }
         ranges.push(KeyRange { start, end: range.end.clone() });
         Ok(ranges)
+    }
+
+    fn start_of_last(&self, range: &KeyRange, versions: u64) -> Result<Vec<u8>> {
+        let mut rest = range.clone();
+        for segment in self.view.segments(self.window()) {
+            segment.keep_last(&mut rest, versions, self.position);
+        }
+        self.view.runs(self.window()).try_for_each(|run| run.keep_last(&mut rest, versions))?;
+        Ok(rest.start)
     }
 
     fn estimate(&self, range: &KeyRange) -> Result<u64> {

@@ -99,7 +99,8 @@ impl Shared {
         let mut current = self.current.lock();
         let mut segments = current.parts.segments.clone();
         segments.retain(|segment| segment.first > layout.head.tip.position);
-        let old = std::mem::replace(&mut current.parts, Arc::new(Parts { layout, segments }));
+        let parts = Parts { layout, segments, gaps: current.parts.gaps.clone() };
+        let old = std::mem::replace(&mut current.parts, Arc::new(parts));
         // Freeing segments takes time, so readers should not wait for it.
         drop(current);
         drop(old);
@@ -125,7 +126,10 @@ impl Shared {
 }
 
 fn view_of(layout: Arc<Layout>) -> View {
-    View { head: layout.head, parts: Arc::new(Parts { layout, segments: Vec::new() }) }
+    View {
+        head: layout.head,
+        parts: Arc::new(Parts { layout, segments: Vec::new(), gaps: Arc::default() }),
+    }
 }
 
 /// Cloning shares the store.
@@ -182,7 +186,9 @@ impl Store {
         let mut current = self.0.current.lock();
         if let Some(segment) = opened {
             let segments = current.parts.segments.iter().cloned().chain([segment]).collect();
-            current.parts = Arc::new(Parts { layout: current.parts.layout.clone(), segments });
+            let Parts { layout, gaps, .. } = &*current.parts;
+            current.parts =
+                Arc::new(Parts { layout: layout.clone(), segments, gaps: gaps.clone() });
         }
         current.head = head;
         Ok(())

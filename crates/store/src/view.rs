@@ -6,6 +6,7 @@ use std::sync::Arc;
 use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
 
 use crate::cursors::{Deletes, Latest};
+use crate::gaps::Gaps;
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
@@ -20,6 +21,7 @@ pub struct Parts {
     /// Always that of the manifest on disk when these parts were made.
     pub layout: Arc<Layout>,
     pub segments: Vec<Arc<Segment>>,
+    pub gaps: Arc<Gaps>,
 }
 
 /// Nothing that a view can read is changed or removed while it, or a cursor from it, lives.
@@ -278,7 +280,7 @@ impl View {
     pub(crate) fn sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
         let mut sources = self.run_sources(range, window)?;
         for segment in self.segments(window) {
-            segment.add_sources(range, window.through, &mut sources);
+            segment.add_sources(range, window, &mut sources);
         }
         Ok(sources)
     }

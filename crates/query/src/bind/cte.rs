@@ -1,5 +1,8 @@
 //! WITH queries. Each use is bound afresh, in slots of its own, and is planned where it stands.
 //! Nothing in a query can tell that from working it out once.
+//!
+//! Where that would multiply, because the query itself repeats another, its later uses share one
+//! result instead. So do those of a `MATERIALIZED` one.
 
 use std::rc::Rc;
 
@@ -10,6 +13,7 @@ use super::coerce::{check_ordered, shared_type};
 use super::query::{keeps_duplicates, slots_in};
 use super::scope::{Column, rename};
 use super::{Binder, Query, refuse};
+use crate::expr::SubqueryKind;
 use crate::tree::{Generator, Node, Source};
 use crate::{Expr, Slot, identifier};
 
@@ -26,6 +30,8 @@ enum Meaning {
         levels: usize,
         /// What checking the definition gave, until the first use takes it.
         unused: Option<Box<Query>>,
+        /// Its rows as one array, and its columns.
+        shared: Option<(Expr, Vec<Column>)>,
     },
     /// Within its own recursive part, the name means the last round's rows.
     Work { slot: Slot, columns: Vec<Column>, used: bool },
@@ -41,8 +47,7 @@ impl Binder<'_> {
         let ast::With { with_token: _, recursive, cte_tables } = with;
         let first = self.ctes.len();
         for cte in cte_tables {
-            // MATERIALIZED only asks for a way of running the query.
-            let ast::Cte { alias, query: _, from, materialized: _, closing_paren_token: _ } = cte;
+            let ast::Cte { alias, query: _, from, materialized, closing_paren_token: _ } = cte;
             refuse([(from.is_some(), "FROM after a WITH query")])?;
             let name = identifier(&alias.name);
             if self.ctes[first..].iter().any(|known| known.name == name) {
@@ -50,17 +55,37 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
             let was_volatile = std::mem::take(&mut self.is_volatile);
-            let unused = Some(Box::new(self.define(cte, *recursive)?));
+            let (repeats, query) = (self.repeated_uses, self.define(cte, *recursive)?);
+            let shares = self.repeated_uses > repeats
+                || *materialized == Some(ast::CteAsMaterialized::Materialized);
+            let shared = if shares { self.share(&query)? } else { None };
+            let (unused, levels) = (Some(Box::new(query)), self.levels.len());
             refuse([(
                 std::mem::replace(&mut self.is_volatile, was_volatile),
                 "a function with effects in a WITH query",
             )])?;
             let syntax = Rc::new(copy_syntax(cte));
-            let meaning =
-                Meaning::Query { syntax, recursive: *recursive, levels: self.levels.len(), unused };
+            let meaning = Meaning::Query { syntax, recursive: *recursive, levels, unused, shared };
             self.ctes.push(Cte { name, meaning });
         }
         Ok(())
+    }
+
+    /// `None` if the query depends on an outer one's row.
+    fn share(&mut self, query: &Query) -> Result<Option<(Expr, Vec<Column>)>> {
+        let branch = query.clone().into_branch();
+        if branch.outputs.is_empty() || !branch.node.free(&branch.outputs).is_empty() {
+            return Ok(None);
+        }
+        Ok(Some((self.enclose(SubqueryKind::Array, branch, Vec::new())?, query.columns.clone())))
+    }
+
+    /// The rows whose values are in `array`, in new slots.
+    fn rows_in(&mut self, array: Expr, like: &[Column]) -> Result<Query> {
+        let columns = self.fresh_columns(like)?;
+        let generator =
+            Generator { source: Source::Work, args: vec![array], slots: slots_in(&columns) };
+        Ok(Query { node: Node::Generate(generator), columns })
     }
 
     /// `None` if no WITH query has this name.
@@ -72,7 +97,13 @@ impl Binder<'_> {
             Meaning::Query { unused: unused @ Some(_), .. } => {
                 Ok(unused.take().map(|query| *query))
             }
+            Meaning::Query { shared: Some(shared), .. } => {
+                let (array, like) = shared.clone();
+                self.repeated_uses += 1;
+                self.rows_in(array, &like).map(Some)
+            }
             Meaning::Query { syntax, recursive, levels, .. } => {
+                self.repeated_uses += 1;
                 let (syntax, recursive, levels) = (Rc::clone(syntax), *recursive, *levels);
                 let later = self.ctes.split_off(index);
                 let query = self.apart(levels.min(self.levels.len()), |binder| {
@@ -89,14 +120,8 @@ impl Binder<'_> {
             }
             Meaning::Work { slot, columns, used } => {
                 *used = true;
-                let (args, like) = (vec![Expr::Slot(*slot)], columns.clone());
-                let columns = self.fresh_columns(&like)?;
-                let node = Node::Generate(Generator {
-                    source: Source::Work,
-                    args,
-                    slots: slots_in(&columns),
-                });
-                Ok(Some(Query { node, columns }))
+                let (array, like) = (Expr::Slot(*slot), columns.clone());
+                self.rows_in(array, &like).map(Some)
             }
         }
     }

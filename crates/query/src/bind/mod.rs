@@ -47,6 +47,8 @@ pub struct Binder<'a> {
     /// The scopes that a name is looked up in, outermost first. Never empty.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
+    /// How often a WITH query has been used that had been used before.
+    repeated_uses: usize,
     /// The tables given to [`Binder::add_table`].
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
@@ -158,6 +160,7 @@ impl<'a> Binder<'a> {
             names: Vec::new(),
             levels: vec![Level::new(Scope::default(), Clause::plain("this clause"))],
             ctes: Vec::new(),
+            repeated_uses: 0,
             tables: Vec::new(),
             relations: Vec::new(),
             expanded: Vec::new(),

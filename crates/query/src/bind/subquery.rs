@@ -54,7 +54,12 @@ impl Binder<'_> {
         self.enclose(SubqueryKind::Any(op), Branch { node: query.node, outputs }, operands)
     }
 
-    fn enclose(&mut self, kind: SubqueryKind, query: Branch, operands: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn enclose(
+        &mut self,
+        kind: SubqueryKind,
+        query: Branch,
+        operands: Vec<Expr>,
+    ) -> Result<Expr> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let Branch { node, outputs } = query;
         let depth = STAGE_DEPTH + outputs.iter().map(Expr::depth).fold(node.depth(), usize::max);

@@ -10,7 +10,7 @@ use crate::tree::{Scan, Versions};
 use crate::{Env, Slots};
 
 /// A copy of a version, kept after its cursor has moved or may move.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(super) struct Held {
     key_bytes: usize,
     /// The key, then the value.

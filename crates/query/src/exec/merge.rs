@@ -30,7 +30,7 @@ pub(super) struct Merge<'a> {
 }
 
 #[derive(Default)]
-struct Copies {
+pub(super) struct Copies {
     bytes: Vec<u8>,
     /// Where each version's key and value start, where it ends, and the rest of it.
     versions: Vec<([usize; 3], Position, Op)>,
@@ -38,13 +38,13 @@ struct Copies {
 
 impl Copies {
     #[inline]
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
         self.bytes.clear();
         self.versions.clear();
     }
 
     #[inline]
-    fn push(&mut self, version: &VersionRef) {
+    pub fn push(&mut self, version: &VersionRef) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(version.key);
         self.bytes.extend_from_slice(version.value);
@@ -55,8 +55,12 @@ impl Copies {
         ));
     }
 
+    pub fn len(&self) -> usize {
+        self.versions.len()
+    }
+
     #[inline]
-    fn get(&self, index: usize) -> Option<VersionRef<'_>> {
+    pub fn get(&self, index: usize) -> Option<VersionRef<'_>> {
         let &([key, value, end], position, op) = self.versions.get(index)?;
         Some(VersionRef {
             key: &self.bytes[key..value],

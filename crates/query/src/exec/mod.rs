@@ -13,22 +13,28 @@ mod parallel;
 mod past;
 mod records;
 mod regroup;
+mod rescan;
+mod row_keys;
 mod scan;
 mod simple;
+mod sliding;
 mod sort;
 mod stamps;
 mod subquery;
+mod top;
 mod watch;
 mod window;
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
 pub use parallel::map as map_in_parallel;
 pub(crate) use past::PastCache;
+pub(crate) use rescan::Rescan;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
 pub(crate) use subquery::SubqueryCache;
@@ -46,7 +52,13 @@ pub(crate) struct Row {
     /// Versions that are not yet fully decoded, by their table's first slot.
     held: Vec<(usize, Held)>,
     ticks: u32,
+    /// The next check comes when `ticks` has none of these bits.
+    tick_mask: u32,
+    checked: Option<Instant>,
 }
+
+/// Rows that take longer than this from one check to the next are each checked.
+const SLOW_ROWS: Duration = Duration::from_millis(4);
 
 impl Row {
     #[inline]
@@ -55,6 +67,8 @@ impl Row {
             values: std::iter::repeat_with(|| Value::Null).take(width).collect(),
             held: Vec::new(),
             ticks: 0,
+            tick_mask: 7,
+            checked: None,
         }
     }
 
@@ -62,11 +76,23 @@ impl Row {
     #[inline]
     pub fn tick(&mut self, env: &Env) -> Result<()> {
         self.ticks = self.ticks.wrapping_add(1);
-        if self.ticks.is_multiple_of(ROWS_PER_CHECK) {
-            env.check()
+        if self.ticks & self.tick_mask == 0 {
+            self.check(env)
         } else {
             Ok(daybook_memory::check()?)
         }
+    }
+
+    #[cold]
+    fn check(&mut self, env: &Env) -> Result<()> {
+        if env.mode == Mode::Brief {
+            self.tick_mask = ROWS_PER_CHECK - 1;
+            return if self.ticks < ROWS_PER_CHECK { Ok(()) } else { env.check() };
+        }
+        let now = Instant::now();
+        let is_slow = self.checked.replace(now).is_some_and(|last| now - last > SLOW_ROWS);
+        self.tick_mask = if is_slow { 0 } else { (2 * self.tick_mask + 1) % ROWS_PER_CHECK };
+        env.check()
     }
 }
 
@@ -153,7 +179,7 @@ pub(crate) fn open<'a>(step: &'a Step, row: &mut Row, env: &'a Env) -> Result<St
 fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Result<Stream<'a>> {
     let stream = with_stack(|| match &step.op {
         Op::OneRow => Ok(Stream::new(1, |_, row, out| out(row))),
-        Op::Scan(scan) => scan.open(parts_for(work, env), row, env),
+        Op::Scan(scan) => scan.open(work, row, env),
         Op::Generate { generator, bounds } => Ok(Stream::new(1, move |_, row, out| {
             simple::generate(generator, bounds, row, env, out)
         })),

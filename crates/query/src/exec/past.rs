@@ -29,7 +29,7 @@ pub(crate) struct Past {
 }
 
 /// What is read through this is no part of a transaction's reads.
-fn committed(env: &Env) -> Result<Snapshot> {
+pub(super) fn committed(env: &Env) -> Result<Snapshot> {
     Ok(env.reader.snapshot_at(env.reader.position())?)
 }
 

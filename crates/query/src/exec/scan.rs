@@ -1,6 +1,5 @@
 //! Reading one table through a path.
 
-use daybook_catalog::Index;
 use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, Value};
@@ -8,11 +7,13 @@ use daybook_value::{Result, Value};
 use super::decode::{Decoder, Held};
 use super::past::Ends;
 use super::regroup::Regrouping;
+use super::rescan::Rescan;
+use super::row_keys::RowKeys;
 use super::watch::ScanWatch;
-use super::{Flow, Out, Row, Stream};
+use super::{Flow, Out, Row, Stream, parts_for};
 use crate::env::Mode;
 use crate::expr::{all_true, slots_of};
-use crate::plan::{AskedSpan, Path, Tail};
+use crate::plan::{AskedSpan, Path, Shortcut, Tail};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr, Slot, Slots};
 
@@ -27,6 +28,8 @@ pub(crate) struct ScanPlan {
     pub filter: Vec<Expr>,
     /// Whether the path names one live row by the table's own key.
     pub is_point: bool,
+    pub shortcut: Option<Box<Shortcut>>,
+    pub rescan: Option<Box<Rescan>>,
     /// Each stage reads more columns, then tests these conditions. Most rows are thus
     /// dropped before their other columns, or their entry's time and actor, are read.
     stages: Vec<(Decoder, Vec<Expr>)>,
@@ -62,7 +65,19 @@ impl ScanPlan {
         let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
         let asked = AskedSpan::of(&scan, &filter);
         let used = wanted.clone();
-        Self { scan, path, filter, is_point, stages, holds: false, used, wants_until, asked }
+        Self {
+            scan,
+            path,
+            filter,
+            is_point,
+            shortcut: None,
+            rescan: None,
+            stages,
+            holds: false,
+            used,
+            wants_until,
+            asked,
+        }
     }
 
     /// Refuses a question about the past that has no true answer. Every plan asks this before it
@@ -92,9 +107,32 @@ impl ScanPlan {
         };
     }
 
-    pub fn is_lookup(&self) -> bool {
-        !matches!(self.scan.versions, Versions::Diff(_))
-            && (!self.path.equal.is_empty() || matches!(self.path.tail, Tail::OneOf(_)))
+    /// Whether it is likely to read few rows, however large the table is.
+    pub fn is_short(&self) -> bool {
+        let is_between = matches!(&self.path.tail, Tail::Within(bounds) if bounds.len() > 1);
+        match self.scan.versions {
+            // It may pass many keys for each row that it gives.
+            Versions::Diff(_) => {
+                self.path.is_lookup() && (self.path.is_unique || self.path.is_indirect())
+            }
+            _ => self.path.is_lookup() || is_between || self.shortcut.is_some(),
+        }
+    }
+
+    /// Whether the path names one live row, by the table's own key or by a unique index.
+    pub fn names_one_row(&self) -> bool {
+        self.path.is_unique && self.scan.versions == Versions::Live
+    }
+
+    /// Appends the key of that row. False if it is known that there is none.
+    pub fn put_row_key(&self, key: &mut Vec<u8>, row: &[Value], env: &Env) -> Result<bool> {
+        let Some(index) = &self.path.index else { return self.put_prefix(key, row, env) };
+        let mut entry_key = Vec::with_capacity(64);
+        if !self.put_prefix(&mut entry_key, row, env)? {
+            return Ok(false);
+        }
+        let Some(entry) = env.reader.get(&entry_key)? else { return Ok(false) };
+        self.scan.table.row_key(index, &entry_key, &entry.value, key).map(|()| true)
     }
 
     pub fn put_prefix(&self, key: &mut Vec<u8>, row: &[Value], env: &Env) -> Result<bool> {
@@ -154,69 +192,102 @@ impl ScanPlan {
         out: &mut Out,
     ) -> Flow {
         let Some(found) = found else { return Ok(row.tick(env)?) };
-        self.offer(
-            &VersionRef { key, position: found.position, op: found.op, value: &found.value },
-            None,
-            row,
-            env,
-            out,
-        )
+        self.offer(&found.with_key(key), None, row, env, out)
+    }
+
+    fn offer_held(&self, versions: &[Held], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        versions.iter().try_for_each(|held| self.offer(&held.get(), held.until, row, env, out))
+    }
+
+    fn hashed(&self, row: &mut Row, env: &Env) -> Result<Option<&[Held]>> {
+        self.rescan.as_ref().map_or(Ok(None), |rescan| rescan.candidates(self, row, env))
     }
 
     /// Runs the whole scan on this thread.
+    #[inline]
     pub fn run(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
-        if self.is_point {
+        match self.hashed(row, env)? {
+            Some(versions) => self.offer_held(versions, row, env, out),
+            None => self.run_path(row, env, out),
+        }
+    }
+
+    fn run_path(&self, row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        if self.names_one_row() {
             let mut key = Vec::with_capacity(64);
-            return if self.put_prefix(&mut key, row, env)? {
+            return if self.put_row_key(&mut key, row, env)? {
                 self.fetch(&key, row, env, out)
             } else {
                 Ok(())
             };
         }
-        let ranges = self.path.ranges(row, env)?;
         if let (Some(places), Versions::Diff(ends)) =
             (self.scan.regrouped_by(), &self.scan.versions)
         {
-            let ends = Ends::of(&self.scan, ends, row, env)?;
-            let mut regrouping = Regrouping::new(&self.scan.table, places, &ends);
-            for range in &ranges {
-                regrouping.add(self.cursor(range, row, env)?, env)?;
-            }
-            return regrouping
-                .changes()
-                .try_for_each(|it| self.offer(&it.get(), None, row, env, out));
+            return self.run_regrouped(places, ends, row, env, out);
         }
-        match &self.path.index {
-            Some(index) => self
-                .row_keys(index, &ranges, row, env)?
-                .iter()
-                .try_for_each(|key| self.fetch(key, row, env, out)),
-            None => ranges.iter().try_for_each(|range| self.read(range, row, env, out)),
+        if self.path.is_indirect() {
+            let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
+            return (0..keys.len()).try_for_each(|at| self.read_key(keys.get(at), row, env, out));
         }
+        self.path.ranges(row, env)?.iter().try_for_each(|range| self.read(range, row, env, out))
     }
 
-    /// Cuts the scan into about `parts` parts.
+    fn run_regrouped(
+        &self,
+        places: &[usize],
+        ends: &[Expr; 2],
+        row: &mut Row,
+        env: &Env,
+        out: &mut Out,
+    ) -> Flow {
+        let ends = Ends::of(&self.scan, ends, row, env)?;
+        let mut regrouping = Regrouping::new(&self.scan.table, places, &ends);
+        let ranges = if self.path.is_indirect() {
+            let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
+            (0..keys.len()).map(|at| KeyRange::single(keys.get(at))).collect()
+        } else {
+            self.path.ranges(row, env)?
+        };
+        ranges.iter().try_for_each(|range| regrouping.add(self.cursor(range, row, env)?, env))?;
+        regrouping.changes().try_for_each(|change| self.offer(&change.get(), None, row, env, out))
+    }
+
+    /// Cuts the scan into parts. `work` is the cost of all that its rows will pass through.
     pub(super) fn open<'a>(
         &'a self,
-        parts: usize,
+        mut work: f64,
         row: &mut Row,
         env: &'a Env,
     ) -> Result<Stream<'a>> {
-        if parts == 1 || self.path.is_unique || self.scan.regrouped_by().is_some() {
-            return Ok(Stream::new(1, move |_, row, out| self.run(row, env, out)));
+        if let Some(versions) = self.hashed(row, env)? {
+            return Ok(Stream::new(1, move |_, row, out| self.offer_held(versions, row, env, out)));
         }
-        let mut ranges = self.path.ranges(row, env)?;
-        if let Some(index) = &self.path.index {
-            let keys = self.row_keys(index, &ranges, row, env)?;
-            let (count, each) = (keys.ends.len(), keys.ends.len().div_ceil(parts).max(1));
+        if let Some(shortcut) = &self.shortcut {
+            if let Some(rows) = shortcut.rows(row, env)? {
+                return Ok(Stream::new(1, move |_, row, out| {
+                    self.offer_held(&rows, row, env, out)
+                }));
+            }
+            work += shortcut.full_cost;
+        }
+        let parts = parts_for(work, env);
+        if parts == 1 || self.path.is_unique || self.scan.regrouped_by().is_some() {
+            return Ok(Stream::new(1, move |_, row, out| self.run_path(row, env, out)));
+        }
+        if self.path.is_indirect() {
+            let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
+            let (count, each) = (keys.len(), keys.len().div_ceil(parts).max(1));
             return Ok(Stream::new(count.div_ceil(each), move |part, row, out| {
                 let mut get = env.reader.getter();
-                let mut keys = keys.ends[part * each..count.min((part + 1) * each)]
-                    .iter()
-                    .map(|&span| keys.key(span));
-                keys.try_for_each(|key| self.offer_found(key, get(key)?, row, env, out))
+                let mut keys = (part * each..count.min((part + 1) * each)).map(|at| keys.get(at));
+                keys.try_for_each(|key| match self.scan.versions {
+                    Versions::Live => self.offer_found(key, get(key)?, row, env, out),
+                    _ => self.read_key(key, row, env, out),
+                })
             }));
         }
+        let mut ranges = self.path.ranges(row, env)?;
         let cuts = parts / ranges.len().max(1);
         if cuts > 1 {
             ranges = ranges
@@ -227,6 +298,8 @@ impl ScanPlan {
         }
         let each = ranges.len().div_ceil(parts).max(1);
         Ok(Stream::new(ranges.len().div_ceil(each), move |part, row, out| {
+            // A part of a diff, or of a span, may give no row at all.
+            env.check()?;
             ranges[part * each..]
                 .iter()
                 .take(each)
@@ -234,37 +307,11 @@ impl ScanPlan {
         }))
     }
 
-    /// The keys of the rows that an index points to, in order.
-    fn row_keys(
-        &self,
-        index: &Index,
-        ranges: &[KeyRange],
-        row: &mut Row,
-        env: &Env,
-    ) -> Result<Keys> {
-        let mut keys = Keys::default();
-        let mut add = |entry_key: &[u8], entry_value: &[u8]| {
-            let start = keys.bytes.len();
-            self.scan.table.row_key(index, entry_key, entry_value, &mut keys.bytes)?;
-            keys.ends.push((start, keys.bytes.len()));
-            row.tick(env)
-        };
-        for range in ranges {
-            if self.path.is_unique {
-                env.reader
-                    .get(&range.start)?
-                    .iter()
-                    .try_for_each(|entry| add(&range.start, &entry.value))?;
-                continue;
-            }
-            let mut entries = env.reader.scan(range)?;
-            while let Some(entry) = entries.next()? {
-                add(entry.key, entry.value)?;
-            }
+    fn read_key(&self, key: &[u8], row: &mut Row, env: &Env, out: &mut Out) -> Flow {
+        match self.scan.versions {
+            Versions::Live => self.fetch(key, row, env, out),
+            _ => self.read(&KeyRange::single(key), row, env, out),
         }
-        let Keys { bytes, ends } = &mut keys;
-        ends.sort_unstable_by(|a, b| bytes[a.0..a.1].cmp(&bytes[b.0..b.1]));
-        Ok(keys)
     }
 
     pub(super) fn cursor(
@@ -277,7 +324,7 @@ impl ScanPlan {
             Versions::Live if let Some(span) = self.path.span => {
                 env.reader.scan_after(range, span.after)?
             }
-            Versions::Live if self.is_lookup() || env.mode == Mode::Brief => {
+            Versions::Live if self.path.is_lookup() || env.mode == Mode::Brief => {
                 env.reader.scan(range)?
             }
             Versions::Live => {
@@ -307,10 +354,24 @@ impl ScanPlan {
         if is_whole_key && self.scan.versions == Versions::Live {
             return self.fetch(&range.start, row, env, out);
         }
+        self.each_version(range, row, env, |version, until, row| {
+            self.offer(version, until, row, env, out)
+        })
+    }
+
+    /// Visits each version in `range`, with the position of its key's next one if that is wanted.
+    #[inline]
+    pub(super) fn each_version(
+        &self,
+        range: &KeyRange,
+        row: &mut Row,
+        env: &Env,
+        mut visit: impl FnMut(&VersionRef, Option<Position>, &mut Row) -> Flow,
+    ) -> Flow {
         let mut cursor = self.cursor(range, row, env)?;
         if !self.wants_until {
             while let Some(version) = cursor.next()? {
-                self.offer(&version, None, row, env, out)?;
+                visit(&version, None, row)?;
             }
             return Ok(());
         }
@@ -319,16 +380,10 @@ impl ScanPlan {
         held.set(&first);
         while let Some(next) = cursor.next()? {
             let version = held.get();
-            self.offer(
-                &version,
-                (next.key == version.key).then_some(next.position),
-                row,
-                env,
-                out,
-            )?;
+            visit(&version, (next.key == version.key).then_some(next.position), row)?;
             held.set(&next);
         }
-        self.offer(&held.get(), None, row, env, out)
+        visit(&held.get(), None, row)
     }
 
     /// Estimates the scan's rows by trying its filter on some. `None` if that cannot be done.
@@ -336,7 +391,7 @@ impl ScanPlan {
         let own: Slots = self.scan.slots.all().collect();
         let is_closed =
             slots_of(&self.filter).is_subset(&own) && slots_of(self.path.exprs()).is_empty();
-        let is_plain = self.path.index.is_none()
+        let is_plain = !self.path.is_indirect()
             && self.path.span.is_none()
             && !matches!(self.scan.versions, Versions::Diff(_))
             && !self.filter.iter().any(Expr::has_subquery);
@@ -370,21 +425,4 @@ fn by_day(conditions: &[Expr], time: Slot) -> Option<Vec<Expr>> {
     };
     let reads_time = |conditions: &[Expr]| slots_of(conditions).contains(&time);
     (reads_time(conditions) && !reads_time(&with(Expr::NULL))).then(|| with(Expr::Slot(time)))
-}
-
-#[derive(Default)]
-struct Keys {
-    bytes: Vec<u8>,
-    /// Where each key starts and ends in `bytes`.
-    ends: Vec<(usize, usize)>,
-}
-
-impl Keys {
-    fn key(&self, (start, end): (usize, usize)) -> &[u8] {
-        &self.bytes[start..end]
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        self.ends.iter().map(|&span| self.key(span))
-    }
 }

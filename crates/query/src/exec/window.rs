@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use daybook_value::{Accumulator, Aggregate, Result, SqlError, SqlState, Value};
+use daybook_value::{Aggregate, Result, SqlError, SqlState, Value};
 
 use super::group::accumulate;
 use super::records::Entry;
+use super::sliding::Sliding;
 use super::sort::{Pile, pile_up};
 use super::{Row, Stream};
 use crate::tree::{Edge, SortKey, Window, WindowCall, WindowFunction};
@@ -85,9 +86,6 @@ struct Place {
     group: usize,
 }
 
-/// An aggregate of some of the partition's rows, which a later frame may extend.
-type Running = Option<(Accumulator, Range<usize>)>;
-
 impl Partition<'_> {
     fn load(&mut self, index: usize) -> Result<()> {
         self.pile.record(&self.entries[index]).unpack(self.inputs, self.row);
@@ -106,14 +104,19 @@ impl Partition<'_> {
         let mut running = None;
         for (group, bounds) in self.peers.windows(2).enumerate() {
             for index in bounds[0]..bounds[1] {
-                daybook_memory::check()?;
+                self.row.tick(self.env)?;
                 results.push(self.result(call, Place { index, group }, &mut running)?);
             }
         }
         Ok(())
     }
 
-    fn result(&mut self, call: &WindowCall, place: Place, running: &mut Running) -> Result<Value> {
+    fn result(
+        &mut self,
+        call: &WindowCall,
+        place: Place,
+        running: &mut Option<Sliding>,
+    ) -> Result<Value> {
         let (Place { index, group }, count, args) =
             (place, self.entries.len(), call.args.as_slice());
         let number = |from_zero: usize| Value::Int(from_zero as i64 + 1);
@@ -169,20 +172,13 @@ impl Partition<'_> {
         function: &Aggregate,
         call: &WindowCall,
         place: Place,
-        running: &mut Running,
+        running: &mut Option<Sliding>,
     ) -> Result<Value> {
         let frame = self.frame(call, place)?;
-        running.take_if(|(_, covered)| {
-            covered.start != frame.start || covered.end > frame.end.max(frame.start)
-        });
-        let (accumulator, covered) =
-            running.get_or_insert_with(|| (function.start(), frame.start..frame.start));
-        while covered.end < frame.end {
-            self.load(covered.end)?;
-            accumulate(accumulator, &call.args, call.filter.as_ref(), self.row, self.env)?;
-            covered.end += 1;
-        }
-        accumulator.finish()
+        running.get_or_insert_with(|| Sliding::new(function)).over(function, frame, |sum, index| {
+            self.load(index)?;
+            accumulate(sum, &call.args, call.filter.as_ref(), self.row, self.env)
+        })
     }
 
     fn frame(&mut self, call: &WindowCall, place: Place) -> Result<Range<usize>> {

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use daybook_catalog::Table;
 use daybook_value::Text;
 use itertools::Itertools;
 
-use super::{JoinStep, Method, Op, Step, Tail};
+use super::{JoinStep, Method, Op, Path, Step, Tail};
 use crate::Expr;
 use crate::exec::ScanPlan;
 use crate::tree::{JoinKind, SortKey, Source, Versions};
@@ -65,6 +66,7 @@ impl Printer<'_> {
             Op::OneRow => ("One Row", vec![], vec![]),
             Op::Generate { generator, .. } => match &generator.source {
                 Source::Values => ("Values", vec![], vec![]),
+                Source::Work if generator.args[0].has_subquery() => ("Shared Rows", vec![], vec![]),
                 Source::Work => ("Last Round", vec![], vec![]),
                 Source::Functions(all) => (
                     "Function Scan",
@@ -130,12 +132,43 @@ impl Printer<'_> {
         };
         let title = match &path.index {
             Some(index) => format!("Index Scan using {} on {source}", index.name),
+            None if path.is_indirect() => format!("Union Scan on {source}"),
             None if path.is_unique => format!("Key Lookup on {source}"),
             None if path.narrows() => format!("Key Range on {source}"),
             None => format!("Full Scan on {source}"),
         };
+        if let Some(shortcut) = &plan.shortcut {
+            let walks = shortcut.walks.iter().map(|walk| {
+                let index = walk.plan.path.index.as_ref().map_or("the key", |index| &index.name);
+                let direction = if walk.descending { "backward" } else { "forward" };
+                let key = self.key(table, &walk.plan.path);
+                format!(
+                    "{direction} along {index}{}{key}",
+                    if key.is_empty() { "" } else { " where " }
+                )
+            });
+            let details = vec![
+                ("Walk", { walks }.join(", ")),
+                ("Filter", self.list(&shortcut.walks[0].plan.filter, " AND ")),
+            ];
+            return (format!("First Rows of {source}"), details, vec![]);
+        }
+        let span = path.span.map(|span| format!("after {}, through {}", span.after, span.through));
+        (
+            title,
+            vec![
+                ("Key", self.key(table, path)),
+                ("Positions", span.unwrap_or_default()),
+                ("Filter", self.list(&plan.filter, " AND ")),
+            ],
+            vec![],
+        )
+    }
+
+    fn key(&self, table: &Table, path: &Path) -> String {
         let places = path.index.as_ref().map_or(&table.key, |index| &index.columns);
         let part = |place: usize, op: &str, value: &Expr| {
+            let op = if path.asks_for_null(place) { "IS" } else { op };
             format!("{} {op} {}", table.columns[places[place]].name, value.show(self.names))
         };
         let mut parts: Vec<_> =
@@ -147,17 +180,9 @@ impl Printer<'_> {
             ),
             Tail::OneOf(array) => parts.push(part(path.equal.len(), "= ANY", array)),
             Tail::Like(pattern) => parts.push(part(path.equal.len(), "LIKE", pattern)),
+            Tail::Either(arms) => return arms.iter().map(|arm| self.key(table, arm)).join(" OR "),
         }
-        let span = path.span.map(|span| format!("after {}, through {}", span.after, span.through));
-        (
-            title,
-            vec![
-                ("Key", parts.join(" AND ")),
-                ("Positions", span.unwrap_or_default()),
-                ("Filter", self.list(&plan.filter, " AND ")),
-            ],
-            vec![],
-        )
+        parts.join(" AND ")
     }
 
     fn join<'s>(&self, join: &'s JoinStep) -> Description<'s> {

@@ -79,8 +79,13 @@ impl Planner<'_> {
                 .map(|link| link.condition)
                 .collect();
             let ordered = ordered && matches!(kind, JoinKind::Inner | JoinKind::Left);
-            let wanted =
-                Wanted { slots: slots.clone(), filter: local.clone(), ordered, first: None };
+            let wanted = Wanted {
+                slots: slots.clone(),
+                filter: local.clone(),
+                ordered,
+                first: None,
+                top: None,
+            };
             let alone = self.plan(node.clone(), wanted.clone())?;
             let driven = self.driven(&node, index, own_links, wanted)?;
             let versions = if let Node::Scan(scan) = &node {

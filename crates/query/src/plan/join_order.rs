@@ -307,7 +307,8 @@ fn access(
         && !matches!(scan.versions, Versions::Diff(_))
     {
         let local = relation.local.len();
-        for path in paths(scan, &[relation.local.as_slice(), conditions].concat()) {
+        let all = [relation.local.as_slice(), conditions].concat();
+        for path in paths(scan, &all) {
             let ensured: Vec<_> =
                 path.ensured.iter().filter_map(|place| place.checked_sub(local)).collect();
             if ensured.is_empty() {

@@ -11,6 +11,7 @@ mod path;
 mod scan;
 mod span;
 mod step;
+mod top;
 mod unnest;
 
 use daybook_value::{Result, Type, Value};
@@ -20,7 +21,9 @@ pub(crate) use horizon::AskedSpan;
 pub(crate) use path::{Path, Tail};
 pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
+pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
+use self::top::Top;
 use crate::expr::slots_of;
 use crate::tree::{AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Window};
 use crate::{Env, Expr, Slot, Slots, with_stack};
@@ -44,11 +47,13 @@ pub(crate) struct Wanted {
     ordered: bool,
     /// No more than this many rows will be taken.
     first: Option<usize>,
+    /// Rows outside it may be left out.
+    top: Option<Top>,
 }
 
 impl Wanted {
     pub fn in_order(slots: Slots) -> Self {
-        Self { slots, filter: Vec::new(), ordered: true, first: None }
+        Self { slots, filter: Vec::new(), ordered: true, first: None, top: None }
     }
 
     /// Removes the conditions that a node must test itself, rather than pass to its input.
@@ -58,7 +63,9 @@ impl Wanted {
             .extract_if(.., |condition| condition.is_volatile() || !can_pass(condition))
             .collect();
         self.slots.extend(slots_of(&held));
-        self.first = self.first.filter(|_| held.is_empty());
+        if !held.is_empty() {
+            (self.first, self.top) = (None, None);
+        }
         held
     }
 }
@@ -91,9 +98,10 @@ impl<'a> Planner<'a> {
 
     pub fn plan(self, node: Node, mut wanted: Wanted) -> Result<Step> {
         daybook_memory::check()?;
+        self.env.map_or(Ok(()), Env::check_time)?;
         with_stack(|| match node {
             Node::Scan(scan) => self.scan(scan, wanted),
-            Node::Generate(generator) => Ok(self.generate(generator, wanted.filter)),
+            Node::Generate(generator) => self.generate(generator, wanted.filter),
             Node::Join(join) => self.join(join, wanted),
             Node::Compute { input, assignments } => self.compute(*input, assignments, wanted),
             Node::Group { input, grouping } => self.group(*input, grouping, wanted),
@@ -128,11 +136,17 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn generate(self, mut generator: Generator, filter: Vec<Expr>) -> Step {
+    fn generate(self, mut generator: Generator, filter: Vec<Expr>) -> Result<Step> {
         self.fold(&mut generator.args);
         let (mut bounds, mut order) = (Vec::new(), Vec::new());
         let rows = match (&generator.source, generator.args.as_slice()) {
             (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
+            // Shared rows are found once anyway. An error is kept until they are needed.
+            (Source::Work, [rows @ Expr::Subquery { .. }]) if let Some(env) = self.env => {
+                let values =
+                    rows.eval(&[], env).map_or(0, |all| all.as_array().map_or(0, <[_]>::len));
+                (values / generator.slots.len()).max(1) as f64
+            }
             (Source::Virtual { table, .. }, _) => {
                 order.extend(table.ordered_by.map(|column| generator.slots[column]));
                 let own = generator.slots.iter().copied().collect();
@@ -156,8 +170,8 @@ impl<'a> Planner<'a> {
             }
             _ => 10.0,
         };
-        Step { order, ..Step::new(Op::Generate { generator, bounds }, rows, rows * cost::ROW) }
-            .filtered(filter)
+        let step = Step::new(Op::Generate { generator, bounds }, rows, rows * cost::ROW);
+        Ok(Step { order, ..step }.filtered(filter))
     }
 
     fn compute(
@@ -170,6 +184,11 @@ impl<'a> Planner<'a> {
         let held = substitute(&mut wanted, &assignments);
         assignments.retain(|(slot, expr)| wanted.slots.contains(slot) || expr.is_volatile());
         wanted.slots.extend(slots_of(assignments.iter().map(|(_, expr)| expr)));
+        if wanted.top.is_some() {
+            let varying = input.filled();
+            let is_safe = |(_, it): &(Slot, Expr)| !(it.can_fail(&varying) || it.is_volatile());
+            wanted.top.take_if(|_| !assignments.iter().all(is_safe));
+        }
         let input = self.plan(input, wanted)?;
         if assignments.is_empty() {
             return Ok(input.filtered(held));
@@ -204,8 +223,16 @@ impl<'a> Planner<'a> {
         let sees_order = |call: &AggregateCall| !call.merges() && call.function.name != "count";
         let ordered =
             grouping.has_spellings || grouping.calls.iter().any(|(_, call)| sees_order(call));
-        let input =
-            self.plan(input, Wanted { slots, filter: wanted.filter, ordered, first: None })?;
+        let input = self.plan(
+            input,
+            Wanted {
+                slots,
+                filter: wanted.filter,
+                ordered,
+                first: None,
+                top: Top::of_extremes(&grouping),
+            },
+        )?;
         let rows = if grouping.keys.is_empty() { 1.0 } else { input.rows.powf(0.75) };
         let order = grouping.keys.clone();
         let step = input.then(cost::HASH_BUILD, |input| Op::Group { input, grouping, carried });
@@ -231,7 +258,7 @@ impl<'a> Planner<'a> {
         wanted.slots.extend(slots_of(window.calls.iter().flat_map(|(_, call)| call.exprs())));
         let carried = carried(&input, &wanted.slots);
         wanted.slots.extend(slots_of(window.exprs()));
-        let input = self.plan(input, Wanted { ordered: true, first: None, ..wanted })?;
+        let input = self.plan(input, Wanted { ordered: true, first: None, top: None, ..wanted })?;
         let step = input.then(2.0 * cost::SORT, |input| Op::Window { input, window, carried });
         Ok(Step { order: Vec::new(), ..step }.filtered(held))
     }
@@ -247,7 +274,9 @@ impl<'a> Planner<'a> {
         let held = wanted.hold_back(|_| distinct_on.is_none());
         let (carried, first) = (carried(&input, &wanted.slots), wanted.first);
         wanted.slots.extend(slots_of(keys.iter().map(|key| &key.expr)));
-        let input = self.plan(input, Wanted { ordered: true, first: None, ..wanted })?;
+        let top = wanted.top.take().filter(|_| distinct_on.is_none());
+        let top = top.and_then(|top| top.sorted(&keys, &input.filled()));
+        let input = self.plan(input, Wanted { ordered: true, first: None, top, ..wanted })?;
         if distinct_on.is_none() && input.is_sorted_by(&keys) {
             return Ok(input.filtered(held));
         }
@@ -273,7 +302,8 @@ impl<'a> Planner<'a> {
             .and_then(|(count, skipped)| count.checked_add(skipped))
             .filter(|_| ties.is_empty());
         let carried = carried(&input, &wanted.slots);
-        let input = self.plan(input, Wanted { first, ..Wanted::in_order(wanted.slots) })?;
+        let top = Top::of_limit(&offset, &count).filter(|_| ties.is_empty());
+        let input = self.plan(input, Wanted { first, top, ..Wanted::in_order(wanted.slots) })?;
         let rows = known(&count).map_or(input.rows, |count| input.rows.min(count as f64));
         let step = input.then(0.0, |input| Op::Limit { input, offset, count, ties, carried });
         Ok(Step { rows, ..step }.filtered(held))

@@ -16,11 +16,15 @@ pub(crate) struct Path {
     pub index: Option<Index>,
     space: Space,
     pub equal: Vec<Expr>,
+    /// A bit for each of those that is NULL, and asks for NULL.
+    nulls: u64,
     pub tail: Tail,
     /// Whether `equal` gives every column of a key that no two rows share.
     pub is_unique: bool,
     /// The conditions, by their place in the list given, that the keys read are sure to pass.
     pub ensured: Vec<usize>,
+    /// For an index of the past, those same conditions. It leads to a row's other versions too.
+    pub rechecks: Vec<Expr>,
     /// The versions outside it need not be read.
     pub span: Option<Span>,
 }
@@ -34,6 +38,8 @@ pub(crate) enum Tail {
     OneOf(Expr),
     /// What a LIKE pattern starts with.
     Like(Expr),
+    /// The rows of any of these paths, which an OR's arms narrow. There are no `equal` values.
+    Either(Vec<Path>),
 }
 
 /// Whether an expression has one value throughout a scan that fills `own`.
@@ -57,28 +63,29 @@ pub(super) fn bound_on<'e>(
 }
 
 /// The table's own path, then one for each index that the conditions narrow.
-pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> Vec<Path> {
+pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
+    all_paths(scan, conditions).filter(|path| path.index.is_none() || path.narrows())
+}
+
+/// The table's own path, then one for each index that can lead to all the scan's rows.
+pub(super) fn all_paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
     let own = scan.slots.all().collect();
-    let path = |index: Option<&Index>| {
-        let places = index.map_or(&scan.table.key, |index| &index.columns);
-        let slots: Vec<_> = places.iter().map(|&place| scan.slots.column(place)).collect();
-        Path::through(index, scan.table.id, &slots, conditions, &own)
+    let serves = |index: &&Index| {
+        // A diff's two sides must both be found.
+        let has_both = scan.regrouped_by().is_none_or(|key| index.columns == key);
+        scan.versions == Versions::Live || index.covers_past && has_both
     };
-    // An index knows nothing of the versions from before it was built.
-    let indexes = scan.table.valid_indexes().filter(|_| scan.versions == Versions::Live);
-    [path(None)].into_iter().chain(indexes.map(Some).map(path).filter(Path::narrows)).collect()
+    let indexes = [None].into_iter().chain(scan.table.valid_indexes().filter(serves).map(Some));
+    indexes.map(move |index| Path::through(index, scan, conditions, &own))
 }
 
 impl Path {
-    fn through(
-        index: Option<&Index>,
-        table: Space,
-        slots: &[Slot],
-        conditions: &[Expr],
-        own: &Slots,
-    ) -> Self {
-        let (mut equal, mut ensured, mut tail) = (Vec::new(), Vec::new(), Tail::Any);
-        for &slot in slots {
+    fn through(index: Option<&Index>, scan: &Scan, conditions: &[Expr], own: &Slots) -> Self {
+        let places = index.map_or(&scan.table.key, |index| &index.columns);
+        let is_of_past = index.is_some() && scan.versions != Versions::Live;
+        let (mut equal, mut nulls, mut ensured, mut tail) = (Vec::new(), 0, Vec::new(), Tail::Any);
+        for &column in places {
+            let slot = scan.slots.column(column);
             let bounds = conditions
                 .iter()
                 .enumerate()
@@ -87,6 +94,18 @@ impl Path {
                 bounds.clone().find(|(_, (op, _))| *op == Comparison::Eq)
             {
                 equal.push(value.clone());
+                ensured.push(place);
+                continue;
+            }
+            // An old version shows NULL where its entry has a later default.
+            let has_nulls = !(is_of_past && scan.table.columns[column].missing.is_some());
+            let is_null =
+                |it: &Expr| matches!(it, Expr::IsNull(input) if input.as_slot() == Some(slot));
+            if let Some(place) =
+                conditions.iter().position(is_null).filter(|_| index.is_some() && has_nulls)
+            {
+                nulls |= 1 << equal.len();
+                equal.push(Expr::NULL);
                 ensured.push(place);
                 continue;
             }
@@ -106,18 +125,42 @@ impl Path {
             }
             break;
         }
-        let is_unique = !slots.is_empty()
-            && equal.len() == slots.len()
-            && index.is_none_or(|index| index.unique);
+        let is_unique = !places.is_empty()
+            && equal.len() == places.len()
+            && index.is_none_or(|index| index.unique && nulls == 0 && !is_of_past);
+        let rechecks = ensured.iter().filter(|_| is_of_past).map(|&it| conditions[it].clone());
         Self {
             index: index.cloned(),
-            space: index.map_or(table, |index| index.space),
+            space: index.map_or(scan.table.id, |index| index.space),
             equal,
+            nulls,
             tail,
             is_unique,
+            rechecks: rechecks.collect(),
             ensured,
             span: None,
         }
+    }
+
+    pub(super) fn either(scan: &Scan, arms: Vec<Self>) -> Self {
+        Self { tail: Tail::Either(arms), ..Self::through(None, scan, &[], &Slots::new()) }
+    }
+
+    /// Whether it gives the keys of rows, each of which must then be looked up.
+    pub fn is_indirect(&self) -> bool {
+        self.index.is_some() || matches!(self.tail, Tail::Either(_))
+    }
+
+    /// Whether it reads only keys that start with given values.
+    pub fn is_lookup(&self) -> bool {
+        match &self.tail {
+            Tail::Either(arms) => arms.iter().all(Self::is_lookup),
+            tail => !self.equal.is_empty() || matches!(tail, Tail::OneOf(_)),
+        }
+    }
+
+    pub fn asks_for_null(&self, part: usize) -> bool {
+        self.nulls >> part & 1 == 1
     }
 
     pub fn narrows(&self) -> bool {
@@ -129,6 +172,7 @@ impl Path {
             Tail::Any => Vec::new(),
             Tail::Within(bounds) => bounds.iter().map(|(_, value)| value).collect(),
             Tail::OneOf(expr) | Tail::Like(expr) => vec![expr],
+            Tail::Either(arms) => arms.iter().flat_map(Self::exprs).collect(),
         };
         self.equal.iter().chain(tail).collect()
     }
@@ -137,9 +181,9 @@ impl Path {
     #[inline]
     pub fn put_prefix(&self, prefix: &mut Vec<u8>, row: &[Value], env: &Env) -> Result<bool> {
         prefix.extend_from_slice(&self.space.prefix());
-        for part in &self.equal {
+        for (number, part) in self.equal.iter().enumerate() {
             let value = part.value(row, env)?;
-            if value.is_null() {
+            if value.is_null() && !self.asks_for_null(number) {
                 return Ok(false);
             }
             key::put(prefix, &value);
@@ -161,7 +205,7 @@ impl Path {
         };
         Ok(match &self.tail {
             Tail::Any if self.is_unique => vec![KeyRange::single(&prefix)],
-            Tail::Any => vec![KeyRange::prefixed(&prefix)],
+            Tail::Any | Tail::Either(_) => vec![KeyRange::prefixed(&prefix)],
             Tail::OneOf(array) => {
                 let set =
                     sorted_set(array.value(row, env)?.as_array().unwrap_or_default().to_vec());

@@ -5,7 +5,7 @@ use daybook_value::Result;
 use super::path::paths;
 use super::step::selectivity;
 use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
-use crate::exec::ScanPlan;
+use crate::exec::{Rescan, ScanPlan};
 use crate::tree::{Scan, Versions};
 use crate::{Expr, Slots};
 
@@ -15,6 +15,9 @@ const BLIND_VERSIONS: f64 = 1e6;
 /// A list's size is estimated from this many of its items.
 const ESTIMATED_RANGES: usize = 8;
 
+/// An OR of more arms than this is not looked up arm by arm.
+const MOST_ARMS: usize = 32;
+
 /// Finding a time's position costs about as much as this.
 const LEAST_SPANNED_COST: f64 = 2.0 * cost::SEEK;
 
@@ -23,16 +26,21 @@ const RUN_SHARE: f64 = 0.05;
 
 /// What reading a path is likely to take.
 #[derive(Clone, Copy)]
-struct Reach {
-    versions: f64,
-    ranges: f64,
+pub(super) struct Reach {
+    pub versions: f64,
+    pub ranges: f64,
 }
 
 /// What it costs to read `versions` through a path that has `ranges` ranges.
 pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) -> f64 {
     let opening =
         if path.is_unique && scan.versions == Versions::Live { cost::GET } else { cost::SEEK };
-    ranges * opening + versions * if path.index.is_some() { cost::GET } else { cost::SCAN }
+    let each = match scan.versions {
+        _ if !path.is_indirect() => cost::SCAN,
+        Versions::Live => cost::GET,
+        _ => 2.0 * cost::GET,
+    };
+    ranges * opening + versions * each
 }
 
 impl Planner<'_> {
@@ -41,11 +49,12 @@ impl Planner<'_> {
             self.fold(ends.iter_mut());
         }
         let mut best: Option<(f64, f64, Path)> = None;
-        for mut path in paths(&scan, &wanted.filter) {
+        for mut path in
+            paths(&scan, &wanted.filter).chain(self.either_paths(&scan, &wanted.filter)?)
+        {
             let Reach { mut versions, ranges } = self.reach(&scan, &path)?;
             let mut cost = path_cost(&scan, &path, versions, ranges);
-            if let Some(env) =
-                self.env.filter(|_| path.index.is_none() && cost > LEAST_SPANNED_COST)
+            if let Some(env) = self.env.filter(|_| !path.is_indirect() && cost > LEAST_SPANNED_COST)
                 && !matches!(scan.versions, Versions::Diff(_))
                 && let Some(span) = Span::of(&scan, &wanted.filter, env)?
             {
@@ -58,8 +67,8 @@ impl Planner<'_> {
                 cost *= (read.share(env) + RUN_SHARE).min(1.0);
                 (versions, path.span) = (versions * span.share(env), Some(span));
             }
-            if let (Some(first), None, true) =
-                (wanted.first, &path.index, path.ensured.len() == wanted.filter.len())
+            if let (Some(first), false, true) =
+                (wanted.first, path.is_indirect(), path.ensured.len() == wanted.filter.len())
             {
                 cost = cost.min(path_cost(&scan, &path, first as f64, 1.0));
             }
@@ -72,11 +81,39 @@ impl Planner<'_> {
             }
         }
         let (cost, versions, path) = best.expect("the table's own key is always a path");
-        let step = scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost);
-        if let Some((env, scan)) = self.env.zip(step.as_scan()) {
+        let top = wanted.top.map(|top| (top, wanted.filter.clone()));
+        let mut step = scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost);
+        if let Some((top, filter)) = top {
+            self.add_shortcut(&mut step, top, &filter)?;
+        }
+        if let (Some(env), Op::Scan(scan)) = (self.env, &mut step.op) {
             scan.check_question(env)?;
+            scan.rescan = Rescan::of(scan);
         }
         Ok(step)
+    }
+
+    /// A path for each OR whose every arm narrows some key or index.
+    fn either_paths(self, scan: &Scan, conditions: &[Expr]) -> Result<Vec<Path>> {
+        let mut found = Vec::new();
+        'conditions: for condition in conditions {
+            let Expr::Or(parts) = condition else { continue };
+            if parts.len() > MOST_ARMS || condition.can_fail(&scan.slots.all().collect()) {
+                continue;
+            }
+            let mut arms = Vec::new();
+            for part in parts {
+                let mut best: Option<(f64, Path)> = None;
+                for path in paths(scan, &part.clone().conjuncts()).filter(Path::narrows) {
+                    let versions = self.reach(scan, &path)?.versions;
+                    best = best.filter(|(least, _)| *least <= versions).or(Some((versions, path)));
+                }
+                let Some((_, path)) = best else { continue 'conditions };
+                arms.push(path);
+            }
+            found.push(Path::either(scan, arms));
+        }
+        Ok(found)
     }
 
     /// Roughly how many versions the whole table has.
@@ -85,7 +122,13 @@ impl Planner<'_> {
         Ok((env.reader.estimate(&scan.table.id.range())? as f64).max(1.0))
     }
 
-    fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {
+    pub(super) fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {
+        if let Tail::Either(arms) = &path.tail {
+            return arms.iter().try_fold(Reach { versions: 0.0, ranges: 0.0 }, |all, arm| {
+                let Reach { versions, ranges } = self.reach(scan, arm)?;
+                Ok(Reach { versions: all.versions + versions, ranges: all.ranges + ranges })
+            });
+        }
         if path.is_unique {
             return Ok(Reach { versions: 1.0, ranges: 1.0 });
         }
@@ -110,7 +153,7 @@ impl Planner<'_> {
                 let all = self.table_versions(scan)?;
                 let matching = (0..path.equal.len()).fold(all, |rows, _| rows.powf(0.25));
                 match path.tail {
-                    Tail::Any => Reach { versions: matching, ranges: 1.0 },
+                    Tail::Any | Tail::Either(_) => Reach { versions: matching, ranges: 1.0 },
                     Tail::OneOf(_) => Reach { versions: 5.0 * matching.powf(0.25), ranges: 5.0 },
                     Tail::Within(_) | Tail::Like(_) => {
                         Reach { versions: matching * 0.03, ranges: 1.0 }
@@ -139,8 +182,10 @@ pub(super) fn scan_step(
 ) -> Step {
     let rest =
         conditions.into_iter().enumerate().filter(|(place, _)| !path.ensured.contains(place));
-    let filter: Vec<_> = rest.map(|(_, condition)| condition).collect();
-    let rows = versions * filter.iter().map(selectivity).product::<f64>();
+    let mut filter: Vec<_> = rest.map(|(_, condition)| condition).collect();
+    let is_counted = |it: &&Expr| !matches!((it, &path.tail), (Expr::Or(_), Tail::Either(_)));
+    let rows = versions * filter.iter().filter(is_counted).map(selectivity).product::<f64>();
+    filter.splice(0..0, path.rechecks.iter().cloned());
     let cost = cost + versions * filter.iter().map(cost::of).sum::<f64>();
     let fixed = if path.index.is_none() { path.equal.len() } else { 0 };
     let mut order: Vec<_> =

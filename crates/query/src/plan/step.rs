@@ -2,6 +2,8 @@
 
 use std::sync::atomic::AtomicU64;
 
+use daybook_value::Result;
+
 use crate::exec::{Decoder, ScanPlan};
 use crate::tree::{Generator, Grouping, JoinKind, Scan, SortKey, Source, Window};
 use crate::{Comparison, Env, Expr, Slot};
@@ -209,14 +211,18 @@ impl Step {
     /// A scan that is not worth threads, and so can be run without being opened.
     pub fn as_small_scan(&self, env: &Env) -> Option<&ScanPlan> {
         let is_small = self.cost < 2.0 * cost::PART || env.cores() == 1;
-        self.as_scan().filter(|_| is_small && env.mode != crate::env::Mode::Analyze)
+        self.as_scan().filter(|scan| {
+            is_small && scan.shortcut.is_none() && env.mode != crate::env::Mode::Analyze
+        })
     }
 
     /// The step that the rows come from, through steps that have one input.
-    pub fn source(&self) -> &Op {
+    fn source(&self) -> &Op {
         match &self.op {
             Op::Filter { input, .. }
             | Op::Compute { input, .. }
+            | Op::Decode { input, .. }
+            | Op::Mark { input, .. }
             | Op::Group { input, .. }
             | Op::Window { input, .. }
             | Op::Sort { input, .. }
@@ -234,13 +240,23 @@ impl Step {
         }
     }
 
-    /// Whether it reads only keys that start with given values.
-    pub fn is_lookup(&self) -> bool {
+    /// Whether it is likely to read few rows, however large the tables are.
+    pub fn is_short(&self) -> bool {
         match self.source() {
             Op::OneRow
             | Op::Generate { generator: Generator { source: Source::Values, .. }, .. } => true,
-            Op::Scan(scan) => scan.is_lookup(),
+            Op::Scan(scan) => scan.is_short(),
+            Op::Join(join) => join.outer.is_short() && join.inner.is_short(),
             _ => false,
+        }
+    }
+
+    /// [`ScanPlan::check_question`] for each scan of a short step.
+    pub fn check_questions(&self, env: &Env) -> Result<()> {
+        match self.source() {
+            Op::Scan(scan) => scan.check_question(env),
+            Op::Join(join) => join.outer.check_questions(env).and(join.inner.check_questions(env)),
+            _ => Ok(()),
         }
     }
 }

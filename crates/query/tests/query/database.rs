@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 pub struct Database {
     store: Store,
-    catalog: Catalog,
+    pub catalog: Catalog,
     hidden_keys: i64,
     _folder: tempfile::TempDir,
 }
@@ -122,6 +122,7 @@ impl Database {
             unique: create.unique,
             constraint: None,
             valid: true,
+            covers_past: true,
         });
         self.catalog.put_relation(table);
     }

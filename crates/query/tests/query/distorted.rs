@@ -10,6 +10,10 @@ pub struct Distorted {
 }
 
 impl Reader for Distorted {
+    fn start_of_last(&self, range: &KeyRange, versions: u64) -> Result<Vec<u8>> {
+        self.snapshot.start_of_last(range, versions)
+    }
+
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
         Ok(10_u64.pow((xxh3_64_with_seed(&range.start, self.seed) % 7) as u32))
     }

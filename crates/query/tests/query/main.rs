@@ -10,7 +10,9 @@ mod random;
 mod refusals;
 mod same_rows;
 mod select1;
+mod shortcuts;
 mod versions;
+mod work;
 
 #[global_allocator]
 static ALLOCATOR: daybook_memory::Counting<std::alloc::System> =

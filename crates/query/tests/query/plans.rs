@@ -35,6 +35,16 @@ fn conditions_reach_keys_and_indexes_through_views_and_joins() {
             "SELECT * FROM fill WHERE (rx_id, fill_no) IN (VALUES ('rx1', 0))",
             &["Key Range on fill"],
         ),
+        ("SELECT * FROM rx ORDER BY rx_id DESC LIMIT 10", &["backward along the key"]),
+        ("SELECT * FROM rx ORDER BY patient LIMIT 10", &["forward along rx_patient"]),
+        (
+            "SELECT min(patient), max(rx_id) FROM rx",
+            &["forward along rx_patient, backward along the key"],
+        ),
+        ("SELECT * FROM rx WHERE patient IS NULL", &["Index Scan using rx_patient"]),
+        ("SELECT * FROM rx WHERE patient = 5 OR status = 'held' OR rx_id = 'rx1'", &["Union Scan"]),
+        ("SELECT * FROM history('rx') WHERE patient = 5", &["using rx_patient on history(rx)"]),
+        ("SELECT * FROM diff('rx', 0, 2) WHERE patient = 5", &["using rx_patient on diff(rx"]),
         ("SELECT * FROM history('fill') WHERE rx_id = 'rx7'", &["Key Range on history(fill)"]),
         (
             "SELECT * FROM diff('fill', 0, 2) WHERE rx_id = 'rx7'",
@@ -92,6 +102,11 @@ fn a_direct_plan_gives_up_silently_when_it_turns_out_large() {
     assert_eq!(try_direct("SELECT * FROM rx WHERE rx_id = $1", "rx7".into()), (true, Some(1), 1));
     assert_eq!(try_direct("SELECT * FROM rx WHERE patient = $1", 7.into()), (true, Some(3), 3));
     assert_eq!(try_direct("SELECT * FROM rx WHERE status = $1", "open".into()), (true, None, 0));
+    assert_eq!(try_direct("SELECT * FROM filled WHERE patient = $1", 7.into()), (true, Some(6), 6));
+    assert_eq!(
+        try_direct("SELECT * FROM rx ORDER BY patient DESC LIMIT $1", 7.into()),
+        (true, Some(7), 7)
+    );
     assert_eq!(try_direct("SELECT * FROM fill WHERE qty = $1", 7.into()), (false, None, 0));
 }
 

@@ -19,6 +19,9 @@ use crate::{Result, VersionRef, keys};
 /// Sorting a version costs about as much as passing over this many.
 const SORTING_COST: usize = 32;
 
+/// A window of no more versions than this is searched by itself.
+const FEW_VERSIONS: usize = 8192;
+
 /// By space. `None` is for ranges that cross spaces.
 #[derive(Default)]
 pub struct Orders(Mutex<BTreeMap<Option<Space>, Arc<Mutex<Order>>>>);
@@ -96,21 +99,42 @@ fn only_space(range: &KeyRange) -> Option<Space> {
 }
 
 impl Segment {
-    /// Adds sources for `range`, oldest first. They cover at least the versions up to `at`.
+    /// Sorted lists, oldest first, that have at least the versions of `range` in `window`.
+    fn pieces(&self, range: &KeyRange, window: Window) -> Vec<Arc<[u32]>> {
+        if let Some(key) = range.as_single() {
+            return vec![self.versions_of(key, window.through).into()];
+        }
+        if window.after >= self.first
+            && let recent = self.ids(window)
+            && recent.len() <= FEW_VERSIONS
+            && let Some(mut few) = pick(self, recent, range, FEW_VERSIONS / SORTING_COST)
+        {
+            return vec![keys::sort_ids(&mut few, |id| self.key(id)).into()];
+        }
+        let order = self.orders.0.lock().entry(only_space(range)).or_default().clone();
+        order.lock().pieces(self, range, window.through)
+    }
+
+    /// Raises the start of `range` until no list has many more than `versions` in it.
+    pub fn keep_last(&self, range: &mut KeyRange, versions: u64, at: Position) {
+        for ids in self.pieces(range, Window::through(at)) {
+            let end = ids.partition_point(|&id| *self.key(id) < *range.end);
+            if let Some(index) = end.checked_sub(versions.max(1) as usize)
+                && *self.key(ids[index]) > *range.start
+            {
+                range.start = self.key(ids[index]).to_vec();
+            }
+        }
+    }
+
+    /// Adds sources for `range`, oldest first. They cover at least the versions in `window`.
     pub fn add_sources(
         self: &Arc<Self>,
         range: &KeyRange,
-        at: Position,
+        window: Window,
         out: &mut Vec<Box<dyn Source>>,
     ) {
-        let pieces = match range.as_single() {
-            Some(key) => vec![self.versions_of(key, at).into()],
-            None => {
-                let order = self.orders.0.lock().entry(only_space(range)).or_default().clone();
-                order.lock().pieces(self, range, at)
-            }
-        };
-        for ids in pieces {
+        for ids in self.pieces(range, window) {
             let index = ids.partition_point(|&id| *self.key(id) < *range.start);
             if ids.get(index).is_some_and(|&id| *self.key(id) < *range.end) {
                 out.push(Box::new(PieceSource { segment: self.clone(), ids, index }));
@@ -126,16 +150,21 @@ struct PieceSource {
 }
 
 impl PieceSource {
-    /// Moves to the current key's last version up to `at`, in doubling strides.
+    /// Moves to the current key's last version up to `at`.
     fn gallop(&mut self, at: Position) {
         let (key, later) = (self.key(), &self.ids[self.index + 1..]);
         let within = |&id: &u32| self.segment.position(id) <= at && self.segment.key(id) == key;
-        let mut reach = 0;
-        while later.get(reach).is_some_and(within) {
-            reach = 2 * reach + 1;
-        }
-        self.index += later[..reach.min(later.len())].partition_point(within);
+        self.index += gallop(later, within);
     }
+}
+
+/// How many of the first `ids` pass, found in doubling strides.
+fn gallop(ids: &[u32], passes: impl Fn(&u32) -> bool) -> usize {
+    let mut reach = 0;
+    while ids.get(reach).is_some_and(&passes) {
+        reach = 2 * reach + 1;
+    }
+    ids[..reach.min(ids.len())].partition_point(passes)
 }
 
 impl Keyed for PieceSource {
@@ -165,6 +194,12 @@ impl Source for PieceSource {
     fn skip_key(&mut self) -> Result<bool> {
         self.gallop(Position::UNCOMMITTED);
         self.advance()
+    }
+
+    fn skip_towards(&mut self, key: &[u8]) -> Result<bool> {
+        let (later, is_below) = (&self.ids[self.index..], |&id: &u32| self.segment.key(id) < key);
+        self.index += gallop(later, is_below);
+        Ok(self.index < self.ids.len())
     }
 
     fn settle(&mut self, at: Position) -> Result<()> {

@@ -15,6 +15,7 @@ use daybook_projection::Transaction;
 use daybook_store::{Reader, VersionRef};
 use daybook_value::{Result, SqlError, SqlState};
 
+use super::past_entries::{self, Tracing};
 use crate::errors::too_large;
 use crate::limits::{self, MAX_KEY_BYTES};
 use crate::writer::AfterCommit;
@@ -32,8 +33,8 @@ pub(crate) struct Build {
     pub is_unique: bool,
 }
 
-/// Fills an index in the statement's own transaction.
-pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<()> {
+/// Fills an index in the statement's own transaction, and says whether it covers the past.
+pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.id.range())?;
     while let Some(row) = rows.next()? {
@@ -42,7 +43,7 @@ pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<
             run.txn.insert(key, value).map_err(|error| too_large(error).with_hint(advice))?;
         }
     }
-    Ok(())
+    past_entries::at_once(run.txn, table, index, !run.alone)
 }
 
 /// A row's entry, unless `reader` has it already.
@@ -91,7 +92,21 @@ impl Build {
                 Err(error) => return Err(interrupted(error)),
             }
         }
-        match after.transact(|txn| self.end(writer, txn, filled.is_ok())).await {
+        let mut tracing = Tracing::of(self.table);
+        while let (Tracing::From(key, position), Ok(())) = (&tracing, &filled) {
+            let batch = |txn: &mut Transaction| {
+                let catalog = writer.catalogs.of(txn.snapshot())?;
+                let (table, index) = self.find(&catalog)?;
+                past_entries::trace(txn, table, index, (key, *position), false)
+            };
+            match after.transact(batch).await {
+                Ok((rest, _)) => tracing = rest,
+                Err(error) if is_final(&error) => filled = Err(error),
+                Err(error) => return Err(interrupted(error)),
+            }
+        }
+        let outcome = (filled.is_ok(), matches!(tracing, Tracing::Done));
+        match after.transact(|txn| self.end(writer, txn, outcome)).await {
             Ok((_, position)) => filled.map(|()| position).map_err(Stopped::Undone),
             // It is as if it had been dropped just after, unless its success would vouch for rows.
             Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {
@@ -131,11 +146,17 @@ impl Build {
         Ok(None)
     }
 
-    fn end(self, writer: &Writer, txn: &mut Transaction, is_filled: bool) -> Result<()> {
+    fn end(
+        self,
+        writer: &Writer,
+        txn: &mut Transaction,
+        (is_filled, is_traced): (bool, bool),
+    ) -> Result<()> {
         let before = writer.catalogs.of(txn.snapshot())?;
         let mut table = self.find(&before)?.0.clone();
         table.indexes.retain_mut(|index| {
             index.valid |= is_filled && index.space == self.index;
+            index.covers_past |= is_traced && index.space == self.index;
             index.valid || index.space != self.index
         });
         let mut catalog = Catalog::clone(&before);

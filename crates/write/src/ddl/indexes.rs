@@ -131,6 +131,7 @@ impl Editor<'_, '_> {
             unique: wanted.unique,
             constraint: wanted.constraint,
             valid: false,
+            covers_past: false,
         });
         self.build(table, space, &wanted)
     }
@@ -141,10 +142,10 @@ impl Editor<'_, '_> {
         let at_once = self.is_new(table.id) || wanted.at_once || (wanted.unique && !self.run.alone);
         let is_small = self.run.txn.estimate(&table.id.range())? <= SMALL_TABLE;
         if at_once || (is_small && !wanted.concurrently) {
-            if !self.is_new(table.id) {
-                backfill::at_once(self.run, &table, space)?;
+            let covers_past = self.is_new(table.id) || backfill::at_once(self.run, &table, space)?;
+            for index in table.indexes.iter_mut().filter(|index| index.space == space) {
+                (index.valid, index.covers_past) = (true, covers_past);
             }
-            table.indexes.iter_mut().for_each(|index| index.valid |= index.space == space);
         } else {
             let build = Build { table: table.id, index: space, is_unique: wanted.unique };
             self.follow_up().builds.push(build);

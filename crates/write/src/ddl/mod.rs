@@ -12,6 +12,7 @@ mod create_table;
 mod drop;
 mod grants;
 mod indexes;
+mod past_entries;
 mod roles;
 mod truncate;
 mod views;

@@ -463,6 +463,10 @@ impl Reader for Transaction {
         self.snapshot.split(range, parts)
     }
 
+    fn start_of_last(&self, range: &KeyRange, versions: u64) -> Result<Vec<u8>> {
+        self.snapshot.start_of_last(range, versions)
+    }
+
     fn estimate(&self, range: &KeyRange) -> Result<u64> {
         self.snapshot.estimate(range)
     }
