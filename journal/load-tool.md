@@ -104,3 +104,28 @@ A closed loop of lookups is limited by the load machines' network long before th
 
 Only their count was checked. The model now keeps the serial of each, for 8 more bytes a version, so the read-back
 compares dispensings of every round, including those that have been through merges and cleanup.
+
+## Fair without help
+
+The figures of 0.2.0 needed an allocator setting and a long warm-up, and the tool took longer to start as the history grew. All three had
+one cause: it read every version into a model before the round, and freed gigabytes after.
+
+| Option | Why or why not |
+|---|---|
+| Keep the model in one sorted file, and map it | Each round would rewrite it, and that writing would fall in the next round |
+| Check only a sample of the answers | Quick, but "every answer is checked" is the tool's point |
+| **Read back only the prescriptions asked about** | Chosen. The rounds' files stay as they were. After a round they are streamed through a bit set of what its answers and its read-back need |
+
+The model also used to notice an impossible write to a row that nobody read. That is now left to two checks that imply it: each write
+lands after every position seen before it, and no two share one. The tool never gives memory back, syncs its own file, and its helpers
+wait to be asked for their records.
+
+On several machines it took a thread for each core. That split 3,000 connections into 48 pools of 62, and a small pool queues sooner than
+a large one at the same use. It now takes a thread for each 12,000 requests a second, and does not nap there, since a nap
+only spares servers on the same machine.
+
+**The foreign key** is added and dropped as a run needs it. A second table would have spared the scan, but the careful load would then
+have written to a small, new table and the bare one to a large one.
+
+**Changed passwords** follow from the URL's and the pharmacy's number, and a client that is refused tries the other one. So load machines
+still exchange nothing during a round. Request ids belong to a role, so with `--logins` a lost write is traced and not sent again.
