@@ -20,6 +20,8 @@ class Cluster:
         self.logs = [f"log{number + 1}" for number in range(logs)]
         self.projections = [f"proj{number + 1}" for number in range(projections)]
         self.names = self.logs + self.projections
+        #: Each node's program. `binary` is the one that runs commands.
+        self.builds = dict.fromkeys(self.names, binary)
         self.network = Network(self.names)
         #: Nodes that ended without being told to.
         self.deaths: list[str] = []
@@ -54,7 +56,7 @@ class Cluster:
         return status.returncode == 0
 
     def start(self, name: str) -> None:
-        command = [str(self.binary), "node", "--config", str(self.folder), "--name", name]
+        command = [str(self.builds[name]), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
         slow_disk = {"LD_PRELOAD": str(self._shim), "SLOW_DISK": str(self._slow_disk_flag(name))}
         with (self.folder / "output" / f"{name}.log").open("ab") as output:

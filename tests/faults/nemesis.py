@@ -203,12 +203,23 @@ class Nemesis:
         for name in names:
             self.cluster.damage(name, self.random)
 
+    def _restart(self, name: str) -> None:
+        self.cluster.stop([name], signal.SIGTERM)
+        self.cluster.start(name)
+        self.cluster.wait_until_serving(60)
+
     def restart_in_good_order(self) -> None:
         self._mark(MAINTENANCE)
         for name in [self.cluster.leader(), self.random.choice(self.cluster.projections)]:
-            self.cluster.stop([name], signal.SIGTERM)
-            self.cluster.start(name)
-            self.cluster.wait_until_serving(60)
+            self._restart(name)
+
+    def upgrade_one(self, build: Path) -> None:
+        """Restarts one more node with the next release, unless all have it."""
+        if old := [name for name, runs in self.cluster.builds.items() if runs != build]:
+            self._mark(MAINTENANCE)
+            name = self.random.choice(old)
+            self.cluster.builds[name] = self.cluster.binary = build
+            self._restart(name)
 
     def delay_link(self) -> None:
         self.cluster.network.delay(self._one("delay-link"))

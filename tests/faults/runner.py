@@ -32,6 +32,8 @@ def torment(cluster: Cluster, record: Path, options: argparse.Namespace) -> list
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
             return [f"not every node served {RECOVERY_SECONDS} s after {fault.__name__} healed"]
         time.sleep(options.calm)
+        if options.upgrade_to:
+            nemesis.upgrade_one(options.upgrade_to)
         if not faults and time.monotonic() < end:
             faults = nemesis.random.sample(nemesis.faults, len(nemesis.faults))
     return []
@@ -63,6 +65,9 @@ def run(options: argparse.Namespace) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=os.environ.get("DAYBOOK", "daybook"))
+    parser.add_argument(
+        "--upgrade-to", type=Path, help="a binary; one node gets it after each fault"
+    )
     parser.add_argument("--dir", type=Path, required=True, help="a new folder")
     parser.add_argument("--logs", type=int, choices=(3, 5, 7), default=5)
     parser.add_argument("--projections", type=int, default=12)
