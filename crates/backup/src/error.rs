@@ -7,6 +7,7 @@ use daybook_format::{ClusterId, Position};
 use daybook_log::LogError;
 use daybook_node::NodeError;
 use daybook_proof::{EntriesError, NoteError};
+use daybook_store::StoreError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -75,6 +76,9 @@ pub enum BackupError {
 
     #[error("cannot write the restored log: {0}")]
     Build(#[from] LogError),
+
+    #[error("cannot replay the restored log: {0}")]
+    Replay(#[from] StoreError),
 
     #[error(transparent)]
     Cluster(#[from] ClusterError),

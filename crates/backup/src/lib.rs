@@ -8,6 +8,7 @@
 //! Everything here blocks, and must be called outside an async runtime.
 
 mod audit;
+mod copy;
 mod error;
 mod file;
 mod live;

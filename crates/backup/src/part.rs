@@ -29,6 +29,26 @@ pub struct Header {
 }
 
 impl Header {
+    /// Of the file named for `after`, with its entries still compressed.
+    pub fn decode(
+        cluster: ClusterId,
+        after: Position,
+        bytes: &[u8],
+    ) -> Result<(Self, &[u8]), BackupError> {
+        let (header, packed): (Self, _) = file::decode(&part_name(after), bytes)?;
+        let (start, end) = (header.before.position, header.after.position);
+        let damage = if header.cluster != cluster {
+            Damage::OtherCluster(header.cluster)
+        } else if start >= end || end == Position::UNCOMMITTED {
+            Damage::Unreadable
+        } else if start != after {
+            Damage::Misnamed(start.next())
+        } else {
+            return Ok((header, packed));
+        };
+        Err(damage.of(part_name(after)))
+    }
+
     /// The file that holds `entries`, a batch from `before` to `after`.
     pub fn encode(&self, entries: &[u8]) -> Vec<u8> {
         let packed = zstd::bulk::compress(entries, COMPRESSION_LEVEL);
@@ -64,25 +84,15 @@ pub struct Part {
 impl Part {
     /// Reads the file named for `after`, decoding every entry and recomputing the chain.
     pub fn decode(cluster: ClusterId, after: Position, bytes: &[u8]) -> Result<Self, BackupError> {
-        let name = part_name(after);
-        let (header, packed) = file::decode(&name, bytes)?;
+        let (header, packed) = Header::decode(cluster, after, bytes)?;
         let file_bytes = bytes.len() as u64;
         let mut part = Self { header, file_bytes, leaves: Vec::new(), stretches: Vec::new() };
-        part.fill(cluster, after, packed).map_err(|damage| damage.of(name))?;
+        part.fill(packed).map_err(|damage| damage.of(part_name(after)))?;
         Ok(part)
     }
 
-    fn fill(&mut self, cluster: ClusterId, after: Position, packed: &[u8]) -> Result<(), Damage> {
-        let Header { before, after: end, cluster: found, .. } = self.header;
-        if found != cluster {
-            return Err(Damage::OtherCluster(found));
-        }
-        if before.position >= end.position || end.position == Position::UNCOMMITTED {
-            return Err(Damage::Unreadable);
-        }
-        if before.position != after {
-            return Err(Damage::Misnamed(before.position.next()));
-        }
+    fn fill(&mut self, packed: &[u8]) -> Result<(), Damage> {
+        let Header { before, after: end, .. } = self.header;
         let (mut entries, mut tip) = (unpack(packed).ok_or(Damage::Unreadable)?, before);
         while !entries.is_empty() {
             tip = self.take_stretch(&mut entries, tip).ok_or(Damage::Unchained)?;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 
+use bytes::Bytes;
 use daybook_evidence::LogCopy;
 use daybook_format::protocol::Stretch;
 use daybook_format::{ClusterId, Position};
@@ -11,8 +13,11 @@ use parking_lot::Mutex;
 
 use crate::audit::Audit;
 use crate::file::{self, HEAD, Head, part_after, part_name};
-use crate::part::Part;
+use crate::part::{Header, Part};
 use crate::{BackupError, Damage, Place};
+
+/// Each holds one part. Four keep ahead of a replay.
+const MAX_READERS: usize = 4;
 
 /// The parts that were there when it was opened. A writer may add more meanwhile.
 pub(crate) struct Parts {
@@ -47,18 +52,68 @@ impl Parts {
         let mut recent = self.recent.lock();
         let part = match recent.take().filter(|part| part.header.before.position == after) {
             Some(part) => part,
-            None => {
-                let name = part_name(after);
-                let bytes = self.place.get(&name)?.ok_or_else(|| Damage::Missing.of(name))?;
-                Arc::new(Part::decode(self.head.cluster, after, &bytes)?)
-            }
+            None => self.fetch(after)?,
         };
-        let mut audit = self.audit.lock();
-        if audit.tip.position == after {
-            self.check_bounds(&part)?;
-            audit.pass(&part)?;
-        }
+        self.admit(&part)?;
         Ok(recent.insert(part).clone())
+    }
+
+    fn bytes(&self, after: Position) -> Result<Bytes, BackupError> {
+        self.place.get(&part_name(after))?.ok_or_else(|| Damage::Missing.of(part_name(after)))
+    }
+
+    fn fetch(&self, after: Position) -> Result<Arc<Part>, BackupError> {
+        Part::decode(self.head.cluster, after, &self.bytes(after)?).map(Arc::new)
+    }
+
+    /// What a part says of itself, for a caller that will go on to read it.
+    pub fn header(&self, after: Position) -> Result<Header, BackupError> {
+        Ok(Header::decode(self.head.cluster, after, &self.bytes(after)?)?.0)
+    }
+
+    /// Checks a part against those before it, if it is the next to be checked.
+    fn admit(&self, part: &Part) -> Result<(), BackupError> {
+        let mut audit = self.audit.lock();
+        if audit.tip.position == part.header.before.position {
+            self.check_bounds(part)?;
+            audit.pass(part)?;
+        }
+        Ok(())
+    }
+
+    /// Visits the parts that hold `after + 1..=last` in order, each checked as by [`Parts::load`].
+    /// Several threads read ahead.
+    pub fn for_each(
+        &self,
+        mut after: Position,
+        last: Position,
+        mut visit: impl FnMut(&Part) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        let starts: Vec<_> = self.listed.range(after..last.max(after)).map(|it| *it.0).collect();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let readers = cores.min(MAX_READERS);
+        std::thread::scope(|scope| {
+            let start_reader = |first| {
+                let ((fetched, queue), starts) = (sync_channel(0), &starts);
+                let mut own = starts.iter().skip(first).step_by(readers);
+                scope.spawn(move || {
+                    own.try_for_each(|&start| fetched.send(self.fetch(start))).is_ok()
+                });
+                queue
+            };
+            let queues: Vec<_> = (0..readers).map(start_reader).collect();
+            let mut ahead = starts.iter().zip(queues.iter().cycle());
+            while after < last {
+                let part = match ahead.next().filter(|(start, _)| **start == after) {
+                    Some((_, queue)) => queue.recv().expect("a reader sends each of its parts")?,
+                    None => self.fetch(after)?,
+                };
+                self.admit(&part)?;
+                visit(&part)?;
+                after = part.header.after.position;
+            }
+            Ok(())
+        })
     }
 
     /// No other part starts inside this one, and the head points nowhere in it but to its end.
@@ -77,11 +132,20 @@ impl Parts {
     /// `None` if no part has been written yet.
     pub fn last(&self) -> Result<Option<Arc<Part>>, BackupError> {
         let last = self.listed.keys().next_back().map(|&after| self.load(after)).transpose()?;
-        let end = last.as_ref().map_or(Position::ORIGIN, |part| part.header.after.position);
+        self.check_end(last.as_ref().map(|part| &part.header)).map(|()| last)
+    }
+
+    pub fn last_header(&self) -> Result<Option<Header>, BackupError> {
+        let last = self.listed.keys().next_back().map(|&after| self.header(after)).transpose()?;
+        self.check_end(last.as_ref()).map(|()| last)
+    }
+
+    fn check_end(&self, last: Option<&Header>) -> Result<(), BackupError> {
+        let end = last.map_or(Position::ORIGIN, |header| header.after.position);
         if end < self.head.reached.position {
             return Err(Damage::Missing.of(part_name(end)));
         }
-        Ok(last)
+        Ok(())
     }
 
     /// The size of the listed parts.
@@ -91,11 +155,8 @@ impl Parts {
 
     /// Checks, in order, every part that is still unchecked up to `last`.
     pub fn audit_to(&self, last: Position) -> Result<(), BackupError> {
-        let audited = || self.audit.lock().tip.position;
-        while audited() < last {
-            self.load(audited())?;
-        }
-        Ok(())
+        let audited = self.audit.lock().tip.position;
+        self.for_each(audited, last, |_| Ok(()))
     }
 
     /// The part that holds `position`, which must be from 1 to the last.

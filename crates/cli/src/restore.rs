@@ -55,12 +55,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (Layout { logs: args.log, projections: args.projection }, restore.old_settings())
     };
 
+    // On separate machines, the others copy the first one's store over the network.
+    let replayed = if is_local { layout.projections.len() } else { 1 };
     let home = Home::in_folder(&args.local.dir)?;
-    let Restored { config, from, tip } = restore.run(&home, &layout, settings, |position| {
-        if position < goal {
-            say!("restored up to position {position} of {goal}");
-        }
-    })?;
+    let Restored { config, from, tip } =
+        restore.run(&home, (&layout, replayed), settings, |position| {
+            if position < goal {
+                say!("restored up to position {position} of {goal}");
+            }
+        })?;
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     if !is_local {
         return hand_out(&home, &config);

@@ -169,11 +169,19 @@ impl Home {
     /// Durably replaces a file with one that only its owner can read, creating its folder.
     /// Several processes may do so at once.
     pub fn write(path: &Path, bytes: &[u8]) -> Result<(), ClusterError> {
+        Self::write_with(path, |file| file.write_all(bytes))
+    }
+
+    /// The same, for contents that need not fit in memory.
+    pub fn write_with(
+        path: &Path,
+        fill: impl FnOnce(&mut fs::File) -> std::io::Result<()>,
+    ) -> Result<(), ClusterError> {
         let write = || {
             let folder = path.parent().expect("a file has a folder");
             fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
             let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-            draft.write_all(bytes)?;
+            fill(draft.as_file_mut())?;
             draft.as_file().sync_all()?;
             draft.persist(path)?;
             fs::File::open(folder)?.sync_all()

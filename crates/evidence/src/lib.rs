@@ -11,4 +11,4 @@ mod replay;
 pub mod verify;
 
 pub use copy::{LogCopy, LogFolder};
-pub use replay::{Replay, ReplayError};
+pub use replay::{Replay, ReplayError, replay_into};

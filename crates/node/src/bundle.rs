@@ -1,6 +1,7 @@
 //! The archive that sets one node up on its own machine.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use daybook_cluster::{ClusterError, Home, Peer};
@@ -11,14 +12,15 @@ use flate2::write::GzEncoder;
 /// keys and no other's, and, if `with_data`, its data folder.
 pub fn write(home: &Home, node: Peer, with_data: bool) -> Result<PathBuf, ClusterError> {
     let path = home.folder().join(format!("bundles/{node}.tar.gz"));
-    let archive = pack(home, node, with_data).map_err(ClusterError::file("make", &path))?;
-    Home::write(&path, &archive)?;
+    Home::write_with(&path, |file| pack(home, node, with_data, file))?;
     Ok(path)
 }
 
-fn pack(home: &Home, node: Peer, with_data: bool) -> io::Result<Vec<u8>> {
+fn pack(home: &Home, node: Peer, with_data: bool, file: &mut File) -> io::Result<()> {
     let inside = |path: &Path| path.strip_prefix(home.folder()).expect("it is at home").to_owned();
-    let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::fast()));
+    // A restored node's files may be terabytes, and are compressed already.
+    let stored = GzEncoder::new(BufWriter::with_capacity(1 << 20, file), Compression::none());
+    let mut archive = tar::Builder::new(stored);
     archive.append_path_with_name(home.config_path(), "cluster.toml")?;
     archive.append_path_with_name(home.ca_path(), inside(&home.ca_path()))?;
     for folder in
@@ -26,5 +28,5 @@ fn pack(home: &Home, node: Peer, with_data: bool) -> io::Result<Vec<u8>> {
     {
         archive.append_dir_all(inside(&folder), &folder)?;
     }
-    archive.into_inner()?.finish()
+    archive.into_inner()?.finish()?.flush()
 }

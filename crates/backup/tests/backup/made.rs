@@ -148,6 +148,6 @@ impl Site {
     pub fn restore(&self, name: &str, position: Option<u64>) -> Result<Restored, BackupError> {
         let restore =
             Restore::prepare(self.place(), self.old.clone(), position.map(Position::new))?;
-        restore.run(&self.new_home(name), &layout(), Settings::default(), |_| {})
+        restore.run(&self.new_home(name), (&layout(), 1), Settings::default(), |_| {})
     }
 }
