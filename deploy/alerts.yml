@@ -89,7 +89,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has found damaged files since it started"}
 
       - alert: DaybookRowsUnchecked
-        expr: daybook_comparison_unable == 1 or daybook_comparison_disputed == 1
+        expr: daybook_comparison_unable == 1 or daybook_comparison_behind == 1 or daybook_comparison_disputed == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot show that its rows agree with a peer's"}

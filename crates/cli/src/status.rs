@@ -99,7 +99,11 @@ fn progress(node: &Report) -> (Option<u64>, String) {
                 Some(Standing::Agreed { position }) => format!("rows agree up to {position}"),
                 Some(Standing::Unable { .. }) => "could not compare rows".into(),
                 Some(Standing::Disputed { .. } | Standing::Wrong { .. }) => "rows differ".into(),
-                Some(Standing::Comparing) | None => "rows not yet compared".into(),
+                Some(Standing::Comparing { since, position }) if since < position => {
+                    format!("rows from {} to {position} agree; older ones next", since.next())
+                }
+                Some(Standing::Behind { position }) => format!("rows after {position} unchecked"),
+                Some(Standing::Comparing { .. }) | None => "rows not yet compared".into(),
             };
             let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}, {rows}"));
             (projection.replayed_position, note)

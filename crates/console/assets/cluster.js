@@ -15,7 +15,7 @@ import { box, el, grouped, problem } from "./dom.js";
  * @property {number | null} [replayed_position]
  * @property {number | null} [staleness_ms]
  */
-/** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[]}} Health */
+/** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[], all_clear: string}} Health */
 
 const POLL_MS = 1000;
 /** Well beyond the time that a projection spends on nodes that do not answer it. */
@@ -84,7 +84,7 @@ function prose(text) {
  * @param {number} commit
  * @param {number | null} rate
  */
-function overview({ nodes, advice }, commit, rate) {
+function overview({ nodes, advice, all_clear }, commit, rate) {
   const logs = nodes.filter(({ role }) => role === "log");
   const projections = nodes.filter(({ role }) => role === "projection");
   /** @param {Report[]} some */
@@ -99,7 +99,7 @@ function overview({ nodes, advice }, commit, rate) {
     box("advice", el("b", {}, wrong), prose(remedy)),
   );
   return [
-    ...(warnings.length > 0 ? warnings : [box("advice well", "All is well.")]),
+    ...(warnings.length > 0 ? warnings : [box("advice well", all_clear)]),
     box(
       "tiles",
       tile("Commit position", commit ? grouped(commit) : "unknown"),

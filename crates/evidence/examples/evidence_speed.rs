@@ -55,7 +55,7 @@ fn slices(store: &Store) -> Result {
     let (position, horizon) = (view.tip().position, view.horizon());
     let (mut next, mut items, mut slices) = (Some(Place::before(Vec::new())), 0, 0);
     while let Some(after) = next {
-        let summary = Slice { position, horizon, after }.summary(&view)?;
+        let summary = Slice { position, horizon, is_recent: false, after }.summary(&view)?;
         (next, items, slices) = (summary.end, items + summary.items, slices + 1);
     }
     let each = started.elapsed().as_nanos() / u128::from(items.max(1));

@@ -142,6 +142,7 @@ fn comparison(page: &mut Page, handle: &ProjectionHandle) {
     page.add("comparison_items_total", progress.items, "Versions and stamps found to be the same on a peer.");
     page.add("comparison_passes_total", progress.passes, "Complete comparisons of its rows.");
     page.flag("comparison_unable", matches!(progress.standing, Standing::Unable { .. }), "Whether it cannot compare its rows.");
+    page.flag("comparison_behind", matches!(progress.standing, Standing::Behind { .. }), "Whether an entry has waited over a minute to be compared.");
     page.flag("comparison_disputed", matches!(progress.standing, Standing::Disputed { .. }), "Whether its rows and a peer's differ.");
 }
 

@@ -1,13 +1,16 @@
-//! The standing comparison: each projection goes through its rows again and again, slice by slice,
-//! and asks a peer drawn at random whether it holds the same at the same position.
+//! The standing comparison: each projection takes its rows slice by slice, and asks a peer drawn at
+//! random whether it holds the same at the same position. What new entries wrote comes first. Behind
+//! that it makes pass after pass over everything.
 //!
 //! A difference is narrowed to one item, and both sides then check their own copy of that against
 //! the log. So no vote is taken, and no projection can put another out of service. Like the cores,
 //! this has no clock or thread; its driver decides how much time it gets.
 
+mod recent;
 mod slice;
 mod trial;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use daybook_format::{Hash, KeyRange, Position, ProjectionId, Time};
@@ -18,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use recent::Recent;
 use slice::{Listing, Summary, first_difference};
 pub use slice::{Place, Slice};
 use trial::{Trial, Verdict};
@@ -26,6 +30,12 @@ use trial::{Trial, Verdict};
 const PATIENCE: Duration = Duration::from_secs(2);
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
 const RETRY_GAP: Duration = Duration::from_millis(250);
+/// A peer that could not answer is asked only if no other can be, for this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// While new entries wait, one slice in this many is still of the pass.
+const PASS_EVERY: u64 = 8;
+/// Summaries of new entries that are kept for peers: several windows, at the highest rates.
+const KEPT_SUMMARIES: usize = 1024;
 /// Failing for this long is reported.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// The rest after a pass is four times its length, within these.
@@ -58,20 +68,27 @@ pub enum Reply {
     Unable(String),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "lowercase")]
 pub enum Standing {
-    /// No pass has ended since the process started.
-    #[default]
-    Comparing,
-    /// The last pass found every item up to this position on some peer too.
+    /// What the entries `since + 1..=position` wrote is on a peer too. Older rows wait for a pass.
+    Comparing { since: Position, position: Position },
+    /// Every item up to this position has been found on some peer too.
     Agreed { position: Position },
+    /// The entries after this position are unchecked, and some have waited for over a minute.
+    Behind { position: Position },
     /// It could not compare. That is not a pass.
     Unable { reason: String },
     /// It differs from a peer, and has not agreed with one on that slice since.
     Disputed { position: Position },
     /// The log shows that this projection's own rows are wrong.
     Wrong { position: Position },
+}
+
+impl Default for Standing {
+    fn default() -> Self {
+        Self::Comparing { since: Position::ORIGIN, position: Position::ORIGIN }
+    }
 }
 
 /// The projection around a step.
@@ -105,16 +122,24 @@ struct Asked {
 
 pub struct Comparer {
     rng: ChaCha8Rng,
+    /// `None` until the projection has served.
+    recent: Option<Recent>,
+    summaries: VecDeque<(Slice, Summary)>,
     pass: Option<Pass>,
+    next_pass_at: Time,
+    shunned_until: BTreeMap<ProjectionId, Time>,
+    turns: u64,
     asked: Option<Asked>,
     trial: Option<Trial>,
     resume_at: Time,
     patience: Duration,
     is_first_pass: bool,
-    agreed: Option<Position>,
+    /// The position of the last whole pass.
+    passed: Option<Position>,
     /// Since when, and why, it has made no progress.
     stuck: Option<(Time, String)>,
-    disputed: Option<Position>,
+    /// Where, and whether among the new entries.
+    disputed: Option<(Position, bool)>,
     wrong: Option<Position>,
     pub items: u64,
     pub passes: u64,
@@ -125,13 +150,18 @@ impl Comparer {
     pub fn new(seed: u64) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
+            recent: None,
+            summaries: VecDeque::new(),
             pass: None,
+            next_pass_at: Time::default(),
+            shunned_until: BTreeMap::new(),
+            turns: 0,
             asked: None,
             trial: None,
             resume_at: Time::default(),
             patience: PATIENCE,
             is_first_pass: true,
-            agreed: None,
+            passed: None,
             stuck: None,
             disputed: None,
             wrong: None,
@@ -143,13 +173,17 @@ impl Comparer {
 
     pub fn standing(&self, now: Time) -> Standing {
         let stuck = self.stuck.as_ref().filter(|(since, _)| now.since(*since) >= STUCK_AFTER);
-        let disputed = self.trial.as_ref().map(Trial::position).or(self.disputed);
-        match (self.wrong, disputed, stuck, self.agreed) {
+        let disputed = self.trial.as_ref().map(Trial::position).or(self.disputed.map(|it| it.0));
+        match (self.wrong, disputed, stuck, &self.recent) {
             (Some(position), ..) => Standing::Wrong { position },
             (_, Some(position), ..) => Standing::Disputed { position },
             (_, _, Some((_, reason)), _) => Standing::Unable { reason: reason.clone() },
-            (.., Some(position)) => Standing::Agreed { position },
-            _ => Standing::Comparing,
+            (.., None) => Standing::default(),
+            (.., Some(recent)) => match self.passed.filter(|&passed| passed >= recent.since) {
+                _ if recent.is_behind(now) => Standing::Behind { position: recent.through },
+                Some(passed) => Standing::Agreed { position: passed.max(recent.through) },
+                None => Standing::Comparing { since: recent.since, position: recent.through },
+            },
         }
     }
 
@@ -168,6 +202,7 @@ impl Comparer {
             verdict.map(|verdict| verdict.into_iter().for_each(|it| self.judge(around.now, it)))
         } else if let Some(silent) = self.asked.take_if(|asked| around.now >= asked.due) {
             self.patience = (self.patience * 2).min(MAX_PATIENCE);
+            self.shunned_until.insert(silent.peer, around.now + SHUNNED_FOR);
             Err(format!("{} did not answer", silent.peer))
         } else if self.asked.is_none() {
             self.ask(around)
@@ -190,21 +225,76 @@ impl Comparer {
     }
 
     fn ask(&mut self, around: &Surroundings<'_>) -> Result<(), String> {
-        let view = around.view.ok_or("this projection is not serving")?;
-        let peer = *around.peers.choose(&mut self.rng).ok_or("no other projection is in reach")?;
-        let pass = match self.pass.take() {
-            Some(pass) => pass,
-            None => self.start_pass(around, view).map_err(|error| error.to_string())?,
+        let Some(view) = around.view else {
+            // Its store may be replaced before it serves again.
+            (self.recent, self.passed, self.pass) = (None, None, None);
+            self.summaries.clear();
+            return Err("this projection is not serving".into());
         };
-        let (pass, horizon) = (self.pass.insert(pass), view.horizon());
-        let slice =
-            Slice { position: pass.position.max(horizon), horizon, after: pass.after.clone() };
-        let summary = slice.summary(view).map_err(|error| error.to_string())?;
+        let peer = self.choose_peer(around).ok_or("no other projection is in reach")?;
+        let slice = self.next_slice(around, view).map_err(|error| error.to_string())?;
+        let Some(slice) = slice else {
+            (self.stuck, self.resume_at) = (None, around.now + RETRY_GAP);
+            return Ok(());
+        };
+        let summary = self.summary(view, &slice).map_err(|error| error.to_string())?;
         let ask = self.rng.random();
         self.outbox
             .push((peer, Message::Ask { ask, slice: slice.clone(), digest: summary.digest }));
         self.asked = Some(Asked { ask, peer, slice, summary, due: around.now + self.patience });
         Ok(())
+    }
+
+    fn choose_peer(&mut self, around: &Surroundings<'_>) -> Option<ProjectionId> {
+        self.shunned_until.retain(|_, until| around.now < *until);
+        let mut peers = around.peers.to_vec();
+        peers.retain(|peer| !self.shunned_until.contains_key(peer));
+        if peers.is_empty() { around.peers } else { &peers }.choose(&mut self.rng).copied()
+    }
+
+    /// `None` while there is nothing new, and the next pass is not due.
+    fn next_slice(
+        &mut self,
+        around: &Surroundings<'_>,
+        view: &View,
+    ) -> Result<Option<Slice>, StoreError> {
+        let recent = self.recent.get_or_insert(Recent::after(around.durable, around.now));
+        let new = recent.next(view, around.durable, around.now)?;
+        if self.pass.is_none() && around.now >= self.next_pass_at {
+            self.pass = Some(self.start_pass(around, view)?);
+        }
+        let old = self.pass.as_ref().map(|Pass { position, after, .. }| {
+            let (horizon, after) = (view.horizon(), after.clone());
+            Slice { position: horizon.max(*position), horizon, is_recent: false, after }
+        });
+        self.turns += 1;
+        Ok(if self.turns.is_multiple_of(PASS_EVERY) { old.or(new) } else { new.or(old) })
+    }
+
+    /// A pass looks for decay, so it never takes a summary that was kept.
+    fn summary(&mut self, view: &View, slice: &Slice) -> Result<Summary, StoreError> {
+        if let Some((_, summary)) = self.summaries.iter().rfind(|(kept, _)| kept == slice) {
+            return Ok(summary.clone());
+        }
+        let summary = slice.summary(view)?;
+        if slice.is_recent {
+            self.summaries.push_back((slice.clone(), summary.clone()));
+            self.summaries.drain(..self.summaries.len().saturating_sub(KEPT_SUMMARIES));
+        }
+        Ok(summary)
+    }
+
+    fn reply(&mut self, view: &View, slice: &Slice, digest: Hash) -> Result<Reply, StoreError> {
+        if self.summary(view, slice)?.digest == digest {
+            return Ok(Reply::Same);
+        }
+        self.listing(view, slice).map(Reply::Differs)
+    }
+
+    /// For a slice that differs. Its kept summary may be what is wrong.
+    fn listing(&mut self, view: &View, slice: &Slice) -> Result<Listing, StoreError> {
+        self.summaries.retain(|(kept, _)| kept != slice);
+        slice.listing(view)
     }
 
     fn start_pass(&mut self, around: &Surroundings<'_>, view: &View) -> Result<Pass, StoreError> {
@@ -222,7 +312,7 @@ impl Comparer {
     pub fn hear(&mut self, around: &Surroundings<'_>, from: ProjectionId, message: Message) {
         match message {
             Message::Ask { ask, slice, digest } => {
-                let reply = match around.view.map(|view| reply(view, &slice, digest)) {
+                let reply = match around.view.map(|view| self.reply(view, &slice, digest)) {
                     Some(reply) => reply.unwrap_or_else(|error| Reply::Unable(error.to_string())),
                     None => Reply::Unable("it is not serving".into()),
                 };
@@ -249,14 +339,17 @@ impl Comparer {
     ) -> Result<(), String> {
         let Asked { peer, slice, summary, .. } = asked;
         match reply {
-            Reply::Same => self.advance(around.now, summary),
-            Reply::Unable(reason) => return Err(format!("{peer} cannot compare: {reason}")),
+            Reply::Same => self.advance(around.now, &slice, summary),
+            Reply::Unable(reason) => {
+                self.shunned_until.insert(peer, around.now + SHUNNED_FOR);
+                return Err(format!("{peer} cannot compare: {reason}"));
+            }
             Reply::Differs(theirs) => {
                 let view = around.view.ok_or("this projection is not serving")?;
-                let ours = slice.listing(view).map_err(|error| error.to_string())?;
+                let ours = self.listing(view, &slice).map_err(|error| error.to_string())?;
                 let place =
                     first_difference(&ours, &theirs).ok_or("a slice read differently twice")?;
-                self.disputed = Some(place.position());
+                self.disputed = Some((place.position(), slice.is_recent));
                 let dispute = Message::Dispute { place: place.clone(), horizon: slice.horizon };
                 self.outbox.push((peer, dispute));
                 self.open_trial(around, place, slice.horizon);
@@ -273,9 +366,13 @@ impl Comparer {
         }
     }
 
-    fn advance(&mut self, now: Time, summary: Summary) {
-        (self.stuck, self.disputed) = (None, None);
+    fn advance(&mut self, now: Time, slice: &Slice, summary: Summary) {
+        self.stuck = None;
+        self.disputed.take_if(|(_, is_recent)| *is_recent == slice.is_recent);
         self.items += summary.items;
+        if slice.is_recent {
+            return self.recent.iter_mut().for_each(|it| it.advance(slice, summary.end.clone()));
+        }
         let Some(mut pass) = self.pass.take() else { return };
         match summary.end {
             Some(end) => {
@@ -283,17 +380,10 @@ impl Comparer {
                 self.pass = Some(pass);
             }
             None if pass.is_whole && pass.position != Position::ORIGIN => {
-                (self.agreed, self.passes) = (Some(pass.position), self.passes + 1);
-                self.resume_at = now + (4 * now.since(pass.started)).clamp(MIN_REST, MAX_REST);
+                (self.passed, self.passes) = (Some(pass.position), self.passes + 1);
+                self.next_pass_at = now + (4 * now.since(pass.started)).clamp(MIN_REST, MAX_REST);
             }
-            None => self.resume_at = now + RETRY_GAP,
+            None => self.next_pass_at = now + RETRY_GAP,
         }
     }
-}
-
-fn reply(view: &View, slice: &Slice, digest: Hash) -> Result<Reply, StoreError> {
-    if slice.summary(view)?.digest == digest {
-        return Ok(Reply::Same);
-    }
-    slice.listing(view).map(Reply::Differs)
 }

@@ -15,6 +15,7 @@ use sha2::{Digest, Sha256};
 const SLICE_BYTES: usize = 1 << 20;
 /// What an item counts for besides its contents.
 const ITEM_BYTES: usize = 48;
+const HASHED_AT_ONCE: usize = 16 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Place {
@@ -39,6 +40,8 @@ impl Place {
 pub struct Slice {
     pub position: Position,
     pub horizon: Position,
+    /// If so, only what the entries after the horizon wrote.
+    pub is_recent: bool,
     pub after: Place,
 }
 
@@ -59,13 +62,13 @@ impl Item<'_> {
         }
     }
 
-    fn hash_into(&self, hasher: &mut Sha256) {
+    fn write_to(&self, out: &mut Vec<u8>) {
         let [first, second] = self.texts.map(|text| text.len() as u64);
         let lengths = first << 32 | second << 1 | u64::from(self.key.is_some());
-        hasher.update(
+        out.extend(
             [self.position.get(), self.number, lengths].map(u64::to_le_bytes).as_flattened(),
         );
-        self.texts.iter().for_each(|text| hasher.update(text));
+        self.texts.iter().for_each(|text| out.extend_from_slice(text));
     }
 }
 
@@ -83,20 +86,24 @@ pub type Listing = Vec<(Place, Hash)>;
 
 impl Slice {
     pub fn summary(&self, view: &View) -> Result<Summary> {
-        let (mut hasher, mut items) = (Sha256::new(), 0);
+        let (mut hasher, mut bytes, mut items) = (Sha256::new(), Vec::new(), 0);
         let end = self.visit(view, |item| {
-            item.hash_into(&mut hasher);
+            item.write_to(&mut bytes);
             items += 1;
+            if bytes.len() >= HASHED_AT_ONCE {
+                hasher.update(&bytes);
+                bytes.clear();
+            }
         })?;
-        Ok(Summary { digest: Hash(hasher.finalize().into()), items, end })
+        Ok(Summary { digest: Hash(hasher.chain_update(bytes).finalize().into()), items, end })
     }
 
     pub fn listing(&self, view: &View) -> Result<Listing> {
         let mut listing = Vec::new();
         self.visit(view, |item| {
-            let mut hasher = Sha256::new();
-            item.hash_into(&mut hasher);
-            listing.push((item.place(), Hash(hasher.finalize().into())));
+            let mut bytes = Vec::new();
+            item.write_to(&mut bytes);
+            listing.push((item.place(), Hash(Sha256::digest(bytes).into())));
         })?;
         Ok(listing)
     }
@@ -123,7 +130,9 @@ impl Slice {
             // Raising the horizon jumps over the versions already done, however many they are.
             for (range, done) in [(KeyRange::single(key), *position), (rest, Position::ORIGIN)] {
                 let horizon = done.min(self.position).max(self.horizon);
-                let mut history = view.with_horizon(horizon)?.at(self.position)?.history(&range)?;
+                let snapshot = view.with_horizon(horizon)?.at(self.position)?;
+                let after = if self.is_recent { horizon } else { Position::ORIGIN };
+                let mut history = snapshot.history_within(&range, after, self.position)?;
                 while let Some(version) = history.next()? {
                     let (key, position) = (Some(version.key), version.position);
                     let item = Item {
@@ -139,7 +148,7 @@ impl Slice {
                     }
                 }
             }
-            stamped = Position::ORIGIN;
+            stamped = if self.is_recent { self.horizon } else { Position::ORIGIN };
         }
         for stamp in view.stamps(stamped).take(self.position.since(stamped) as usize) {
             let (position, stamp) = stamp?;

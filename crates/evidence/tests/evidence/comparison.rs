@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use daybook_evidence::LogFolder;
 use daybook_evidence::compare::{Comparer, Message, Place, Standing, Surroundings};
-use daybook_format::{ProjectionId, Time};
+use daybook_format::{Position, ProjectionId, Time};
 use daybook_store::{Options, Store};
 
 use crate::forge::{History, at, row_forgeries, row_key, settle};
@@ -14,6 +14,8 @@ struct Peers {
     stores: Vec<Store>,
     comparers: Vec<Comparer>,
     is_connected: bool,
+    /// What each claims as durable, if not all that it has.
+    durable: Option<Position>,
 }
 
 impl Peers {
@@ -28,7 +30,14 @@ impl Peers {
         };
         let stores: Vec<_> = held.iter().enumerate().map(store).collect();
         let comparers = (0..stores.len() as u64).map(Comparer::new).collect();
-        Self { now: Time::default(), log: truth.log(), stores, comparers, is_connected: true }
+        Self {
+            now: Time::default(),
+            log: truth.log(),
+            stores,
+            comparers,
+            is_connected: true,
+            durable: None,
+        }
     }
 
     fn standings(&self) -> Vec<Standing> {
@@ -39,7 +48,7 @@ impl Peers {
         let (view, id) = (self.stores[me].view(), |index| ProjectionId(index as u16));
         let peers: Vec<_> = (0..self.stores.len()).filter(|&other| other != me).map(id).collect();
         let is_serving = !matches!(self.standings()[me], Standing::Wrong { .. });
-        let (now, durable) = (self.now, self.stores[me].durable().position);
+        let (now, durable) = (self.now, self.durable.unwrap_or(self.stores[me].durable().position));
         let around = Surroundings {
             now,
             view: is_serving.then_some(&view),
@@ -72,7 +81,7 @@ fn stores_at_different_stages_of_cleanup_agree_on_every_item_once_a_pass() {
     // Slices end in the middle of a key's versions, and among the stamps.
     let truth = History::new(30_000, 3, 100).with_horizon(9000);
     let mut peers = Peers::new(&truth, &[&truth, &truth]);
-    assert_eq!(peers.standings(), [Standing::Comparing, Standing::Comparing]);
+    assert_eq!(peers.standings(), [Standing::default(), Standing::default()]);
     let mut items_at_pass = Vec::new();
     while items_at_pass.len() < 2 {
         peers.run(1);
@@ -132,4 +141,53 @@ fn could_not_compare_is_never_a_pass() {
     assert_eq!(peers.run(30)[0], unable("proj2 did not answer"));
     peers.is_connected = true;
     assert_eq!(peers.run(60)[0], Standing::Agreed { position: at(600) });
+}
+
+/// 100,000 old entries of a kilobyte, which a pass needs half a minute for, and then 3,000 that
+/// come 100 a second.
+fn long_history() -> History {
+    let mut history = History::new(103_000, 50_000, 1000);
+    history.0.iter_mut().for_each(|deed| deed.time *= 1000);
+    history
+}
+
+/// Lets the new entries become durable at their own rate, and returns the standings each second.
+fn follow(peers: &mut Peers) -> Vec<Vec<Standing>> {
+    let second = |second: u64| {
+        peers.durable = Some(at(100_000 + 100 * second.min(30)));
+        peers.run(1)
+    };
+    (0..=40).map(second).collect()
+}
+
+#[test]
+fn new_entries_are_compared_within_seconds_however_long_a_pass_takes() {
+    let truth = long_history();
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    let standings = follow(&mut peers);
+    let mut seconds = (0..).zip(&standings).filter_map(|(second, all)| match all[0] {
+        Standing::Comparing { since, position } => Some((second, since, position)),
+        _ => None,
+    });
+    assert!(seconds.clone().count() > 20, "the pass was too quick to show anything");
+    assert!(seconds.all(|(second, since, position): (u64, _, _)| {
+        since == at(100_000) && position.get() + 800 >= 100_000 + 100 * second.min(30)
+    }));
+    assert_eq!(peers.run(60), vec![Standing::Agreed { position: at(103_000) }; 2]);
+
+    let forged = truth.edited(|deeds| deeds[100_549].writes[0].2[0] = b'!');
+    let standings = follow(&mut Peers::new(&truth, &[&truth, &forged]));
+    assert_eq!(standings[15][1], Standing::Wrong { position: at(100_550) });
+}
+
+#[test]
+fn entries_that_wait_for_over_a_minute_are_reported() {
+    let truth = History::new(600, 100, 10);
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    peers.durable = Some(at(300));
+    assert_eq!(peers.run(5)[0], Standing::Agreed { position: at(300) });
+    // Its thread gets no time.
+    (peers.durable, peers.now) = (None, peers.now + Duration::from_secs(61));
+    assert_eq!(peers.standings()[0], Standing::Behind { position: at(300) });
+    assert_eq!(peers.run(2)[0], Standing::Agreed { position: at(600) });
 }

@@ -12,9 +12,9 @@ const DAY: u64 = 24 * 60 * 60;
 pub const RENEW_WITHIN_SECONDS: u64 = 30 * DAY;
 const LOW_DISK_BYTES: u64 = 2 << 30;
 const LAGGING_MS: u64 = 3000;
-/// A replica or a comparison is not called behind for fewer entries than this.
-const MANY_ENTRIES: u64 = 100_000;
 const CLOCK_SKEW_SECONDS: u64 = 30;
+/// A replica is not called behind for fewer entries than this.
+const MANY_ENTRIES: u64 = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Advice {
@@ -42,7 +42,6 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     for node in &survey.nodes {
         found.extend(node.process.iter().flat_map(|process| links(node.name, process, survey)));
     }
-    found.extend(uncompared(survey));
     found.extend(upkeep(survey, generation));
     found
 }
@@ -67,18 +66,6 @@ fn compared_up_to(survey: &Survey) -> Option<u64> {
         _ => 0,
     });
     agreed.clone().min().filter(|_| agreed.count() > 1)
-}
-
-fn uncompared(survey: &Survey) -> Option<Advice> {
-    let (agreed, commit) = (compared_up_to(survey)?, survey.commit_position()?);
-    (commit.saturating_sub(agreed) > agreed.max(MANY_ENTRIES)).then(|| {
-        advice(
-            format!(
-                "Most rows are unchecked: they are compared up to position {agreed} of {commit}."
-            ),
-            "Nothing, if the history has just grown. If this lasts, raise `compare_percent`.",
-        )
-    })
 }
 
 fn list(names: &[Peer]) -> String {
@@ -160,6 +147,12 @@ fn comparison(node: &Report, survey: &Survey) -> Option<Advice> {
         Standing::Disputed { position } => Some(advice(
             format!("{name}'s rows and a peer's differ at position {position}."),
             "Both are checking theirs against the log, and the one that is wrong will stop.",
+        )),
+        Standing::Behind { position } => Some(advice(
+            format!(
+                "{name}'s rows after position {position} have waited over a minute to be compared."
+            ),
+            "Until they are, they are unchecked. If this outlasts the load, raise compare_percent.",
         )),
         Standing::Unable { reason } if serving > 1 => Some(advice(
             format!("{name} could not compare its rows with a peer's: {reason}."),

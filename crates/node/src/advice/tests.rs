@@ -145,22 +145,27 @@ fn slow_and_cut_off_nodes_are_named() {
 
 #[test]
 fn all_is_well_only_as_far_as_rows_have_been_compared() {
-    let with = |agreed: Option<u64>, commit| {
+    let with = |standing: Standing| {
         let mut survey = healthy();
         survey.nodes.push(survey.nodes[5].clone());
-        let position = agreed.map(daybook_format::Position::new);
+        let commit = Some(78_000_000);
         for node in &mut survey.nodes {
             match &mut node.role {
                 RoleReport::Log(log) => (log.commit_position, log.last_position) = (commit, commit),
                 RoleReport::Projection(projection) => {
-                    projection.comparison = position.map(|position| Standing::Agreed { position });
+                    projection.comparison = Some(standing.clone());
                 }
             }
         }
         wrongs(&survey).pop().unwrap_or_else(|| all_clear(&survey))
     };
-    assert_eq!(with(Some(850), Some(900)), "All is well. Rows agree up to position 850.");
-    assert!(with(None, Some(900)).starts_with("Nothing is known to be wrong, but not all rows"));
-    assert!(with(Some(1421), Some(78_000_000)).starts_with("Most rows are unchecked"));
+    let [since, position] = [1421, 77_999_000].map(daybook_format::Position::new);
+    assert_eq!(
+        with(Standing::Agreed { position }),
+        "All is well. Rows agree up to position 77999000."
+    );
+    let begun = with(Standing::Comparing { since, position });
+    assert!(begun.starts_with("Nothing is known to be wrong, but not all rows"));
+    assert!(with(Standing::Behind { position: since }).contains("after position 1421 have waited"));
     assert!(all_clear(&healthy()).ends_with("no peer to compare rows with."));
 }

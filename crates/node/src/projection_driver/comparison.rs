@@ -25,6 +25,9 @@ const LOG_LIMIT: Duration = Duration::from_secs(5);
 /// How often each projection has the trees compared, when nobody else asks for evidence.
 const AUDIT_GAP: Duration = Duration::from_secs(10);
 const MIN_GAP: Duration = Duration::from_millis(20);
+/// How much of its share it may save up, and how far peers' questions may put off its own.
+const MAX_CREDIT: Duration = Duration::from_secs(5);
+const MAX_DEBT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
@@ -91,17 +94,21 @@ struct Worker {
 impl Worker {
     fn run(&self, queue: &Receiver<(ProjectionId, Message)>) {
         let (mut comparer, mut step_at) = (Comparer::new(rand::random()), Instant::now());
+        // When the processor time used so far, for peers too, will have been earned.
+        let (mut paid_at, mut used) = (Instant::now(), thread_time());
         loop {
             let wait = step_at.checked_duration_since(Instant::now());
             match wait.map_or(Err(RecvTimeoutError::Timeout), |wait| queue.recv_timeout(wait)) {
                 Ok((from, message)) => self.around(|around| comparer.hear(around, from, message)),
                 Err(RecvTimeoutError::Timeout) => {
-                    let started = Instant::now();
                     self.around(|around| comparer.step(around));
-                    // A peer does as much work again, and asks as much of this one.
-                    let pause = started.elapsed() * (200 / u32::from(self.percent) - 1);
-                    let pause = if comparer.is_on_trial() { Duration::ZERO } else { pause };
-                    step_at = Instant::now() + pause.max(MIN_GAP);
+                    let (now, before) =
+                        (Instant::now(), std::mem::replace(&mut used, thread_time()));
+                    let cost = (used - before) * 100 / u32::from(self.percent);
+                    let earliest = now.checked_sub(MAX_CREDIT).unwrap_or(now);
+                    paid_at = (paid_at.max(earliest) + cost).min(now + MAX_DEBT);
+                    let soonest = now + MIN_GAP;
+                    step_at = if comparer.is_on_trial() { soonest } else { paid_at.max(soonest) };
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -163,4 +170,10 @@ async fn audit_trees(projection: Projection) {
             _ = projection.prove(applied.position, Claim::Checkpoint, AUDIT_GAP).await;
         }
     }
+}
+
+/// Unlike the clock, it leaves out the time that this thread waited for a core.
+fn thread_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("processor time is not negative")
 }
