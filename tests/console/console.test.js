@@ -292,7 +292,7 @@ inBrowser("a role sees only what it may read, and nobody can write", async (page
   await runQuery(page, "SELECT 'flushed'");
   await sees(page, "td", "flushed");
   await page.getByRole("button", { name: "Who looked" }).click();
-  await sees(page, "tr", /refusalauditorSELECT \* FROM salaries.*42501/);
+  await sees(page, "tr", /refusalauditornullSELECT \* FROM salaries.*42501/);
   await picture(page, "query");
 });
 
@@ -472,6 +472,46 @@ inBrowser("long lists and timelines have a total, and pages", async (page) => {
   await sees(page, ".note", "201 to 251 of 251 versions");
   await sees(page, ".timeline li:first-child", "n49 → 50");
   assert.equal(await page.getByRole("link", { name: "Older versions" }).count(), 0);
+});
+
+inBrowser("a record's page says who saw it, with a receipt", async (page) => {
+  write(`CREATE TABLE patients (id INTEGER PRIMARY KEY, name TEXT);
+         SET daybook.person = 'clerk 2'; INSERT INTO patients VALUES (1, 'Ada'), (2, 'Bo')`);
+  const asked = new Map([
+    ["by_key", "SET daybook.person = 'nurse 4'; SELECT * FROM patients WHERE id = 1"],
+    ["by_name", "SELECT * FROM patients WHERE name = 'Ada'"],
+    ["in_list", "SELECT * FROM patients"],
+    ["joined", "SELECT name FROM patients JOIN (VALUES (1)) v (id) USING (id)"],
+    ["other_key", "SELECT * FROM patients WHERE id = 2"],
+  ]);
+  for (const [role, sql] of asked) {
+    write(`CREATE ROLE ${role} LOGIN PASSWORD '${role}!'; GRANT SELECT ON patients TO ${role};
+           ALTER ROLE ${role} SET daybook.read_log = 'strict'`);
+    cluster.runAs(role, sql);
+  }
+  write("UPDATE patients SET name = 'Ava' WHERE id = 1");
+  await openTable(page, "patients");
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline", "Created by admin, for clerk 2");
+  await page.getByRole("button", { name: "Who saw this record?" }).click();
+  for (const row of ["by_keynurse 410", "by_namenull01", "in_listnull01", "joinednull01"]) {
+    await sees(page, ".readers tr", row);
+  }
+  assert.equal(await page.getByRole("link", { name: "other_key" }).count(), 0);
+  const coming = page.waitForEvent("download");
+  await page.locator(".readers").getByRole("button", { name: "Receipt" }).click();
+  const receipt = await (await coming).path();
+  cluster.run("backup", "--to", "saved");
+  const evidence = ["--keys", "daybook-data/cluster.toml", "--log", "saved"];
+  assert.match(cluster.run("receipt", "verify", receipt, ...evidence), /by_name.*same answer/s);
+  const stolen = "SELECT daybook.receipt('SELECT * FROM daybook.reads', '{}', NULL)";
+  assert.throws(() => cluster.runAs("by_key", stolen), /42501/);
+
+  await page.getByRole("link", { name: "by_name" }).click();
+  await sees(page, ".readers .note", "1 read");
+  await picture(page, "readers");
+  await page.getByRole("link", { name: "Ask the same again" }).click();
+  await sees(page, "td", "Ada");
 });
 
 inBrowser("a version that the horizon has passed has no link", async (page) => {

@@ -20,6 +20,9 @@ const NOWHERE = {
   skip: "",
   /** The position that this page of a timeline is before. */
   before: "",
+  /** The time from which a record's readers are shown, and the role whose reads are listed. */
+  since: "",
+  reader: "",
   sql: "",
   /** @type {string[]} As JSON, since one may be null. */
   parameter: [],

@@ -8,7 +8,7 @@ import { counted, grid, heading } from "./results.js";
 const EXAMPLES = new Map([
   [
     "Who looked",
-    "SELECT time, kind, role, statement, parameters, position, sqlstate\nFROM daybook.reads\n" +
+    "SELECT time, kind, role, person, statement, parameters, position, sqlstate\nFROM daybook.reads\n" +
       "WHERE time > now() - interval '1 hour'\nORDER BY time DESC",
   ],
   ["Legal holds", "SELECT * FROM daybook.holds"],

@@ -3,6 +3,7 @@
 import * as api from "./api.js";
 import { box, el, grouped, later, problem, value } from "./dom.js";
 import { amend, go } from "./place.js";
+import { readersCard } from "./readers.js";
 import { extent, grid, heading, pager } from "./results.js";
 import { condition, matching, quoted, searchForm, tidied } from "./search.js";
 import { timelineCard } from "./timeline.js";
@@ -112,7 +113,7 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
   /** @type {Parameters<typeof grid>[1]} */
   const linkOf = (row, name) => {
     const key = shape.key.map((part) => row[shape.columns.findIndex((c) => c.name === part)] ?? "");
-    return shape.key.includes(name) ? { key } : undefined;
+    return shape.key.includes(name) ? { key, skip: "" } : undefined;
   };
   /** @param {number} first Every page is of one position, so that none misses or repeats a row. */
   const page = (first) => ({ at: position, asked: place.asked, skip: `${Math.max(0, first)}` });
@@ -136,7 +137,12 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
 function record(view, key) {
   const sql = `SELECT * FROM ${historyOf(view.table.is)} ORDER BY _position DESC`;
   const history = { sql, parameters: key, position: view.moment.latest };
-  return box("record", later(state(view, key)), later(timelineCard(view, key, history)));
+  return box(
+    "record",
+    later(state(view, key)),
+    later(timelineCard(view, key, history)),
+    readersCard(view, key),
+  );
 }
 
 /**

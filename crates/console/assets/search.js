@@ -79,7 +79,17 @@ export function searchForm(tables, table, place) {
    */
   const find = (column, equals) => {
     const id = tables[which.selectedIndex]?.id ?? "";
-    go({ table: which.value, id, column, equals, key: [], skip: "", before: "" });
+    go({
+      table: which.value,
+      id,
+      column,
+      equals,
+      key: [],
+      skip: "",
+      before: "",
+      since: "",
+      reader: "",
+    });
   };
   which.onchange = () => find("", "");
   return form(

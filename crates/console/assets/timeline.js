@@ -12,6 +12,7 @@ import { extent, heading, pager } from "./results.js";
  * @property {string} position
  * @property {string} time
  * @property {string | null} actor
+ * @property {string | null} person
  * @property {string | null} reason
  * @property {string} op
  * @property {Field[]} fields
@@ -72,7 +73,15 @@ function item(event, { position, horizon }, isCurrent) {
     { className, ariaCurrent: `${isCurrent}` },
     box(
       "what",
-      el("span", {}, el("b", {}, verb ?? "Table altered"), " by ", el("b", {}, value(event.actor))),
+      el(
+        "span",
+        {},
+        el("b", {}, verb ?? "Table altered"),
+        " by ",
+        el("b", {}, value(event.actor)),
+        event.person && ", for ",
+        event.person && el("b", {}, value(event.person)),
+      ),
       at < BigInt(horizon)
         ? el("span", { className: "note" }, `${where}, expired`)
         : link({ at: event.position }, where),

@@ -25,6 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/main.js", SCRIPT, include_str!("../assets/main.js")),
     ("/place.js", SCRIPT, include_str!("../assets/place.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
+    ("/readers.js", SCRIPT, include_str!("../assets/readers.js")),
     ("/records.js", SCRIPT, include_str!("../assets/records.js")),
     ("/results.js", SCRIPT, include_str!("../assets/results.js")),
     ("/search.js", SCRIPT, include_str!("../assets/search.js")),

@@ -21,7 +21,7 @@ use crate::tables::key_columns;
 use crate::{Console, Surroundings};
 
 const PAGE_VERSIONS: usize = 200;
-/// A version's row starts with these.
+/// A version's row starts with these, and then the person.
 const STAMP: [&str; 5] = ["_position", "_time", "_actor", "_reason", "_op"];
 
 #[derive(Deserialize)]
@@ -48,6 +48,7 @@ struct Event {
     position: String,
     time: String,
     actor: Option<String>,
+    person: Option<String>,
     reason: Option<String>,
     /// Of `history()`, or of `daybook.schema_changes()`.
     op: String,
@@ -150,8 +151,9 @@ impl Record<'_> {
     /// more.
     async fn versions(&self, last: Position, at: Position) -> Result<(Vec<Version>, bool)> {
         let table = self.table_at(at);
+        let person = if table.place("_person").is_none() { "_person" } else { "NULL" };
         let sql = format!(
-            "SELECT {}, {} FROM {} AND _position <= {last} ORDER BY _position DESC LIMIT {}",
+            "SELECT {}, {person}, {} FROM {} AND _position <= {last} ORDER BY _position DESC LIMIT {}",
             STAMP.join(", "),
             column_list(table),
             self.history(table),
@@ -160,7 +162,7 @@ impl Record<'_> {
         let page = self.ask(sql, self.key.clone(), at).await?;
         let is_cut = page.has_more || page.rows.len() > PAGE_VERSIONS;
         let version = |mut stamp: Row| {
-            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len()) };
+            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 1) };
             Ok(Version { position: position_in(&stamp)?, stamp, state })
         };
         Ok((page.rows.into_iter().map(version).collect::<Result<_>>()?, is_cut))
@@ -266,7 +268,8 @@ impl Version {
                 Field { name: Some(column.name.clone()), old: old.cloned(), new: new.clone() }
             });
         let is_news = |field: &Field| field.old.as_ref() != Some(&field.new);
-        Event::new(&self.stamp, fields.filter(is_news).collect())
+        let person = self.stamp[STAMP.len()].clone();
+        Event { person, ..Event::new(&self.stamp, fields.filter(is_news).collect()) }
     }
 }
 
@@ -275,6 +278,6 @@ impl Event {
         let text = |place: usize| stamp[place].clone().unwrap_or_default();
         let (actor, reason) = (stamp[2].clone(), stamp[3].clone());
         let time = text(1).replace("+00", " UTC");
-        Self { position: text(0), time, actor, reason, op: text(4), fields }
+        Self { position: text(0), time, actor, person: None, reason, op: text(4), fields }
     }
 }

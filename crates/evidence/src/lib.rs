@@ -6,9 +6,11 @@
 
 pub mod compare;
 mod copy;
+pub mod read_log;
 pub mod receipt;
 mod replay;
 pub mod verify;
+mod words;
 
 pub use copy::{LogCopy, LogFolder};
 pub use replay::{Replay, ReplayError, replay_into};

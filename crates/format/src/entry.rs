@@ -43,7 +43,7 @@ pub struct Header {
 /// Who made an entry, and why. An empty string means that none was given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Label<'a> {
-    /// The authenticated role. Empty for the cluster's own entries.
+    /// An encoded [`crate::Actor`]. Empty for the cluster's own entries.
     pub actor: &'a str,
     pub request_id: &'a str,
     pub reason: &'a str,

@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or knows SQL. `docs/formats.md` specifies the bytes.
 
+mod actor;
 mod batch;
 mod chain;
 pub mod codec;
@@ -20,6 +21,7 @@ pub mod row;
 mod time;
 mod version;
 
+pub use actor::Actor;
 pub use batch::{Batch, BatchBuilder};
 pub use chain::{Hash, Tip};
 pub use codec::DecodeError;

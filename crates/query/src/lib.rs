@@ -30,7 +30,7 @@ mod tree;
 
 pub use bind::{Binder, Bound, RelationUse, Typed, type_from};
 pub use env::{Context, Env};
-pub use exec::map_in_parallel;
+pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;

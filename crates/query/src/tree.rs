@@ -76,8 +76,8 @@ pub struct TableSlots {
 }
 
 impl TableSlots {
-    pub(crate) const HIDDEN: [&str; 7] =
-        ["_position", "_time", "_actor", "_reason", "_until", "_op", "_key"];
+    pub(crate) const HIDDEN: [&str; 8] =
+        ["_position", "_time", "_actor", "_reason", "_until", "_op", "_key", "_person"];
 
     pub fn column(self, place: usize) -> Slot {
         Slot(self.first + place)
@@ -116,6 +116,15 @@ impl TableSlots {
     /// The row's stored key, which SQL cannot name.
     pub(crate) fn key(self) -> Slot {
         self.column(self.columns + 6)
+    }
+
+    pub fn person(self) -> Slot {
+        self.column(self.columns + 7)
+    }
+
+    /// Where [`crate::label_values`] go.
+    pub fn label(self) -> [Slot; 3] {
+        [self.actor(), self.person(), self.reason()]
     }
 
     /// How many slots the table takes.

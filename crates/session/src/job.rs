@@ -43,6 +43,8 @@ pub struct Sight<'a> {
     pub snapshot: &'a Snapshot,
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
+    /// Whether the reading transaction has changed the schema.
+    pub has_own_schema: bool,
     /// If set, a patient query gives rows of one value, which holds any number of encoded rows.
     pub packer: Option<&'a CopyEncoder>,
     /// The query is going on after a stop, and has been recorded already.
@@ -172,7 +174,10 @@ impl Job {
         self.within_catalog(sight.snapshot, sight.today, planned.catalog.as_ref(), |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);
-            let (asked, at) = (self.call.asking(source), (sight.reader.position(), sight.today));
+            let (asked, at) = (
+                self.call.asking(source).with_sight(sight),
+                (sight.reader.position(), sight.today),
+            );
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let account = context.limits.brief_account();

@@ -99,7 +99,12 @@ impl Call {
     }
 
     pub(crate) fn asking<'a>(&'a self, source: &'a Source) -> Asked<'a> {
-        Asked { sql: &source.sql, types: self.statement.parameters(), arguments: &self.arguments }
+        Asked {
+            sql: &source.sql,
+            types: self.statement.parameters(),
+            arguments: &self.arguments,
+            is_of_own_schema: false,
+        }
     }
 
     /// Whether it reads, and is no command.

@@ -11,15 +11,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
-use daybook_format::Position;
+use daybook_evidence::read_log::{Kind, Record, put_parameter};
+use daybook_format::{Actor, Position};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::caller::Caller;
 use crate::errors::is_transient;
-use crate::job::Job;
-use crate::read_log::{Kind, Outlive, ReadLog, Record, Room, Ticket, put_parameter};
+use crate::job::{Job, Sight};
+use crate::read_log::{Outlive, ReadLog, Room, Ticket};
 use crate::statement::Action;
 use crate::{Call, Session, syntax};
 
@@ -52,6 +53,8 @@ pub(crate) struct Asked<'a> {
     pub sql: &'a str,
     pub types: &'a [Type],
     pub arguments: &'a [Value],
+    /// Whether its transaction had changed the schema.
+    pub is_of_own_schema: bool,
 }
 
 /// What an error is about.
@@ -62,6 +65,10 @@ pub(crate) enum Refused {
 }
 
 impl Asked<'_> {
+    pub fn with_sight(self, sight: &Sight<'_>) -> Self {
+        Self { is_of_own_schema: sight.has_own_schema, ..self }
+    }
+
     fn parameters(&self, context: &Context) -> Vec<u8> {
         let (mut packed, mut text) = (Vec::with_capacity(64), Vec::with_capacity(32));
         for (&ty, value) in self.types.iter().zip(self.arguments) {
@@ -133,7 +140,7 @@ impl Caller {
         &self,
         error: SqlError,
         refused: Option<Refused>,
-        context: Context,
+        (context, person): (Context, &str),
     ) -> SqlError {
         tracing::debug!(role = self.name, code = %error.code, "refusal");
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
@@ -141,6 +148,7 @@ impl Caller {
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
         let record = Record {
+            actor: &self.actor(person),
             statement: &statement,
             parameters: &parameters,
             sqlstate: error.code.as_str(),
@@ -210,10 +218,15 @@ impl Caller {
         if self.role == RoleId::PUBLIC { "" } else { &self.name }
     }
 
+    /// As an entry or a record stores it.
+    pub fn actor<'a>(&'a self, person: &'a str) -> Cow<'a, str> {
+        Actor { role: &self.name, person }.encode()
+    }
+
     fn record(&self, kind: Kind) -> Record<'_> {
         Record {
             kind,
-            role: self.known_name(),
+            actor: self.known_name(),
             address: &self.address,
             session: self.key.session,
             statement: "",
@@ -254,7 +267,8 @@ impl Job {
             return;
         }
         let parameters = &self.call.asking(source).parameters(&self.context());
-        let read = caller.record(Kind::Read);
+        let actor = &caller.actor(&self.settings.person);
+        let read = Record { actor, ..caller.record(Kind::Read) };
         let record = Record { statement: &source.sql, parameters, position: at, ..read };
         // One that is too long to record whole keeps its statement.
         let fits = source.sql.len() + parameters.len() <= MAX_READ_BYTES;
@@ -282,10 +296,11 @@ impl Job {
             )));
         }
         let record = Record {
+            actor: &caller.actor(&self.settings.person),
             statement: asked.sql,
             parameters,
             position: Some(at),
-            ..caller.record(Kind::Read)
+            ..caller.record(if asked.is_of_own_schema { Kind::ReadOfOwnSchema } else { Kind::Read })
         };
         if !may_block || !caller.must_wait_to_read(today) {
             caller.add_record(&record, mode);

@@ -1,12 +1,11 @@
 //! The kinds of answer that a release has corrected, so that an honest older receipt can differ
 //! from today's replay. `CHANGELOG.md` has each in full.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
-use daybook_catalog::{Catalog, Relation};
-use daybook_query::sqlparser::tokenizer::Token;
-use daybook_query::tokenize;
+use daybook_catalog::Catalog;
+
+use crate::words::{name_in, tokens, views_in};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Correction {
@@ -43,36 +42,17 @@ impl fmt::Display for Correction {
 
 /// Those that could have changed this statement's answer.
 pub(super) fn touching(statement: &str, catalog: &Catalog) -> Vec<&'static Correction> {
-    let (mut words, mut seen) = (Vec::new(), BTreeSet::new());
-    let mut texts = vec![statement];
-    let mut relations: Vec<_> =
-        named_in(statement).filter_map(|it| catalog.relation(&it)).collect();
-    while let Some(relation) = relations.pop() {
-        if let Relation::View(view) = relation
-            && seen.insert(view.id)
-        {
-            words.push(A_VIEW.to_owned());
-            texts.push(&view.sql);
-            relations.extend(view.sources.iter().filter_map(|it| catalog.relation_by_id(it.id)));
-        }
-    }
-    words.extend(texts.into_iter().flat_map(tokens).map(|token| token.to_string().to_lowercase()));
+    let own = tokens(statement).unwrap_or_default();
+    let relations = own.iter().filter_map(|token| catalog.relation(&name_in(token)?));
+    let views: Vec<_> = relations.flat_map(|relation| views_in(relation, catalog)).collect();
+    let all =
+        own.iter().cloned().chain(views.iter().filter_map(|view| tokens(&view.sql)).flatten());
+    let mut words: Vec<_> = all.map(|token| token.to_string().to_lowercase()).collect();
+    words.extend((!views.is_empty()).then(|| A_VIEW.into()));
     // A sign that ends in `_` stands for every name that starts so.
     let fits = |(word, sign): (&String, &&str)| {
         word == sign || sign.ends_with('_') && word.starts_with(sign)
     };
     let has = |sign: &&[&str]| words.windows(sign.len()).any(|run| run.iter().zip(*sign).all(fits));
     CORRECTIONS.iter().filter(|correction| correction.signs.iter().any(has)).collect()
-}
-
-fn tokens(sql: &str) -> impl Iterator<Item = Token> {
-    tokenize(sql).unwrap_or_default().into_iter().flatten().map(|token| token.token)
-}
-
-fn named_in(sql: &str) -> impl Iterator<Item = String> {
-    tokens(sql).filter_map(|token| match token {
-        Token::Word(word) if word.quote_style.is_some() => Some(word.value),
-        Token::Word(word) => Some(word.value.to_ascii_lowercase()),
-        _ => None,
-    })
 }

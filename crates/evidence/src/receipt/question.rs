@@ -2,15 +2,15 @@
 //!
 //! A projection and the offline replay both come through here. An answer depends on the entries,
 //! the position and the horizon, and on nothing about a session: the time zone is UTC, `now()` is
-//! the time of the position, and there are no system tables and no `current_user`.
+//! the time of the position, and there is no `current_user`, and no system table but the read log's.
 
-use daybook_catalog::Catalog;
-use daybook_query::{
-    Binder, Bound, Context, Env, NoExtensions, Parsed, Plan, ReadPoint, ast, parse,
-};
+use daybook_catalog::{Catalog, CatalogCache};
+use daybook_query::{Binder, Bound, Context, Env, Parsed, Plan, ReadPoint, ast, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
+
+use crate::read_log::{ReadLogNames, ReadLogRows};
 
 /// The most text in an answer.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -86,7 +86,7 @@ impl Question {
         };
         let mut declared = Vec::new();
         at.inspect(|clause| clause.declare(&mut declared));
-        let mut binder = Binder::new(catalog, &NoExtensions, declared);
+        let mut binder = Binder::new(catalog, &ReadLogNames, declared);
         let (plan, bound) = (binder.query(&query)?, binder.finish()?);
         let now = snapshot.stamp(snapshot.position())?.time.into();
         let settings = value::Context { now, ..Default::default() };
@@ -98,7 +98,10 @@ impl Question {
 impl Prepared<'_> {
     /// Only the limits, the deadline and the way to cancel are taken from `within`.
     pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
-        let context = Context { settings: &self.settings, host: &NoExtensions, ..*within };
+        let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
+        let check = &|| watch.check();
+        let host = &ReadLogRows { snapshot: self.snapshot, catalogs, check };
+        let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {
             let cells = row.iter().zip(columns).map(|(cell, column)| {

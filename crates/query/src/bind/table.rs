@@ -156,6 +156,8 @@ impl Binder<'_> {
             ("_time", slots.time(), Type::TIMESTAMPTZ, true, history),
             ("_actor", slots.actor(), Type::Text, true, history),
             ("_reason", slots.reason(), Type::Text, true, history),
+            // It came later, so a table may have a column of its own by that name.
+            ("_person", slots.person(), Type::Text, table.place("_person").is_none(), false),
             ("_op", slots.op(), Type::Text, changes, true),
         ];
         for (name, slot, ty, exists, shown) in extras {

@@ -99,7 +99,7 @@ impl Decoder {
             position: wants(slots.position()),
             time: wants(slots.time()),
             day: false,
-            label: wants(slots.actor()) || wants(slots.reason()),
+            label: slots.label().into_iter().any(wants),
             until: wants(slots.until()),
             op: wants(slots.op()),
             key: wants(slots.key()),
@@ -232,7 +232,8 @@ impl Decoder {
         if self.label {
             let label =
                 is_committed.then(|| env.stamps.label(version.position, env)).transpose()?;
-            [row[slots.actor().0], row[slots.reason().0]] = label.unwrap_or_default();
+            [row[slots.actor().0], row[slots.person().0], row[slots.reason().0]] =
+                label.unwrap_or_default();
         }
         Ok(())
     }

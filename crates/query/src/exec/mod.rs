@@ -37,6 +37,7 @@ pub(crate) use past::PastCache;
 pub(crate) use rescan::Rescan;
 pub(crate) use scan::ScanPlan;
 pub(crate) use stamps::StampCache;
+pub use stamps::label_values;
 pub(crate) use subquery::SubqueryCache;
 
 use self::decode::Held;

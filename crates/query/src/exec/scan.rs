@@ -43,7 +43,7 @@ pub(crate) struct ScanPlan {
 
 impl ScanPlan {
     pub fn new(scan: Scan, path: Path, filter: Vec<Expr>, wanted: &Slots) -> Self {
-        let stamp = [scan.slots.time(), scan.slots.actor(), scan.slots.reason()].into();
+        let stamp = scan.slots.label().into_iter().chain([scan.slots.time()]).collect();
         let cheap = filter.iter().take_while(|condition| !condition.reads_any(&stamp)).count();
         let (mut stages, mut read, mut tested) = (Vec::new(), Slots::new(), 0);
         for end in [cheap, filter.len()] {

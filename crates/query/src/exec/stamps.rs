@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
 
-use daybook_format::{Position, Timestamp};
+use daybook_format::{Actor, Position, Timestamp};
 use daybook_value::{Date, Result, Value};
 
 use crate::Env;
@@ -24,8 +24,8 @@ const MEMORY_SHARE: usize = 8;
 const UNKNOWN: i32 = i32::MIN;
 const MIXED: i32 = i32::MAX;
 
-/// An actor and a reason. Each is NULL if none was given.
-type Label = [Value; 2];
+/// A role, a person and a reason. Each is NULL if none was given.
+type Label = [Value; 3];
 
 /// Each block is beside its number.
 type Blocks = Box<[OnceLock<Option<(u64, Box<Block>)>>]>;
@@ -47,8 +47,9 @@ struct Block {
     labels: Vec<Label>,
 }
 
-fn label(actor: &str, reason: &str) -> Label {
-    [actor, reason].map(|text| if text.is_empty() { Value::Null } else { Value::text(text) })
+pub fn label_values(actor: &str, reason: &str) -> Label {
+    let Actor { role, person } = Actor::decode(actor);
+    [role, person, reason].map(|text| if text.is_empty() { Value::Null } else { Value::text(text) })
 }
 
 impl StampCache {
@@ -96,7 +97,7 @@ impl StampCache {
             return Ok(env
                 .reader
                 .stamp(position)
-                .map(|stamp| label(&stamp.actor, &stamp.reason))?);
+                .map(|stamp| label_values(&stamp.actor, &stamp.reason))?);
         };
         Ok(block.labels[usize::from(block.label_of[(position.get() % BLOCK_ENTRIES) as usize])]
             .clone())
@@ -149,7 +150,7 @@ impl Block {
         env.reader.stamps(first, last, &mut |time, actor, reason| {
             block.times[index] = time;
             if labelled {
-                let label = label(actor, reason);
+                let label = label_values(actor, reason);
                 if block.labels.last() != Some(&label) {
                     block.labels.push(label);
                 }

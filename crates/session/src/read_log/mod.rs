@@ -4,7 +4,6 @@
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
 
-mod batch;
 mod sheet;
 mod spool;
 
@@ -14,6 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
 use daybook_format::{Label, Position};
 use daybook_lock::Mutex;
 use daybook_projection::{Finish, Projection};
@@ -25,8 +25,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use zstd::bulk::Compressor;
 
-use self::batch::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer};
-pub use self::batch::{Kind, Record, Scratch, Stored, keys_during, put_parameter};
 use self::spool::Spool;
 pub use self::spool::Ticket;
 use crate::engine::{Options, wall_clock};

@@ -310,6 +310,7 @@ impl Session {
         self.is_in_script = false;
         let mut is_in_block = self.status != TransactionStatus::Idle;
         let (mut refused, context) = (self.at_fault.take(), self.context());
+        let person = self.settings().person.clone();
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             (error, is_in_block) = (aborted.error, aborted.was_in_block.unwrap_or(is_in_block));
@@ -327,7 +328,8 @@ impl Session {
                 self.doubt = Some(error.clone());
             }
         }
-        let error = Box::pin(self.caller().witness_refusal(error, refused, context)).await;
+        let error =
+            Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
         self.renew_wait_limit();
         error
     }

@@ -43,7 +43,8 @@ impl Query {
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
         let (snapshot, today) = (&self.snapshot, &*self.today);
-        let sight = Sight { reader: snapshot, snapshot, today, packer, is_resumed };
+        let sight =
+            Sight { reader: snapshot, snapshot, today, has_own_schema: false, packer, is_resumed };
         self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
     }
 }

@@ -76,6 +76,7 @@ const EITHER: Rule = Rule::Met(&["on", "off", "true", "false", "yes", "no", "1",
 pub static KNOWN: &[Known] = &[
     setting(REQUEST_ID, "", Rule::Parsed(request_id)),
     setting(REASON, "", Rule::Parsed(reason)),
+    setting("daybook.person", "", Rule::Parsed(person)),
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
@@ -163,6 +164,15 @@ fn request_id(settings: &mut Settings, value: &str) -> Result<Text> {
 fn reason(settings: &mut Settings, value: &str) -> Result<Text> {
     settings.reason = value.into();
     Ok(settings.reason.clone())
+}
+
+fn person(settings: &mut Settings, value: &str) -> Result<Text> {
+    const MAX_BYTES: usize = 256;
+    if value.len() > MAX_BYTES {
+        return Err(SqlError::limit(format!("a person's name may have at most {MAX_BYTES} bytes")));
+    }
+    settings.person = value.into();
+    Ok(settings.person.clone())
 }
 
 /// An empty value turns the setting off.

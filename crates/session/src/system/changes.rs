@@ -17,7 +17,7 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Function, Json, Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
-use super::log::{position_value, text_or_null};
+use super::log::{position_value, role_in, text_or_null};
 use super::{Emit, System, SystemTable};
 
 pub(super) const OF_ALL: SystemTable = SystemTable {
@@ -263,7 +263,7 @@ impl Step<'_> {
         emit(&[
             position_value(header.position),
             header.time.into(),
-            text_or_null(body.label.actor),
+            role_in(body.label.actor),
             text_or_null(body.label.reason),
             Value::text(&table.name),
             op.into(),

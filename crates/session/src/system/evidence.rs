@@ -137,8 +137,12 @@ fn receipt(system: &System<'_>, args: &[Value]) -> Result<Value> {
 
     let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?)?;
     prepared.bound.check(&today, caller.role)?;
+    if !prepared.bound.virtual_tables.is_empty() {
+        system.check_may_read_reads(&today)?;
+    }
     let types = &vec![Type::Text; parameters.len()];
-    let asked = Asked { sql: &question.statement, types, arguments: parameters };
+    let asked =
+        Asked { sql: &question.statement, types, arguments: parameters, is_of_own_schema: false };
     system.job.witness_read(asked, (at, &today), true)?;
     let answer = system.job.within(&snapshot, &today, |context| prepared.answer(context))?;
 

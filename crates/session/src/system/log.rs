@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use daybook_catalog::{Privileges, spaces};
 use daybook_format::protocol::{Answer, Query, Stretch};
-use daybook_format::{Entry, Position, Tip};
+use daybook_format::{Actor, Entry, Position, Tip};
 use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
@@ -42,7 +42,7 @@ fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -
         emit(&[
             position_value(tip.position),
             entry.header.time.into(),
-            text_or_null(label.actor),
+            role_in(label.actor),
             text_or_null(label.request_id),
             Value::bytes(bytes),
             Value::bytes(&tip.hash.0),
@@ -61,6 +61,10 @@ fn applied(system: &System<'_>, _: &[Value], _: &Bounds, emit: &mut Emit<'_>) ->
 
 pub(super) fn position_value(position: Position) -> Value {
     Value::Int(position.get() as i64)
+}
+
+pub(super) fn role_in(actor: &str) -> Value {
+    text_or_null(Actor::decode(actor).role)
 }
 
 pub(super) fn text_or_null(text: &str) -> Value {

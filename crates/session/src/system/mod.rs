@@ -5,14 +5,14 @@ mod changes;
 mod evidence;
 mod functions;
 mod log;
-mod reads;
 mod schema_changes;
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, Privileges, spaces};
+use daybook_evidence::read_log::{ReadLogNames, ReadLogRows};
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
@@ -40,7 +40,6 @@ static TABLES: &[SystemTable] = &[
     functions::SETTINGS,
     log::LOG,
     log::APPLIED,
-    reads::READS,
     changes::OF_ALL,
     changes::OF_ONE,
     schema_changes::SCHEMA_CHANGES,
@@ -68,7 +67,10 @@ fn is_named(schema: &str, asked: Option<&str>) -> bool {
 
 impl Extensions for SystemNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
-        OwnNames.table(schema, name, args).or_else(|| PgCatalog.table(schema, name, args))
+        OwnNames
+            .table(schema, name, args)
+            .or_else(|| ReadLogNames.table(schema, name, args))
+            .or_else(|| PgCatalog.table(schema, name, args))
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
@@ -154,6 +156,10 @@ impl System<'_> {
         Schema { catalog: self.catalog, today: self.today, role: self.job.caller.role }
     }
 
+    fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
+        today.check(self.job.caller.role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)
+    }
+
     /// For loops that may give no row for a long time.
     fn check(&self) -> Result<()> {
         if self.job.caller.is_canceled.load(Relaxed) {
@@ -177,6 +183,12 @@ impl Host for System<'_> {
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
         if id >= FIRST_ID {
             return self.schema().rows(id, args, bounds, emit);
+        }
+        if ReadLogNames::has(id) {
+            self.check_may_read_reads(self.today)?;
+            let (catalogs, check) = (&self.job.shared().catalogs, &|| self.check());
+            let rows = ReadLogRows { snapshot: self.snapshot, catalogs, check };
+            return rows.rows(id, args, bounds, emit);
         }
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }

@@ -6,7 +6,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, Type, Value, cell, text};
 
 use super::changes::named_table;
-use super::log::{position_value, text_or_null};
+use super::log::{position_value, role_in, text_or_null};
 use super::{Emit, System, SystemTable};
 
 pub(super) const SCHEMA_CHANGES: SystemTable = SystemTable {
@@ -44,7 +44,7 @@ fn schema_changes(
             None => vec![event("create table", None, None, Some(&table.name))],
         };
         let stamp = system.snapshot.stamp(*position)?;
-        let (actor, reason) = (text_or_null(&stamp.actor), text_or_null(&stamp.reason));
+        let (actor, reason) = (role_in(&stamp.actor), text_or_null(&stamp.reason));
         let entry = [position_value(*position), stamp.time.into(), actor, reason];
         for event in events {
             if !emit(&[entry.clone(), event].concat())? {

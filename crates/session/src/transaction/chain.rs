@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::spaces;
+
 use daybook_format::{Position, Space};
 use daybook_projection::Finish;
 use daybook_store::Reader;
@@ -13,6 +14,7 @@ use daybook_value::Result;
 use super::run::Run;
 use super::{Effect, Work};
 use crate::job::Pace;
+use crate::settings::Settings;
 use crate::witness::Event;
 
 /// A chain's run never yields, and the rest of the chain waits for it.
@@ -27,7 +29,10 @@ impl Work {
 
     /// Runs in a chain, for as long as each lost proposal ends in a place in one.
     /// `None` if the transaction must run again in the usual way.
-    pub(super) async fn commit_in_chain(&mut self, reason: &str) -> Result<Option<Position>> {
+    pub(super) async fn commit_in_chain(
+        &mut self,
+        settings: &Arc<Settings>,
+    ) -> Result<Option<Position>> {
         while let Some(txn) = self.attempts.begin_chained() {
             (self.run, self.is_fresh) = (None, false);
             self.caller.witness(Event::RunAgain);
@@ -41,7 +46,7 @@ impl Work {
             };
             self.steps.iter_mut().zip(effects).for_each(|(step, effect)| step.result = Ok(effect));
             self.run = Some(run);
-            let finish = self.propose(self.steps.len(), reason).await;
+            let finish = self.propose(self.steps.len(), settings).await;
             if let Ok(Finish::Committed(at)) = finish {
                 self.caller.witness(Event::Commit { at });
                 self.witness_guessed_reads(at);

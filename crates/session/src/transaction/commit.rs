@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_format::{Label, Position};
 use daybook_projection::{Ack, CommitError, Finish};
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState, Text, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Stamp, Stopped, commit_error, write_error};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
@@ -50,8 +50,8 @@ impl Work {
             return Ok(true);
         }
         self.current().txn.discard_writes();
-        let reason = self.steps[place].order.job.settings.reason.clone();
-        let finish = self.propose(place + 1, &reason).await;
+        let settings = self.steps[place].order.job.settings.clone();
+        let finish = self.propose(place + 1, &settings).await;
         // Without its writes, the run no longer matches the steps.
         self.run = None;
         if let Finish::Committed(position) = finish? {
@@ -61,7 +61,11 @@ impl Work {
     }
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
-    pub(super) async fn propose(&mut self, steps: usize, reason: &str) -> Result<Finish> {
+    pub(super) async fn propose(
+        &mut self,
+        steps: usize,
+        settings: &Arc<Settings>,
+    ) -> Result<Finish> {
         self.choose_late_row();
         let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
@@ -73,9 +77,10 @@ impl Work {
         }
         *self.attempts.wait_left() = self.caller.waits.left();
         let finish = if run.txn.written_bytes() > LARGE_BYTES {
-            Box::pin(self.propose_large(reason.into())).await
+            Box::pin(self.propose_large(settings.clone())).await
         } else {
-            let label = Label { actor: &self.caller.name, request_id: &self.request_id, reason };
+            let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
+            let label = Label { actor, request_id: &self.request_id, reason };
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
         };
         self.caller.waits.set_left(*self.attempts.wait_left());
@@ -92,13 +97,14 @@ impl Work {
         }
     }
 
-    async fn propose_large(&mut self, reason: Text) -> Result<Finish> {
+    async fn propose_large(&mut self, settings: Arc<Settings>) -> Result<Finish> {
         let stand_in = self.caller.engine.0.projection.attempts(Duration::ZERO);
         let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
         let run = self.run.take().expect("a run has begun");
         let (caller, request_id) = (Arc::clone(&self.caller), self.request_id.clone());
         let proposed = tokio::task::spawn_blocking(move || {
-            let label = Label { actor: &caller.name, request_id: &request_id, reason: &reason };
+            let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
+            let label = Label { actor, request_id: &request_id, reason };
             (pollster::block_on(attempts.finish(&run.txn, label)), attempts, run)
         });
         let (finish, attempts, run) =
@@ -123,10 +129,10 @@ impl Work {
         }
         self.name_request(settings)?;
         let position = loop {
-            if let Some(position) = self.try_commit(&settings.reason).await? {
+            if let Some(position) = self.try_commit(settings).await? {
                 break position;
             }
-            if let Some(position) = Box::pin(self.commit_in_chain(&settings.reason)).await? {
+            if let Some(position) = Box::pin(self.commit_in_chain(settings)).await? {
                 break position;
             }
             Box::pin(self.run_again()).await?;
@@ -146,7 +152,7 @@ impl Work {
     }
 
     /// `None` if the transaction must run again.
-    async fn try_commit(&mut self, reason: &str) -> Result<Option<Position>> {
+    async fn try_commit(&mut self, settings: &Arc<Settings>) -> Result<Option<Position>> {
         let Some(run) = &self.run else { return Ok(None) };
         if let Some(repeat) = run.repeat() {
             if repeat.answered < repeat.record.steps.len() {
@@ -157,7 +163,7 @@ impl Work {
             }
             return Ok(Some(repeat.position));
         }
-        Ok(match self.propose(self.steps.len(), reason).await? {
+        Ok(match self.propose(self.steps.len(), settings).await? {
             Finish::Committed(at) => {
                 self.caller.witness(Event::Commit { at });
                 Some(at)
@@ -223,7 +229,8 @@ impl Work {
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
             let work = tokio::task::spawn_blocking(move || {
-                let label = Label { actor: &caller.name, request_id: "", reason: &settings.reason };
+                let (actor, reason) = (&caller.actor(&settings.person), &settings.reason);
+                let label = Label { actor, request_id: "", reason };
                 let (writer, cancel) = (&caller.engine.0.writer, &caller.is_canceled);
                 let work =
                     writer.follow_up(*follow_up, position, &label, settings.wait_limit, cancel);

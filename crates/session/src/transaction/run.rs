@@ -138,7 +138,10 @@ impl Run {
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);
                             }
-                            let (asked, at) = (job.call.asking(source), (self.position(), today));
+                            let (asked, at) = (
+                                job.call.asking(source).with_sight(&self.sight()),
+                                (self.position(), today),
+                            );
                             job.witness_read(asked, at, pace == Pace::Patient)?;
                         }
                         self.write(order, &planned, plan).map(Some)
@@ -201,6 +204,7 @@ impl Run {
         Sight {
             reader: &self.txn,
             snapshot: self.txn.snapshot(),
+            has_own_schema: self.catalog.version() == Position::UNCOMMITTED,
             today,
             packer: None,
             is_resumed: false,

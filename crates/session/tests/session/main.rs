@@ -9,6 +9,7 @@ mod limits;
 mod long_work;
 mod past;
 mod read_log;
+mod readers;
 mod retries;
 mod stories;
 mod views;

@@ -137,10 +137,9 @@ impl DoUpdate {
             let stamp = run.txn.stamp(found.position)?;
             slots[self.existing.position().0] = Value::Int(found.position.get().cast_signed());
             slots[self.existing.time().0] = Value::TimestampTz(stamp.time.into());
-            for (slot, text) in
-                [(self.existing.actor(), stamp.actor), (self.existing.reason(), stamp.reason)]
-            {
-                slots[slot.0] = if text.is_empty() { Value::Null } else { Value::text(text) };
+            let label = daybook_query::label_values(&stamp.actor, &stamp.reason);
+            for (slot, value) in self.existing.label().into_iter().zip(label) {
+                slots[slot.0] = value;
             }
         }
         Ok(slots)

@@ -44,6 +44,7 @@ impl Returning {
                 "_position or _time inside an expression here",
             )?;
             refuse_if(expr.slots().contains(&slots.reason()), "RETURNING _reason")?;
+            refuse_if(expr.slots().contains(&slots.person()), "RETURNING _person")?;
             bound.stamps.extend(stamp.map(|stamp| (bound.columns.len(), stamp)));
             bound.outputs.push(stamp.is_none().then_some(expr));
             bound.columns.push(column);

@@ -27,14 +27,17 @@ pub enum Kind {
     Refusal = 1,
     Login = 2,
     FailedLogin = 3,
+    /// In a transaction that had changed the schema, so that no catalog in the log explains it.
+    ReadOfOwnSchema = 4,
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin];
+    const ALL: [Self; 5] =
+        [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin, Self::ReadOfOwnSchema];
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Read => "read",
+            Self::Read | Self::ReadOfOwnSchema => "read",
             Self::Refusal => "refusal",
             Self::Login => "login",
             Self::FailedLogin => "failed login",
@@ -46,7 +49,8 @@ impl Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
     pub kind: Kind,
-    pub role: &'a str,
+    /// An encoded [`daybook_format::Actor`].
+    pub actor: &'a str,
     pub address: &'a str,
     pub session: u32,
     pub statement: &'a str,
@@ -116,7 +120,7 @@ impl Packer {
         put_varint(&mut self.records, (time.0 - self.first.0) as u64);
         put_varint(&mut self.records, position.map_or(0, |position| position + 1));
         self.records.extend_from_slice(&record.session.to_be_bytes());
-        for text in [record.role, record.address, record.statement, record.sqlstate] {
+        for text in [record.actor, record.address, record.statement, record.sqlstate] {
             self.put_text(text);
         }
         put_bytes(&mut self.records, record.parameters);
@@ -234,7 +238,7 @@ impl<'a> Unpacker<'a> {
             kind: *kind.ok_or(DecodeError::Invalid("kind of record"))?,
             position: self.input.varint()?.checked_sub(1).map(Position::new),
             session: u32::from_be_bytes(self.input.array()?),
-            role: self.text()?,
+            actor: self.text()?,
             address: self.text()?,
             statement: self.text()?,
             sqlstate: self.text()?,
@@ -259,7 +263,7 @@ mod tests {
     const NAME: Name<'_> = Name { projection: "p", process: 1, sequence: 2 };
     const LOOKUP: Record<'_> = Record {
         kind: Kind::Read,
-        role: "ann",
+        actor: "ann",
         address: "",
         session: 7,
         statement: "SELECT $1, $2",

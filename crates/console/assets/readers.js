@@ -1,0 +1,120 @@
+// Who saw a record, up to the position shown.
+
+import * as api from "./api.js";
+import { box, el, field, form, grouped, later, problem, value } from "./dom.js";
+import { go, link } from "./place.js";
+import { extent, grid, heading, pager } from "./results.js";
+
+const PAGE_READS = 100;
+const WEEK_MS = 7 * 24 * 3600 * 1000;
+
+/**
+ * It goes through every read of the period, so it waits to be asked.
+ * @param {import("./records.js").View} view
+ * @param {string[]} key
+ */
+export function readersCard(view, key) {
+  const { place, moment } = view;
+  const day = Date.parse(moment.time.slice(0, 10));
+  const weekBefore = new Date(day - WEEK_MS).toISOString().slice(0, 10);
+  const since = el("input", { id: "since", value: place.since || weekBefore });
+  const trouble = box("trouble");
+  /** @param {string} typed */
+  const ask = (typed) =>
+    api.span(typed).then(
+      ({ start }) => go({ since: start, reader: "", skip: "" }),
+      (error) => trouble.replaceChildren(problem(error, ask)),
+    );
+  const question = form(
+    "search",
+    () => ask(since.value),
+    field("Reads since", since),
+    el("button", {}, "Who saw this record?"),
+    trouble,
+  );
+  const shape = view.table.was;
+  if (!place.since || !shape?.key.length) {
+    return shape && box("readers", question);
+  }
+  const parameters = [place.since, shape.name, ...key];
+  const call = parameters.slice(1).map((_, place) => `$${place + 2}`);
+  const from = `FROM daybook.readers(${call.join(", ")}) WHERE time >= $1`;
+  const source = { sql: from, parameters, position: moment.position };
+  return box(
+    "readers",
+    question,
+    later(summary(view, source)),
+    place.reader && later(reads(view, source)),
+  );
+}
+
+/**
+ * @param {import("./records.js").View} view
+ * @param {api.Question} source Its text starts at FROM.
+ */
+async function summary({ place, signal, table }, source) {
+  const sql = `SELECT role, person, count(*) FILTER (WHERE certainty = 'certain') AS certain,
+  count(*) FILTER (WHERE certainty = 'possible') AS possible, min(time) AS first, max(time) AS last
+${source.sql} GROUP BY role, person ORDER BY role, person`;
+  const question = { ...source, sql };
+  const answer = await api.query(question, signal);
+  const note =
+    `From ${place.since} up to position ${grouped(answer.position)}. A certain read asked for this ` +
+    "record by its key. A possible one searched its table; choose a role to settle those." +
+    (answer.hasMore ? " The downloads have more readers." : "");
+  /** @type {Parameters<typeof grid>[1]} */
+  const linkOf = (row, name) => (name === "role" ? { reader: row[0] ?? "", skip: "" } : undefined);
+  return box(
+    "card",
+    heading("Who saw it", note, question, `${table.is.name}-readers`),
+    answer.rows.length > 0 ? grid(answer, linkOf) : box("empty", "Nobody, in that time."),
+  );
+}
+
+/**
+ * One role's reads, each with a link that asks the same at the same position.
+ * @param {import("./records.js").View} view
+ * @param {api.Question} source
+ */
+async function reads({ place, moment, signal, table }, source) {
+  const parameters = [...source.parameters, place.reader];
+  const rest = `${source.sql} AND role = $${parameters.length} ORDER BY time DESC`;
+  const columns =
+    "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters";
+  const question = { ...source, sql: `SELECT ${columns} ${rest}`, parameters };
+  const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
+  const sql = `SELECT ${columns}, count(*) OVER () ${rest} LIMIT ${PAGE_READS} OFFSET ${skip}`;
+  const { rows } = await api.query({ ...question, sql }, signal);
+  const total = Number(rows[0]?.at(-1) ?? 0);
+  const items = rows.map(([time, person, certainty, at, statement, given]) => {
+    /** @type {api.Row} */
+    const values = JSON.parse(given ?? "[]");
+    const parameter = values.map((text) => JSON.stringify(text));
+    const again = { page: "query", sql: statement ?? "", parameter, at: at ?? "" };
+    const isRetained = at && BigInt(at) >= BigInt(moment.horizon);
+    return el(
+      "li",
+      {},
+      box(
+        "what",
+        el("span", {}, el("b", {}, certainty), person && ", for ", person && value(person)),
+        isRetained && link(again, "Ask the same again"),
+      ),
+      el("time", {}, time?.replace("+00", " UTC")),
+      el("code", {}, value(statement)),
+      values.length > 0 && box("note", `With ${parameter.join(", ")}`),
+    );
+  });
+  /** @param {number} first */
+  const page = (first) => ({ at: moment.position, skip: `${Math.max(0, first)}` });
+  const note = extent("read", skip, rows.length, total);
+  return box(
+    "card",
+    heading(`Reads by ${place.reader}`, note, question, `${table.is.name}-reads`),
+    el("ol", { className: "timeline" }, ...items),
+    pager(
+      ["Later reads", skip > 0 && page(skip - PAGE_READS)],
+      ["Earlier reads", skip + rows.length < total && page(skip + rows.length)],
+    ),
+  );
+}

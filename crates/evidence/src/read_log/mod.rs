@@ -1,0 +1,185 @@
+//! The read log as evidence: its format, `daybook.reads` and `daybook.readers()`.
+//!
+//! Both tables depend on the store alone, so a receipt may ask them, and a replay gives the same.
+
+mod batch;
+mod reach;
+mod readers;
+
+use daybook_catalog::CatalogCache;
+use daybook_format::{Actor, Position, Timestamp};
+use daybook_query::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Result, Type, Value};
+
+pub use batch::{
+    COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, keys_during,
+    put_parameter,
+};
+use readers::Sieve;
+
+/// Above the ids of a session's own tables, and below those of `pg_catalog`.
+const READS: u32 = 1 << 15;
+const READERS: u32 = READS + 1;
+/// As in PostgreSQL.
+const MAX_KEY_COLUMNS: usize = 32;
+
+/// Both tables have `time` and `position` in these places.
+const TIME: usize = 0;
+const POSITION: usize = 5;
+
+const READS_COLUMNS: &[(&str, Type)] = &[
+    ("time", Type::TIMESTAMPTZ),
+    ("kind", Type::Text),
+    ("role", Type::Text),
+    ("statement", Type::Text),
+    ("parameters", Type::TEXT_ARRAY),
+    ("position", Type::Int8),
+    ("sqlstate", Type::Text),
+    ("address", Type::Text),
+    ("session", Type::Int4),
+    ("projection", Type::Text),
+    ("entry", Type::Int8),
+    ("person", Type::Text),
+];
+
+const READERS_COLUMNS: &[(&str, Type)] = &[
+    ("time", Type::TIMESTAMPTZ),
+    ("role", Type::Text),
+    ("person", Type::Text),
+    ("certainty", Type::Text),
+    ("address", Type::Text),
+    ("position", Type::Int8),
+    ("statement", Type::Text),
+    ("parameters", Type::TEXT_ARRAY),
+    ("session", Type::Int4),
+    ("projection", Type::Text),
+    ("entry", Type::Int8),
+];
+
+/// The declarations, for binding.
+pub struct ReadLogNames;
+
+impl ReadLogNames {
+    pub fn has(id: u32) -> bool {
+        id == READS || id == READERS
+    }
+}
+
+impl Extensions for ReadLogNames {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        let (id, columns) = match (schema?, name, args) {
+            ("daybook", "reads", None) => (READS, READS_COLUMNS),
+            ("daybook", "readers", Some(count)) if (2..=1 + MAX_KEY_COLUMNS).contains(&count) => {
+                (READERS, READERS_COLUMNS)
+            }
+            _ => return None,
+        };
+        let columns = columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect();
+        let parameters = vec![Type::Text; args.unwrap_or(0)];
+        Some(VirtualTable { id, parameters, columns, ordered_by: None })
+    }
+
+    fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {
+        None
+    }
+}
+
+/// The rows. The caller checks the privilege.
+pub struct ReadLogRows<'a> {
+    pub snapshot: &'a Snapshot,
+    pub catalogs: &'a CatalogCache,
+    /// Fails once the statement should stop.
+    pub check: &'a (dyn Fn() -> Result<()> + Sync),
+}
+
+/// A record, and where it is.
+struct Found<'a> {
+    time: Timestamp,
+    record: Record<'a>,
+    projection: &'a str,
+    entry: Position,
+}
+
+impl Host for ReadLogRows<'_> {
+    fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
+        NoExtensions.call(id, args)
+    }
+
+    fn rows(
+        &self,
+        id: u32,
+        args: &[Value],
+        bounds: &Bounds,
+        emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()> {
+        if id == READS {
+            return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
+        }
+        let mut sieve = Sieve::new(self.snapshot, self.catalogs, args)?;
+        self.for_each(bounds, |found| match sieve.judge(&found.record)? {
+            Some(certainty) => emit(&found.row(READERS_COLUMNS, certainty.name())?),
+            None => Ok(true),
+        })
+    }
+}
+
+impl ReadLogRows<'_> {
+    /// Visits at least the records within `bounds`, until `visit` returns false.
+    fn for_each(
+        &self,
+        bounds: &Bounds,
+        mut visit: impl FnMut(Found<'_>) -> Result<bool>,
+    ) -> Result<()> {
+        let (times, wanted) = (bounds.of(TIME), bounds.of(POSITION));
+        let is_any_position = wanted == Bounds::ALL;
+        let (least, most) = ((*wanted.start()).max(0) as u64, (*wanted.end()).max(0) as u64);
+        let mut scratch = Scratch::default();
+        let mut batches = self.snapshot.scan(&keys_during(&times))?;
+        while let Some(stored) = batches.next()? {
+            (self.check)()?;
+            let batch = Stored::new(stored.key, stored.value)?;
+            let is_apart = *batch.positions.end() < least || *batch.positions.start() > most;
+            if is_apart && !is_any_position {
+                continue;
+            }
+            let (projection, entry) = (batch.projection, stored.position);
+            let mut records = batch.unpack(&mut scratch)?;
+            while let Some((time, record)) = records.next()? {
+                if !visit(Found { time, record, projection, entry })? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Found<'_> {
+    fn row(&self, columns: &[(&str, Type)], certainty: &str) -> Result<Vec<Value>> {
+        let (record, actor) = (&self.record, Actor::decode(self.record.actor));
+        let text = |text: &str| Value::from((!text.is_empty()).then_some(text));
+        let position = |position: Position| Value::Int(position.get() as i64);
+        let value = |&(name, _): &(&str, Type)| {
+            Ok(match name {
+                "time" => self.time.into(),
+                "kind" => record.kind.name().into(),
+                "role" => text(actor.role),
+                "person" => text(actor.person),
+                "certainty" => text(certainty),
+                "statement" => text(record.statement),
+                "parameters" => {
+                    Value::Array(record.parameters()?.into_iter().map(Value::from).collect())
+                }
+                "position" => record.position.map_or(Value::Null, position),
+                "sqlstate" => text(record.sqlstate),
+                "address" => text(record.address),
+                "session" => record.session.into(),
+                "projection" => text(self.projection),
+                "entry" => position(self.entry),
+                _ => unreachable!("no table has the column {name}"),
+            })
+        };
+        columns.iter().map(value).collect()
+    }
+}

@@ -1,0 +1,221 @@
+//! Which rows of one table a statement can have read, judged from its text.
+//!
+//! Every doubt goes toward [`Reach::Any`], so a reader may be listed in vain but is never left out.
+//! It does not bind the statement, which may be a write, or name what only a session knows.
+
+use daybook_catalog::{Catalog, Column, Relation};
+use daybook_format::Space;
+use daybook_query::ast::{self, BinaryOperator, Expr};
+use daybook_query::sqlparser::tokenizer::Token;
+use daybook_query::{Parsed, identifier, parse, type_from};
+use daybook_value::Type;
+
+use crate::words::{name_in, tokens, views_in};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Reach {
+    None,
+    Any,
+    /// For each column of the key, the values that a condition allows it, if one does.
+    Keys(Vec<Option<Vec<Operand>>>),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Operand {
+    Literal(String),
+    /// From 0.
+    Parameter(usize),
+    /// Each item of a parameter that is an array.
+    Items(usize),
+}
+
+/// A table as one catalog has it.
+pub struct Subject<'a> {
+    pub catalog: &'a Catalog,
+    /// Its own, and that of any other table that had its name then.
+    pub ids: Vec<Space>,
+    /// Empty if it had no such key then.
+    pub key: Vec<&'a Column>,
+}
+
+impl Subject<'_> {
+    pub fn reach(&self, sql: &str) -> Reach {
+        match self.mentions(sql) {
+            Some(0) => Reach::None,
+            Some(1) if !self.key.is_empty() => self.keys_asked(sql).map_or(Reach::Any, Reach::Keys),
+            _ => Reach::Any,
+        }
+    }
+
+    /// How many names in it lead to the table. `None` if it may read the table without naming it.
+    fn mentions(&self, sql: &str) -> Option<usize> {
+        let mut count = 0;
+        for relation in names(sql)?.iter().filter_map(|name| self.catalog.relation(name)) {
+            let views = views_in(relation, self.catalog);
+            views.iter().try_for_each(|view| names(&view.sql).map(drop))?;
+            let mut sources = views.iter().flat_map(|view| &view.sources).map(|source| source.id);
+            count += usize::from(self.is_it(relation) || sources.any(|id| self.ids.contains(&id)));
+        }
+        Some(count)
+    }
+
+    fn is_it(&self, relation: &Relation) -> bool {
+        self.ids.contains(&relation.id())
+    }
+
+    /// For a statement that names the table once: what its own `WHERE` requires of the key.
+    fn keys_asked(&self, sql: &str) -> Option<Vec<Option<Vec<Operand>>>> {
+        let [Parsed { statement, .. }] = <[Parsed; 1]>::try_from(parse(sql).ok()?).ok()?;
+        let (from, condition) = match &statement {
+            ast::Statement::Query(query) => {
+                let select = query.body.as_select()?;
+                (&select.from[..], &select.selection)
+            }
+            ast::Statement::Update(update) => {
+                (std::slice::from_ref(&update.table), &update.selection)
+            }
+            ast::Statement::Delete(ast::Delete {
+                from: ast::FromTable::WithFromKeyword(from),
+                selection,
+                ..
+            }) => (&from[..], selection),
+            _ => return None,
+        };
+        let mut factors = from.iter().flat_map(|from| {
+            std::iter::once(&from.relation).chain(from.joins.iter().map(|join| &join.relation))
+        });
+        let alias = factors.find_map(|factor| self.alias_in(factor))?;
+        let tests = conjuncts(condition.as_ref()?);
+        let allowed = |column: &&Column| tests.iter().find_map(|it| operands(it, &alias, column));
+        Some(self.key.iter().map(allowed).collect())
+    }
+
+    /// The name that the table goes by, if this item of `FROM` is the table with its own columns.
+    fn alias_in(&self, factor: &ast::TableFactor) -> Option<String> {
+        let ast::TableFactor::Table { name, alias, .. } = factor else { return None };
+        let mut named = names(&factor.to_string())?.into_iter();
+        let own = identifier(name.0.last()?.as_ident()?);
+        let table = if is_versions(&own) { named.nth(1)? } else { own.clone() };
+        self.catalog.table(&table).filter(|table| self.ids.contains(&table.id))?;
+        match alias {
+            Some(alias) => alias.columns.is_empty().then(|| identifier(&alias.name)),
+            None => Some(own),
+        }
+    }
+}
+
+fn is_versions(function: &str) -> bool {
+    matches!(function, "history" | "diff")
+}
+
+/// Every word that could name a relation, and the tables given to `history()` and `diff()`. `None`
+/// if that cannot be told, or it reads the log itself.
+fn names(sql: &str) -> Option<Vec<String>> {
+    let (tokens, mut names) = (tokens(sql)?, Vec::new());
+    for (place, token) in tokens.iter().enumerate() {
+        let (Some(name), rest) = (name_in(token), &tokens[place + 1..]) else { continue };
+        match rest {
+            [Token::Period, next, ..] => {
+                let is_log = name_in(next).is_some_and(|it| it == "log" || it == "changes");
+                (name != "daybook" || !is_log).then_some(())?;
+            }
+            [Token::LParen, arguments @ ..] if is_versions(&name) => {
+                let [Token::SingleQuotedString(table), Token::RParen | Token::Comma, ..] =
+                    arguments
+                else {
+                    return None;
+                };
+                names.extend([name, table_in(table)]);
+            }
+            _ => names.push(name),
+        }
+    }
+    Some(names)
+}
+
+/// The name in the first argument of `history()` or `diff()`.
+fn table_in(literal: &str) -> String {
+    let name = match tokens(literal).unwrap_or_default().as_slice() {
+        [name] | [.., Token::Period, name] => name_in(name),
+        _ => None,
+    };
+    name.unwrap_or_else(|| literal.to_ascii_lowercase())
+}
+
+fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    let (mut pending, mut found) = (vec![condition], Vec::new());
+    while let Some(expr) = pending.pop() {
+        match expr {
+            Expr::Nested(inner) => pending.push(inner),
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                pending.extend([&**right, left])
+            }
+            test => found.push(test),
+        }
+    }
+    found
+}
+
+/// The values that `test` allows the column, if it is a test of that column for equality.
+fn operands(test: &Expr, alias: &str, column: &Column) -> Option<Vec<Operand>> {
+    let is_column = |expr: &Expr| match expr {
+        Expr::Identifier(name) => identifier(name) == column.name,
+        Expr::CompoundIdentifier(parts) => matches!(&parts[..], [.., table, name]
+            if identifier(table) == alias && identifier(name) == column.name),
+        _ => false,
+    };
+    let operand = |expr| operand(expr, column.ty);
+    match test {
+        Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => {
+            let other = if is_column(left) { right } else { is_column(right).then_some(left)? };
+            Some(vec![operand(other)?])
+        }
+        Expr::In { expr, target: ast::InTarget::List(list), negated: false, .. }
+            if is_column(expr) =>
+        {
+            list.iter().map(operand).collect()
+        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if is_column(left) => {
+            let Operand::Parameter(index) = operand(right)? else { return None };
+            Some(vec![Operand::Items(index)])
+        }
+        _ => None,
+    }
+}
+
+fn operand(expr: &Expr, ty: Type) -> Option<Operand> {
+    match expr {
+        Expr::Nested(inner) => operand(inner, ty),
+        // Any other cast could make one key of another's text.
+        Expr::Cast { expr, data_type, .. } => {
+            let to = type_from(data_type).ok().filter(|to| *to == to.base() && is_like(*to, ty))?;
+            let is_text =
+                !matches!(&**expr, Expr::Value(it) if matches!(it.value, ast::Value::Number(..)));
+            let is_plain = matches!(**expr, Expr::Value(_)) && (is_text || to.category() == 'N');
+            operand(expr, ty).filter(|_| is_plain)
+        }
+        Expr::Value(literal) => match &literal.value {
+            ast::Value::SingleQuotedString(text) | ast::Value::Number(text, _) => {
+                Some(Operand::Literal(text.clone()))
+            }
+            ast::Value::Placeholder(name) => name
+                .strip_prefix('$')?
+                .parse::<usize>()
+                .ok()?
+                .checked_sub(1)
+                .map(Operand::Parameter),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Whether a text that both types take means the same in each.
+pub fn is_like(one: Type, other: Type) -> bool {
+    let family = |ty: Type| match ty.base() {
+        Type::Int2 | Type::Int4 => Type::Int8,
+        Type::Varchar(_) => Type::Text,
+        base => base,
+    };
+    family(one) == family(other)
+}

@@ -1,0 +1,228 @@
+//! Who saw one record: each recorded read, judged against its key.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, CatalogCache, Column, Table};
+use daybook_format::Position;
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, text};
+use foldhash::HashMap;
+
+use super::reach::{Operand, Reach, Subject, is_like};
+use super::{Kind, Record};
+
+/// Judged statements are forgotten when their texts come to this much.
+const MAX_JUDGED_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Certainty {
+    /// It asked for this key.
+    Certain,
+    Possible,
+}
+
+impl Certainty {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Certain => "certain",
+            Self::Possible => "possible",
+        }
+    }
+}
+
+pub struct Sieve<'a> {
+    snapshot: &'a Snapshot,
+    catalogs: &'a CatalogCache,
+    table: Arc<Table>,
+    key: Vec<KeyPart>,
+    /// The catalog at the horizon has been in force since here.
+    first_known: Position,
+    /// By the catalog's version.
+    eras: BTreeMap<Position, Era>,
+    judged_bytes: usize,
+}
+
+/// The positions that have one catalog.
+struct Era {
+    /// The latest that is known to be one of them.
+    through: Position,
+    judged: HashMap<Box<str>, Reach>,
+}
+
+struct KeyPart {
+    column: Column,
+    /// As the type writes it.
+    text: String,
+    encoded: Vec<u8>,
+}
+
+impl<'a> Sieve<'a> {
+    /// `args` are the table's name, and then each value of its primary key.
+    pub fn new(snapshot: &'a Snapshot, catalogs: &'a CatalogCache, args: &[Value]) -> Result<Self> {
+        let given = args.iter().map(Value::as_str).collect::<Option<Vec<_>>>();
+        let given = given.ok_or_else(|| SqlError::invalid_parameter("a key cannot be NULL"))?;
+        let (name, catalog) = (given[0], catalogs.of(snapshot)?);
+        let table = catalog.table(name).cloned().ok_or_else(|| {
+            SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
+        })?;
+        let places = table.primary_key().map_or(&[][..], |(_, _, places)| places);
+        if places.len() != given.len() - 1 {
+            let count = places.len();
+            let message = format!(
+                "give a value for each of the {count} columns in the primary key of \"{name}\""
+            );
+            return Err(SqlError::invalid_parameter(message));
+        }
+        let part = |(&place, text): (&usize, &&str)| KeyPart::new(&table.columns[place], text);
+        let key = places.iter().zip(&given[1..]).map(part).collect::<Result<_>>()?;
+        let first_known = catalogs.of(&snapshot.snapshot_at(snapshot.horizon())?)?.version();
+        Ok(Self {
+            snapshot,
+            catalogs,
+            table,
+            key,
+            first_known,
+            eras: BTreeMap::new(),
+            judged_bytes: 0,
+        })
+    }
+
+    /// `None` if this is no read, or one that cannot have seen the record.
+    pub fn judge(&mut self, record: &Record<'_>) -> Result<Option<Certainty>> {
+        let version = match (record.kind, record.position) {
+            (Kind::Read, Some(position)) => self.version_at(position)?,
+            (Kind::Read | Kind::ReadOfOwnSchema, _) => None,
+            _ => return Ok(None),
+        };
+        // Without the catalog that it was read under, its names could mean anything.
+        let Some(version) = version else { return Ok(Some(Certainty::Possible)) };
+        if !self.eras[&version].judged.contains_key(record.statement) {
+            self.judge_statement(version, record.statement)?;
+        }
+        Ok(match &self.eras[&version].judged[record.statement] {
+            Reach::None => None,
+            Reach::Any => Some(Certainty::Possible),
+            Reach::Keys(allowed) => {
+                let parameters = record.parameters()?;
+                let parts = self.key.iter().zip(allowed);
+                let answers = parts.map(|(part, it)| part.is_among(it.as_ref()?, &parameters));
+                match answers.min_by_key(truth).flatten() {
+                    Some(false) => None,
+                    Some(true) => Some(Certainty::Certain),
+                    None => Some(Certainty::Possible),
+                }
+            }
+        })
+    }
+
+    fn catalog_at(&self, position: Position) -> Result<Arc<Catalog>> {
+        let retained = position.clamp(self.snapshot.horizon(), self.snapshot.position());
+        self.catalogs.definitions(&self.snapshot.snapshot_at(retained)?)
+    }
+
+    /// The version of the tables and views at a position, unless they have expired.
+    fn version_at(&mut self, position: Position) -> Result<Option<Position>> {
+        if position < self.first_known {
+            return Ok(None);
+        }
+        let position = position.max(self.snapshot.horizon());
+        let known = self.eras.range(..=position).next_back();
+        if let Some((&version, _)) = known.filter(|(_, era)| position <= era.through) {
+            return Ok(Some(version));
+        }
+        let version = self.catalog_at(position)?.version();
+        let new = || Era { through: version, judged: HashMap::default() };
+        let era = self.eras.entry(version).or_insert_with(new);
+        era.through = era.through.max(position);
+        Ok(Some(version))
+    }
+
+    fn judge_statement(&mut self, version: Position, sql: &str) -> Result<()> {
+        let catalog = &*self.catalog_at(version)?;
+        let (same, namesake) =
+            (catalog.table_by_id(self.table.id), catalog.table(&self.table.name));
+        let mut ids: Vec<_> = same.iter().chain(&namesake).map(|table| table.id).collect();
+        ids.dedup();
+        // A table that was replaced by a copy has the same records, under the same names.
+        let column_then = |KeyPart { column, .. }: &KeyPart| {
+            let found = match same {
+                Some(table) => &table.columns[table.place_of_cell(column.cell)?],
+                None => &namesake?.columns[namesake?.place(&column.name)?],
+            };
+            (ids.len() == 1 && is_like(found.ty, column.ty)).then_some(found)
+        };
+        let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
+        let reach = Subject { catalog, ids, key }.reach(sql);
+
+        self.judged_bytes += sql.len();
+        if self.judged_bytes > MAX_JUDGED_BYTES {
+            self.eras.values_mut().for_each(|era| era.judged.clear());
+            self.judged_bytes = 0;
+        }
+        self.eras.get_mut(&version).expect("it was looked up").judged.insert(sql.into(), reach);
+        Ok(())
+    }
+}
+
+fn encoded(value: &Value) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    key::put(&mut bytes, value);
+    bytes
+}
+
+impl KeyPart {
+    fn new(column: &Column, given: &str) -> Result<Self> {
+        let (ty, context) = (column.ty.base(), Context::default());
+        let value = text::parse(ty, given, &context)?;
+        let text = text::to_string(ty, &value, &context);
+        Ok(Self { column: column.clone(), text, encoded: encoded(&value) })
+    }
+
+    /// `None` if that cannot be told.
+    fn is_among(&self, operands: &[Operand], parameters: &[Option<&str>]) -> Option<bool> {
+        any(operands.iter().map(|operand| match *operand {
+            Operand::Literal(ref text) => self.is(text),
+            Operand::Parameter(index) => {
+                parameters.get(index)?.map_or(Some(false), |it| self.is(it))
+            }
+            Operand::Items(index) => {
+                let array =
+                    text::parse(Type::TEXT_ARRAY, (*parameters.get(index)?)?, &Context::default());
+                any(array.ok()?.as_array()?.iter().filter_map(Value::as_str).map(|it| self.is(it)))
+            }
+        }))
+    }
+
+    /// The record of a read has neither its parameters' types nor its time zone. So this says no only
+    /// where none of them could have made `given` equal to the key.
+    fn is(&self, given: &str) -> Option<bool> {
+        if given == self.text {
+            return Some(true);
+        }
+        let (ty, context) = (self.column.ty.base(), Context::default());
+        let value = text::parse(ty, given, &context).ok()?;
+        let is_equal = encoded(&value) == self.encoded;
+        let is_sure = match ty {
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid | Type::Bool | Type::Bytea => true,
+            // A CHAR(n) is compared without its padding, and a boolean is recorded as one letter.
+            Type::Text | Type::Varchar(_) | Type::Bpchar(_) => {
+                let is_boolean = matches!((given, &*self.text), ("t", "true") | ("f", "false"));
+                is_equal || (given.trim_end() != self.text.trim_end() && !is_boolean)
+            }
+            Type::Numeric(_) => is_equal || given.parse::<f64>().ok() != self.text.parse().ok(),
+            Type::Date | Type::Timestamp(_) => text::to_string(ty, &value, &context) == given,
+            _ => false,
+        };
+        is_sure.then_some(is_equal)
+    }
+}
+
+/// Puts unknown between false and true, so that `AND` is the least and `OR` the greatest.
+fn truth(answer: &Option<bool>) -> u8 {
+    answer.map_or(1, |is| 2 * u8::from(is))
+}
+
+fn any(answers: impl Iterator<Item = Option<bool>>) -> Option<bool> {
+    answers.max_by_key(truth).unwrap_or(Some(false))
+}

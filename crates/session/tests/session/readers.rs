@@ -1,0 +1,168 @@
+//! Who saw this record, and the person behind a role.
+
+use daybook_session::Session;
+
+use crate::{Cluster, say};
+
+const SCHEMA: &str = "CREATE TABLE patients (id TEXT PRIMARY KEY, name TEXT, secret TEXT);
+    INSERT INTO patients VALUES ('17', 'Ada', 'seen'), ('18', 'Bo', 'other');
+    CREATE TABLE visits (patient TEXT, n INTEGER, PRIMARY KEY (patient, n));
+    INSERT INTO visits VALUES ('17', 1), ('18', 1);
+    CREATE VIEW everyone AS SELECT * FROM patients;
+    CREATE VIEW outer_view AS SELECT * FROM everyone;
+    CREATE ROLE ann LOGIN SUPERUSER";
+
+async fn start() -> (Cluster, Session, Session) {
+    let cluster = Cluster::start();
+    cluster.deliver();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(SCHEMA).await.unwrap();
+    let ann = cluster.session(1, "ann").await;
+    (cluster, admin, ann)
+}
+
+/// How each of ann's reads since the last call is listed, for the record that `call` names.
+async fn verdicts(cluster: &Cluster, admin: &mut Session, call: &str) -> String {
+    let after = admin.position().unwrap();
+    cluster.flush().await;
+    let from = format!("daybook.readers({call}) WHERE role = 'ann' AND entry > {after}");
+    let listed = say(admin, &format!("SELECT DISTINCT certainty FROM {from}")).await;
+    listed.concat().replace("| ", "")
+}
+
+#[tokio::test]
+async fn whoever_was_shown_a_record_is_listed_and_a_read_of_another_key_is_not() {
+    let (cluster, mut admin, mut ann) = start().await;
+    for (expected, sql) in [
+        ("certain", "SELECT * FROM patients WHERE id = '17'"),
+        ("certain", "SELECT p.* FROM public.PATIENTS p WHERE name <> '' AND ('17'::text = p.id)"),
+        ("certain", "SELECT * FROM patients WHERE patients.id IN ('18', '17')"),
+        ("certain", "SELECT * FROM patients WHERE id = ANY ('{17}') AND id = '17'"),
+        ("certain", "SELECT * FROM history('Patients') WHERE id = '17'"),
+        ("certain", "SELECT * FROM visits v JOIN patients ON id = patient WHERE id = '17'"),
+        ("certain", "UPDATE patients SET name = name WHERE id = '17' RETURNING secret"),
+        ("certain", "COPY (SELECT * FROM patients WHERE id = '17') TO STDOUT"),
+        ("possible", "SELECT * FROM patients WHERE name = 'Ada'"),
+        ("possible", "SELECT * FROM patients LIMIT 10"),
+        (
+            "possible",
+            "SELECT secret FROM visits JOIN patients ON id = patient WHERE patient = '17'",
+        ),
+        ("possible", "SELECT * FROM patients WHERE id = '18' OR true"),
+        ("possible", "SELECT * FROM patients WHERE NOT id = '18'"),
+        ("possible", "SELECT * FROM patients WHERE id = '170'::varchar(2)"),
+        ("certain", "SELECT * FROM patients WHERE id = 017::text"),
+        ("possible", "SELECT * FROM patients WHERE id = '17 '::char(3)"),
+        ("possible", "SELECT * FROM patients p (name, id) WHERE id = 'Ada'"),
+        ("possible", "SELECT (SELECT max(secret) FROM patients) FROM patients WHERE id = '18'"),
+        ("possible", "SELECT b.* FROM patients a, patients b WHERE a.id = '18'"),
+        ("possible", "SELECT * FROM patients, (SELECT '18' AS id) x WHERE x.id = '18'"),
+        ("possible", "SELECT * FROM patients p, outer_view WHERE p.id = '18'"),
+        ("possible", "SELECT * FROM patients WHERE id = '18' UNION SELECT * FROM everyone"),
+        ("possible", "SELECT * FROM outer_view"),
+        ("possible", "SELECT * FROM history('public.\"patients\"')"),
+        ("possible", "SELECT * FROM daybook.changes(0, 'patients')"),
+        ("possible", "SELECT encode(bytes, 'escape') FROM daybook.log"),
+        ("possible", "COPY patients TO STDOUT"),
+        ("possible", "BEGIN; DECLARE c CURSOR FOR SELECT * FROM patients; FETCH ALL c; COMMIT"),
+        ("possible", "BEGIN; ALTER TABLE patients RENAME TO x; SELECT * FROM x; ROLLBACK"),
+        ("", "SELECT * FROM patients WHERE id = '18'"),
+        ("", "SELECT * FROM history('patients') h WHERE h.id IN ('1', '170')"),
+        ("", "SELECT 'patients', log(10) FROM visits"),
+        ("", "SELECT * FROM pg_class WHERE relname = 'patients'"),
+    ] {
+        let shown = say(&mut ann, sql).await.concat();
+        let saw_it = shown.contains("seen") || sql.starts_with("COPY");
+        assert_eq!(saw_it, !expected.is_empty(), "{sql}: {shown}");
+        assert_eq!(verdicts(&cluster, &mut admin, "'patients', '17'").await, expected, "{sql}");
+    }
+    for (expected, given) in [("certain", "{3,17}"), ("", "{3,NULL}")] {
+        ann.query_with("SELECT * FROM patients WHERE id = ANY ($1)", &[Some(given)]).await.unwrap();
+        assert_eq!(verdicts(&cluster, &mut admin, "'patients', '17'").await, expected);
+    }
+    for (expected, condition) in [
+        ("certain", "n = 01 AND patient = '17'"),
+        ("possible", "patient = '17'"),
+        ("possible", "patient = '17' AND n = 1.0"),
+        ("", "n = 2"),
+    ] {
+        say(&mut ann, &format!("SELECT * FROM visits WHERE {condition}")).await;
+        assert_eq!(
+            verdicts(&cluster, &mut admin, "'visits', '17', '1'").await,
+            expected,
+            "{condition}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn readers_outlast_renames_copies_and_the_horizon() {
+    let (cluster, mut admin, mut ann) = start().await;
+    say(&mut ann, "SELECT * FROM patients WHERE id = '17'").await;
+    say(&mut ann, "SELECT * FROM patients WHERE id = '18'").await;
+    say(&mut ann, "SELECT * FROM everyone").await;
+    cluster.flush().await;
+    for (change, table, expected) in [
+        (
+            "DROP VIEW outer_view, everyone; ALTER TABLE patients RENAME id TO code",
+            "patients",
+            "cp",
+        ),
+        ("ALTER TABLE patients RENAME TO people", "people", "cp"),
+        ("DROP TABLE people; CREATE TABLE patients (id TEXT PRIMARY KEY)", "patients", "cp"),
+    ] {
+        admin.query(change).await.unwrap();
+        assert_eq!(initials(&mut admin, table).await, expected, "{change}");
+    }
+    let horizon = admin.position().unwrap();
+    admin.query(&format!("CALL daybook.advance_horizon({horizon})")).await.unwrap();
+    assert_eq!(initials(&mut admin, "patients").await, "ppp");
+}
+
+async fn initials(admin: &mut Session, table: &str) -> String {
+    let from = format!("daybook.readers('{table}', '17') WHERE role = 'ann'");
+    say(admin, &format!("SELECT left(certainty, 1) FROM {from}")).await.concat().replace("| ", "")
+}
+
+#[tokio::test]
+async fn it_needs_the_read_logs_privilege_and_a_whole_key() {
+    let (cluster, mut admin, _) = start().await;
+    admin.query("CREATE ROLE bob LOGIN; GRANT SELECT ON patients TO bob").await.unwrap();
+    let mut bob = cluster.session(0, "bob").await;
+    for (call, code) in
+        [("'visits', '17'", "22023"), ("'visits', '17', 'x'", "22P02"), ("'none', '1'", "42P01")]
+    {
+        let sql = format!("SELECT * FROM daybook.readers({call})");
+        assert_eq!(say(&mut admin, &sql).await, [format!("error {code}")]);
+        assert_eq!(say(&mut bob, &sql).await, ["error 42501"]);
+    }
+}
+
+#[tokio::test]
+async fn a_person_is_kept_beside_the_role_on_writes_and_reads() {
+    let (cluster, mut admin, mut ann) = start().await;
+    let script = "BEGIN; SET LOCAL daybook.person = 'nurse 4';
+        UPDATE patients SET name = 'Ava' WHERE id = '17'; SELECT name FROM patients WHERE id = '17'; COMMIT";
+    ann.query(script).await.unwrap();
+    ann.query("UPDATE patients SET name = 'Eva' WHERE id = '17'").await.unwrap();
+    ann.query("SET daybook.person = 'nurse 5'").await.unwrap();
+    say(&mut ann, "SELECT * FROM nowhere").await;
+    cluster.flush().await;
+    let history = "SELECT name, _actor, _person FROM history('patients') WHERE id = '17'";
+    assert_eq!(
+        say(&mut admin, history).await,
+        ["| Ada | admin | NULL", "| Ava | ann | nurse 4", "| Eva | ann | NULL"]
+    );
+    let reads =
+        "SELECT DISTINCT kind, role, person FROM daybook.reads WHERE person IS NOT NULL ORDER BY 1";
+    assert_eq!(
+        say(&mut admin, reads).await,
+        ["| read | ann | nurse 4", "| refusal | ann | nurse 5"]
+    );
+    for source in ["daybook.log", "daybook.changes(0, 'patients')"] {
+        let actors = format!("SELECT DISTINCT actor FROM {source} WHERE actor LIKE 'ann%'");
+        assert_eq!(say(&mut admin, &actors).await, ["| ann"]);
+    }
+    let own = "CREATE TABLE t (_person TEXT); INSERT INTO t VALUES ('own'); SELECT _person FROM t";
+    assert_eq!(say(&mut admin, own).await.last().unwrap(), "| own");
+}
