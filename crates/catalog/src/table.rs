@@ -97,6 +97,9 @@ pub struct Check {
     pub expression: String,
     /// The time zone that its constants were written in.
     pub zone: String,
+    /// It was added `NOT VALID`, so rows from before then may break it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub not_valid: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +110,9 @@ pub struct ForeignKey {
     pub parent: Space,
     /// `parent` itself for its key, or else one of its unique indexes.
     pub parent_key: Space,
+    /// It was added `NOT VALID`, so rows from before then may break it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub not_valid: bool,
     pub on_delete: Action,
     pub on_update: Action,
 }

@@ -37,7 +37,7 @@ pub fn action(action: Action) -> (&'static str, &'static str) {
 }
 
 pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Option<String> {
-    Some(match constraint {
+    let text = match constraint {
         Constraint::Key(index) => {
             let is_primary = index.constraint == Some(KeyKind::PrimaryKey);
             let kind = if is_primary { "PRIMARY KEY" } else { "UNIQUE" };
@@ -59,5 +59,6 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
                 on("DELETE", foreign.on_delete),
             )
         }
-    })
+    };
+    Some(if constraint.is_valid() { text } else { text + " NOT VALID" })
 }

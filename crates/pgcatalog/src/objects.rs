@@ -77,6 +77,16 @@ pub enum Constraint<'a> {
     Foreign(&'a ForeignKey),
 }
 
+impl Constraint<'_> {
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Key(_) => true,
+            Self::Check(check) => !check.not_valid,
+            Self::Foreign(foreign) => !foreign.not_valid,
+        }
+    }
+}
+
 pub fn constraints(table: &Table) -> impl Iterator<Item = (Oid, Constraint<'_>)> {
     let keys = indexes(table).filter(|index| index.constraint.is_some()).map(Constraint::Key);
     let checks = table.checks.iter().map(Constraint::Check);

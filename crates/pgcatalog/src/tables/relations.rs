@@ -58,8 +58,8 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_constraint",
         oid: 2606,
-        columns: "oid oid, conrelid oid, conname name, connamespace oid = 2200, contype char,
-            condeferrable bool = f, condeferred bool = f, convalidated bool = t, contypid oid = 0,
+        columns: "oid oid, conrelid oid, convalidated bool, conname name, connamespace oid = 2200, contype char,
+            condeferrable bool = f, condeferred bool = f, contypid oid = 0,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
@@ -170,6 +170,7 @@ fn index_row(table: &Table, index: &Index) -> Row {
 }
 
 fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
+    let is_valid = constraint.is_valid();
     let not_foreign = row![0, " ", " ", " ", Value::Null];
     let (own, foreign) = match constraint {
         Constraint::Key(index) => {
@@ -190,7 +191,7 @@ fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constr
             )
         }
     };
-    [row![oid, oid_of(table.id)], own, foreign].concat()
+    [row![oid, oid_of(table.id), is_valid], own, foreign].concat()
 }
 
 fn sequence_row(Sequence { column, identity, .. }: Sequence) -> Row {

@@ -81,6 +81,8 @@ impl Editor<'_, '_> {
             Op::AddConstraint { constraint, not_valid: false } => {
                 self.add_constraint(id, constraint)
             }
+            Op::AddConstraint { constraint, not_valid: true } => self.add_not_valid(id, constraint),
+            Op::ValidateConstraint { name } => self.validate_constraint(id, &identifier(name)),
             Op::DropConstraint { if_exists, name, drop_behavior } => {
                 self.drop_constraint(id, &identifier(name), *if_exists, cascades(drop_behavior))
             }

@@ -10,6 +10,7 @@ use daybook_store::Reader;
 use daybook_value::{Precision, Result, SqlError, SqlState, Type, Value, cell, key};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
+use super::validate::{self, Rule};
 use super::{Editor, stored_text};
 use crate::dml::bind_default;
 use crate::errors::refuse_if;
@@ -137,10 +138,8 @@ impl Editor<'_, '_> {
 
     pub(super) fn set_not_null(&self, table: &mut Table, place: usize) -> Result<()> {
         if !table.columns[place].not_null && !self.is_new(table.id) {
-            self.run.for_each_row(table, |_, row| match row[place] {
-                Value::Null => Err(contains_nulls(table, &table.columns[place].name)),
-                _ => Ok(()),
-            })?;
+            let refuse = |_: &_| contains_nulls(table, &table.columns[place].name);
+            validate::all_rows(self.run, table, Rule::NotNull(place), refuse)?;
         }
         table.columns[place].not_null = true;
         Ok(())

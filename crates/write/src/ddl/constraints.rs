@@ -1,22 +1,51 @@
-//! Adding constraints. Each is tested against the rows already there, in the same transaction,
-//! so every constraint in a catalog holds for every live row at that position.
+//! Adding constraints. Unless it is `NOT VALID`, each is tested against the rows already there, in
+//! the same transaction, so it holds for every live row at every position that has it.
 
 use std::ops::ControlFlow;
 
 use daybook_catalog::{Action, Check, Constraint, ForeignKey, Privileges, Table};
 use daybook_format::Space;
 use daybook_query::{identifier, parse_expr};
-use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, TableConstraint};
 
 use super::indexes::Wanted;
+use super::validate::{self, Rule};
 use super::{Editor, stored_text};
-use crate::dml::{bind_check, parent_key, require_parent};
+use crate::dml::{bind_check, no_parent, parent_key};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES};
 use crate::names;
 
 impl Editor<'_, '_> {
+    /// Adds a check or a foreign key that only later writes must meet.
+    pub(super) fn add_not_valid(&mut self, id: Space, constraint: &TableConstraint) -> Result<()> {
+        match constraint {
+            TableConstraint::Check(check) => self.add_check(id, check, true),
+            TableConstraint::ForeignKey(foreign) => self.add_foreign_key(id, foreign, true),
+            _ => Err(SqlError::unsupported("NOT VALID on anything but a check or a foreign key")),
+        }
+    }
+
+    pub(super) fn validate_constraint(&mut self, id: Space, name: &str) -> Result<()> {
+        let (before, mut table) = (self.table(id), self.table(id));
+        if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
+            let on_rows = std::mem::take(&mut check.not_valid);
+            self.validate_check(&before, check, on_rows)?;
+        } else if let Some(foreign) = table.foreign_keys.iter_mut().find(|key| key.name == name) {
+            if std::mem::take(&mut foreign.not_valid) {
+                self.validate_foreign_key(&before, foreign)?;
+            }
+        } else if has_constraint(&table, name) {
+            let message = format!("constraint \"{name}\" is not a foreign key or check constraint");
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        } else {
+            return Err(names::no_constraint(&table, name));
+        }
+        self.catalog.put_relation(table);
+        Ok(())
+    }
+
     pub(super) fn add_constraint(&mut self, id: Space, constraint: &TableConstraint) -> Result<()> {
         match constraint {
             TableConstraint::PrimaryKey(ast::PrimaryKeyConstraint {
@@ -45,13 +74,8 @@ impl Editor<'_, '_> {
                 check_immediate(characteristics.as_ref())?;
                 self.add_key(id, Constraint::Unique, name.as_ref(), columns)
             }
-            TableConstraint::Check(ast::CheckConstraint {
-                name,
-                expr,
-                no_inherit: false,
-                enforced: None | Some(true),
-            }) => self.add_check(id, name.as_ref(), expr),
-            TableConstraint::ForeignKey(foreign) => self.add_foreign_key(id, foreign),
+            TableConstraint::Check(check) => self.add_check(id, check, false),
+            TableConstraint::ForeignKey(foreign) => self.add_foreign_key(id, foreign, false),
             other => Err(SqlError::unsupported(format_args!("the constraint {other}"))),
         }
     }
@@ -94,16 +118,30 @@ impl Editor<'_, '_> {
         self.add_index(table, name, Wanted { unique: true, constraint: Some(kind), ..wanted })
     }
 
-    fn add_check(&mut self, id: Space, name: Option<&ast::Ident>, test: &ast::Expr) -> Result<()> {
+    fn add_check(
+        &mut self,
+        id: Space,
+        written: &ast::CheckConstraint,
+        not_valid: bool,
+    ) -> Result<()> {
+        let ast::CheckConstraint {
+            name,
+            expr: test,
+            no_inherit: false,
+            enforced: None | Some(true),
+        } = written
+        else {
+            return Err(SqlError::unsupported(format_args!("the constraint {written}")));
+        };
         let mut table = self.table(id);
         limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
-        let expression = stored_text(test, parse_expr)?;
-        let mut check = Check { name: String::new(), expression, zone: self.zone() };
+        let expression = stored_text(&**test, parse_expr)?;
+        let mut check = Check { name: String::new(), expression, zone: self.zone(), not_valid };
         bind_check(&self.catalog, self.run.extensions, &table, &check)?;
         check.expression = stored_text(&unqualified(test), parse_expr)?;
         let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
         let named_after = if read.len() == 1 { &read[..] } else { &[] };
-        check.name = constraint_name(&table, name, named_after, "check")?;
+        check.name = constraint_name(&table, name.as_ref(), named_after, "check")?;
         self.validate_check(&table, &check, !self.is_new(id))?;
         table.checks.push(check);
         table.checks.sort_by(|a, b| a.name.cmp(&b.name));
@@ -114,19 +152,15 @@ impl Editor<'_, '_> {
     /// Binds a check, and if asked tests every row against it.
     pub(super) fn validate_check(&self, table: &Table, check: &Check, on_rows: bool) -> Result<()> {
         let bound = bind_check(&self.catalog, self.run.extensions, table, check)?;
-        if !on_rows {
+        if !on_rows || check.not_valid {
             return Ok(());
         }
-        let env = self.run.env();
-        self.run.for_each_row(table, |_, row| {
-            if bound.test.eval(row, &env)? != Value::Bool(false) {
-                return Ok(());
-            }
+        validate::all_rows(self.run, table, Rule::Check(bound.test, bound.places), |_| {
             let (name, table) = (&check.name, &table.name);
             let message = format!(
                 "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
             );
-            Err(SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(name))
+            SqlError::new(SqlState::CHECK_VIOLATION, message).with_constraint(name)
         })
     }
 
@@ -141,7 +175,19 @@ impl Editor<'_, '_> {
         Ok(reading)
     }
 
-    fn add_foreign_key(&mut self, id: Space, written: &ast::ForeignKeyConstraint) -> Result<()> {
+    fn validate_foreign_key(&self, table: &Table, foreign: &ForeignKey) -> Result<()> {
+        validate::all_rows(self.run, table, Rule::Foreign(foreign.clone()), |row| {
+            let key = parent_key(foreign, row).unwrap_or_default();
+            no_parent(self.run, &self.catalog, table, foreign, &key)
+        })
+    }
+
+    fn add_foreign_key(
+        &mut self,
+        id: Space,
+        written: &ast::ForeignKeyConstraint,
+        not_valid: bool,
+    ) -> Result<()> {
         let ast::ForeignKeyConstraint {
             name,
             index_name: None,
@@ -169,14 +215,12 @@ impl Editor<'_, '_> {
             columns,
             parent: parent.id,
             parent_key: space,
+            not_valid,
             on_delete: action(*on_delete)?,
             on_update: action(*on_update)?,
         };
-        if !self.is_new(id) {
-            self.run.for_each_row(&table, |_, row| match parent_key(&foreign, row) {
-                Some(key) => require_parent(self.run, &self.catalog, &table, &foreign, &key),
-                None => Ok(()),
-            })?;
+        if !self.is_new(id) && !not_valid {
+            self.validate_foreign_key(&table, &foreign)?;
         }
         table.foreign_keys.push(foreign);
         self.catalog.put_relation(table);

@@ -15,6 +15,7 @@ mod indexes;
 mod past_entries;
 mod roles;
 mod truncate;
+mod validate;
 mod views;
 
 use std::fmt::Display;

@@ -82,6 +82,16 @@ pub(crate) fn require_parent(
     if run.txn.exists(key)? {
         return Ok(());
     }
+    Err(no_parent(run, catalog, child, foreign, key))
+}
+
+pub(crate) fn no_parent(
+    run: &Run<'_>,
+    catalog: &Catalog,
+    child: &Table,
+    foreign: &ForeignKey,
+    key: &[u8],
+) -> SqlError {
     let (name, table) = (&foreign.name, &child.name);
     let message =
         format!("insert or update on table \"{table}\" violates foreign key constraint \"{name}\"");
@@ -89,7 +99,7 @@ pub(crate) fn require_parent(
     let parent = catalog.table_by_id(foreign.parent).map_or("", |parent| &parent.name);
     let predicate = format!("is not present in table \"{parent}\"");
     let error = error.with_table(table).with_constraint(name);
-    Err(with_key(error, (run, catalog), (child, &foreign.columns), key, &predicate))
+    with_key(error, (run, catalog), (child, &foreign.columns), key, &predicate)
 }
 
 /// Carries out every cascade that follows from written rows, then tests what is left.

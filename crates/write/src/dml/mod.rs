@@ -26,7 +26,7 @@ use daybook_query::{Binder, Expr, Extensions, TableSlots, identifier};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
-pub(crate) use foreign::{parent_key, require_parent};
+pub(crate) use foreign::{no_parent, parent_key};
 pub use late::LateRow;
 pub use loader::Loader;
 pub use returning::Stamp;

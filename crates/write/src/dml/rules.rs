@@ -29,8 +29,8 @@ pub(crate) struct BoundCheck {
     /// Its slots are places.
     pub test: Expr,
     pub places: Vec<usize>,
-    /// Whether its verdict on a row can never change.
-    is_immutable: bool,
+    /// Whether every stored row has passed it, and its verdict on a row can never change.
+    is_settled: bool,
 }
 
 #[derive(Clone)]
@@ -40,9 +40,9 @@ pub(super) struct Referrer {
 }
 
 impl BoundCheck {
-    /// Whether a row that passed may fail once `assigned` places change.
+    /// Whether a stored row may fail once `assigned` places change.
     pub fn is_affected_by(&self, assigned: &[usize]) -> bool {
-        !self.is_immutable || self.places.iter().any(|place| assigned.contains(place))
+        !self.is_settled || self.places.iter().any(|place| assigned.contains(place))
     }
 }
 
@@ -58,7 +58,8 @@ pub(crate) fn bind_check(
     check_stands_alone(binder, &test, "a check constraint")?;
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
-    Ok(BoundCheck { is_immutable: test.dependence() == Dependence::Immutable, test, places })
+    let is_settled = !check.not_valid && test.dependence() == Dependence::Immutable;
+    Ok(BoundCheck { is_settled, test, places })
 }
 
 pub(crate) fn bind_default(

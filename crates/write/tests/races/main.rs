@@ -7,3 +7,4 @@ mod constraints;
 mod privileges;
 mod rebase;
 mod retention;
+mod validate;

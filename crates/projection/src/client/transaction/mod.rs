@@ -151,6 +151,12 @@ impl Transaction {
         self.writes.bytes + self.writes.undo.as_ref().map_or(0, |undo| undo.bytes)
     }
 
+    /// The keys in `range` that it has written, each with whether it is now live.
+    pub fn own_keys(&self, range: &KeyRange) -> Vec<(Vec<u8>, bool)> {
+        let own = self.writes.by_key.range(range.start.clone()..range.end.clone());
+        own.map(|(key, write)| (key.clone(), write.op != Op::Delete)).collect()
+    }
+
     /// A copy with the same reads and writes. It must not be in a chain.
     pub fn fork(&self) -> Self {
         assert!(self.guessing.is_none(), "a run in a chain is never copied");
