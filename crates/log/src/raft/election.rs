@@ -82,6 +82,9 @@ impl Election {
     /// Takes an append of `bytes`, or a ping. A late one counts from when it was due, so that a
     /// lost leader's last messages do not put off the election.
     pub fn hear_message(&mut self, core: &mut Core, leader: LogId, sent: Time, bytes: usize) {
+        // However late it is, it shows that this term has been won. A candidate with an old disk
+        // could otherwise be confirmed by that leader, and then count its own vote against it.
+        self.votes = None;
         let (now, slack) = (core.now.time, core.config.timing.heartbeat / 5);
         let is_excused = self.heard.is_some_and(|(_, at)| at > now);
         let liveness = match self.liveness.filter(|_| !is_excused) {
