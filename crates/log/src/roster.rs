@@ -52,9 +52,13 @@ impl Roster {
         self.history(id).last().filter(|last| last.1 == incarnation).map(|last| last.0)
     }
 
+    /// Where this incarnation was first named, even if another has been since.
+    pub fn first_named(&self, id: LogId, incarnation: Incarnation) -> Option<Position> {
+        self.history(id).iter().find(|named| named.1 == incarnation).map(|named| named.0)
+    }
+
     /// Whether a later incarnation has replaced this one.
     pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
-        self.current(id) != Some(incarnation)
-            && self.history(id).iter().any(|&(_, named)| named == incarnation)
+        self.current(id) != Some(incarnation) && self.first_named(id, incarnation).is_some()
     }
 }

@@ -18,9 +18,9 @@ const MAX_PATIENCE: Duration = Duration::from_millis(480);
 /// that often is, because it is distant or because this projection is slow, gets the usual.
 const STUMBLE: Duration = Duration::from_millis(15);
 const STEADY: Duration = Duration::from_secs(1);
-/// A source that stumbles over this many commit points in a row is raced against the other
-/// followers, since it may be slow. If this projection is the slow one, none of them will win.
-const STUMBLES_TO_RACE: u32 = 3;
+/// A source that keeps stumbling is raced against the other followers, since it may be slow. If
+/// this projection is the slow one, none of them will win. A stumble scores 2, and a prompt feed -1.
+const SCORE_TO_RACE: u32 = 5;
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often a healthy source is compared with the preferred one. The wait grows fourfold each
 /// time that the preferred one has to be left again, since the link to it may be too slow.
@@ -48,7 +48,7 @@ pub(crate) struct Source {
     awaited: Option<(Position, Time)>,
     /// Since when it has sent each awaited commit point within [`STUMBLE`].
     steady_since: Option<Time>,
-    stumbles: u32,
+    score: u32,
     race: Race,
     patience: Duration,
     return_every: Duration,
@@ -84,7 +84,7 @@ impl Source {
             is_doubted: false,
             awaited: None,
             steady_since: None,
-            stumbles: 0,
+            score: 0,
             race: Race::NotBefore(now),
             patience: PATIENCE,
             return_every: RETURN_EVERY,
@@ -117,7 +117,11 @@ impl Source {
             (self.commit, self.is_doubted) = (commit, false);
         }
         if let Some((_, since)) = self.awaited.take_if(|(awaited, _)| *awaited <= commit) {
-            self.stumbles = if now.since(since) >= STUMBLE { self.stumbles + 1 } else { 0 };
+            self.score = if now.since(since) >= STUMBLE {
+                self.score + 2
+            } else {
+                self.score.saturating_sub(1)
+            };
             self.steady_since.get_or_insert(now);
         }
         // It speaks, so no large entry is in the way.
@@ -206,9 +210,9 @@ impl Source {
     /// The replicas to probe, if a race begins now or has been won.
     fn run_race(&mut self, now: Time) -> Option<Vec<LogId>> {
         match self.race {
-            _ if self.is_troubled(now) => self.race = Race::NotBefore(now + STEADY / 2),
-            Race::NotBefore(due) if now >= due && self.stumbles >= STUMBLES_TO_RACE => {
-                (self.race, self.probe, self.stumbles) = (Race::Began(now), None, 0);
+            _ if self.is_troubled(now) => self.race = Race::NotBefore(now + PROBE_EVERY),
+            Race::NotBefore(due) if now >= due && self.score >= SCORE_TO_RACE => {
+                (self.race, self.probe, self.score) = (Race::Began(now), None, 0);
                 let may_run = |log: &LogId| *log == self.current || Some(*log) != self.leader;
                 return Some((0..self.logs).map(LogId).filter(may_run).collect());
             }
@@ -245,7 +249,7 @@ impl Source {
             self.return_due = now + self.return_every;
         } else if let Race::Began(_) | Race::LedBy(..) = self.race {
             if log == self.current {
-                (self.race, self.probe) = (Race::NotBefore(now + STEADY / 2), None);
+                (self.race, self.probe) = (Race::NotBefore(now + PROBE_EVERY), None);
             } else if let Race::Began(_) = self.race {
                 self.race = Race::LedBy(log, now);
             }
@@ -256,7 +260,7 @@ impl Source {
             self.returned_at = Some(now);
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
-        (self.awaited, self.steady_since, self.stumbles) = (None, None, 0);
+        (self.awaited, self.steady_since, self.score) = (None, None, 0);
         self.race = Race::NotBefore(now);
         true
     }

@@ -17,6 +17,7 @@ mod check;
 mod faults;
 mod heal;
 mod lone_fault;
+mod overload;
 mod planted;
 mod profile;
 mod run;

@@ -47,15 +47,19 @@ struct Clients {
 }
 
 impl World {
-    pub fn suffer_lone_fault(&mut self) {
+    /// Waits until every node serves, and has had time to measure the others.
+    pub fn await_whole(&mut self) {
         let is_whole = |world: &Self| {
             (0..world.logs.len()).all(|index| world.is_sound(index))
                 && world.members().iter().all(|&index| world.has_applied(index, Position::ORIGIN))
         };
         assert!(self.run_until(Duration::from_secs(10), is_whole), "the cluster did not start");
-        let settled = self.bound(SETTLED);
-        self.run_for(settled);
+        self.run_for(self.bound(SETTLED));
+    }
 
+    pub fn suffer_lone_fault(&mut self) {
+        self.await_whole();
+        let settled = self.bound(SETTLED);
         let (leader, term) = (self.leader().expect("a whole cluster has a leader"), self.term());
         let nodes = self.nodes();
         let victim =

@@ -10,6 +10,15 @@ use rand::seq::IndexedRandom;
 use crate::faults::FaultKind;
 use crate::world::Weather;
 
+#[derive(Clone, Copy, Debug)]
+pub enum Plot {
+    /// Checks safety throughout, and progress once they have healed.
+    ManyFaults,
+    /// Bounds every wait beside it.
+    LoneFault,
+    Overload,
+}
+
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub logs: u8,
@@ -29,8 +38,7 @@ pub struct Profile {
     /// a silent donor is given up.
     pub repair_trial: Option<Duration>,
     pub wait_limit: Duration,
-    /// Whether the run has one fault in all, and bounds every wait beside it.
-    pub has_lone_fault: bool,
+    pub plot: Plot,
     pub weather: Weather,
     /// Between the two furthest of three sites. Zero puts every machine in one.
     pub site_round_trip: Duration,
@@ -73,7 +81,7 @@ impl Profile {
             donor_bytes_per_second: 1 << 30,
             repair_trial: None,
             wait_limit: Duration::from_secs(5),
-            has_lone_fault: false,
+            plot: Plot::ManyFaults,
             weather: Weather::CALM,
             site_round_trip: Duration::ZERO,
             message_cost: Duration::ZERO,
@@ -105,6 +113,7 @@ impl Profile {
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mixed = Self::mixed(rng);
         match rng.random_range(0..11) {
+            10 if rng.random_ratio(1, 10) => Self { plot: Plot::Overload, ..Self::calm(1) },
             10 => Self::lone_fault(rng),
             0 => mixed.into_storm(rng).one_entry_at_a_time(),
             1..3 => mixed.into_storm(rng),
@@ -151,7 +160,7 @@ impl Profile {
     fn lone_fault(rng: &mut impl Rng) -> Self {
         Self {
             logs: pick(rng, &[3, 5, 5]),
-            has_lone_fault: true,
+            plot: Plot::LoneFault,
             weather: Weather { latency: micros(rng, &[50, 700]), ..Weather::CALM },
             site_round_trip: millis(rng, &[0, 0, 0, 50, 150]),
             message_cost: micros(rng, &[0, 20]),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use daybook_format::probe;
 
-use crate::profile::Profile;
+use crate::profile::{Plot, Profile};
 use crate::world::World;
 
 /// Every name that the log, the store and the projection pass to [`probe::reached`].
@@ -57,8 +57,10 @@ impl Tally {
 pub fn run(seed: u64, verbose: bool) -> Report {
     observe(World::new(seed, Profile::draw, verbose), |world| {
         world.start_all();
-        if world.profile.has_lone_fault {
-            return world.suffer_lone_fault();
+        match world.profile.plot {
+            Plot::LoneFault => return world.suffer_lone_fault(),
+            Plot::Overload => return world.suffer_overload(),
+            Plot::ManyFaults => {}
         }
         world.start_load();
         world.start_faults();

@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 use crate::MAX_REPLICAS;
 
 /// How far the leader's own clock may differ from the median and still be used as it is.
-const TOLERANCE_MICROS: i64 = 100_000;
+/// Rounding up to a whole millisecond makes it 100 ms.
+const TOLERANCE_MICROS: i64 = 99_000;
 
 /// Another machine's wall clock less this process's monotonic one, which cannot jump.
 /// A delayed message makes it too low, and an early time expires nothing.

@@ -6,6 +6,7 @@ mod clock;
 mod election;
 mod follower;
 mod handover;
+mod invariants;
 mod leader;
 mod links;
 mod liveness;
@@ -31,6 +32,7 @@ use crate::storage::vote::Vote;
 use crate::{LogError, Measurements, Role, Trouble};
 use election::{Cause, Election};
 use follower::Follower;
+use invariants::Observed;
 use links::is_clearly_slower;
 use retired::{PROBATION, RetiredPeers};
 use slowness::Slowness;
@@ -53,6 +55,7 @@ pub struct Raft {
     /// Until then, this term's leader is not listened to. While its appends kept arriving, each
     /// candidate's log would be out of date by the time that it was compared.
     shuns_until: Time,
+    observed: Observed,
 }
 
 impl Raft {
@@ -67,6 +70,7 @@ impl Raft {
             retired: RetiredPeers::default(),
             slowness: Slowness::default(),
             shuns_until: Time::default(),
+            observed: Observed::of(core, false),
         }
     }
 
@@ -158,6 +162,9 @@ impl Raft {
             {
                 reached("log-took-over");
                 self.stand(core);
+                if planted("heir-needs-no-vote") {
+                    self.leader = Some(Box::new(Leader::new(core, &[])));
+                }
             }
             Says::Resigned => self.election.suspect(core, from, Cause::Other),
             Says::TakeOver { .. } | Says::Retired(_) | Says::Outdated | Says::Ping(_) => {}
@@ -295,9 +302,13 @@ impl Raft {
             self.resign(core);
         }
         Links::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
+        self.observed.advance(core, self.leader.is_some());
     }
 
     fn leave_slow_leader(&mut self, core: &mut Core) {
+        if planted("stand-on-one-complaint") && self.slowness.is_complaining() {
+            return self.stand(core);
+        }
         if let Some(leader) = self.leadership(core).leader
             && self.slowness.advance(core, leader)
             && self.leader.is_none()

@@ -75,9 +75,8 @@ impl Slowness {
             core.links.hurry();
         }
         let own = self.complaint.map(|_| core.member());
-        let is_left = core
-            .is_quorum(core.links.complainants(core.now.time, core.term()).chain(own))
-            || (planted("leave-on-one-complaint") && own.is_some());
+        let is_left =
+            core.is_quorum(core.links.complainants(core.now.time, core.term()).chain(own));
         is_left && self.begin_trial(core, leader)
     }
 
@@ -127,7 +126,11 @@ impl Slowness {
         self.spell = Some(spell);
         self.complaint.take_if(|_| !is_slow);
         let length = match self.trial {
-            None => core.config.timing.ping * PINGS_TO_COMPLAIN,
+            // A long queue did not build in an instant, and it keeps the evidence waiting too.
+            None => {
+                let usual = core.config.timing.ping * PINGS_TO_COMPLAIN;
+                usual - core.links.round_trip(leader).unwrap_or_default().min(usual / 2)
+            }
             Some(_) => SPELL * 2,
         };
         if now.since(spell.from) < length {
