@@ -14,7 +14,7 @@ use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
 use crate::core::{Core, Member};
 use crate::message::Ack;
-use crate::serve::{Desk, Pen};
+use crate::serve::{Desk, KeyTable, Pen};
 
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING_ASKS: usize = 1 << 16;
@@ -57,7 +57,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(core: &mut Core, voters: &[Voter]) -> Self {
+    pub fn new(core: &mut Core, voters: &[Voter], table: KeyTable) -> Self {
         let (last, now) = (core.storage.last().position, core.now.time);
         let mut clock = Clock::default();
         // A new incarnation is named at once only if the election needed every vote.
@@ -89,7 +89,7 @@ impl Leader {
             asks: VecDeque::new(),
             clock,
             pen: Pen::new(core),
-            desk: Desk::new(last, &core.config.sizes),
+            desk: Desk::new(last, table),
             handover: Handover::new(core),
             excused_until: now,
         };
@@ -98,7 +98,7 @@ impl Leader {
     }
 
     /// Tells the projections that were writing here to look elsewhere.
-    pub fn end(self, core: &mut Core) {
+    pub fn end(self, core: &mut Core) -> KeyTable {
         core.storage.tail.close();
         let mut clients: Vec<_> =
             self.desk.clients().chain(self.asks.iter().map(|ask| ask.client)).collect();
@@ -108,6 +108,7 @@ impl Leader {
         clients
             .into_iter()
             .for_each(|client| core.out.client(client, FromLog::NotLeader(leadership)));
+        self.desk.into_table()
     }
 
     /// A round that has not been sent yet.

@@ -27,10 +27,11 @@ pub use links::{Links, Ping};
 
 use crate::core::{Core, ignores_incarnations};
 use crate::message::Says;
+use crate::serve::KeyTable;
 use crate::standing::Standing;
 use crate::storage::vote::Vote;
 use crate::{LogError, Measurements, Role, Trouble};
-use election::{Cause, Election};
+use election::{Cause, Election, Voter};
 use follower::Follower;
 use invariants::Observed;
 use links::is_clearly_slower;
@@ -44,6 +45,8 @@ const MAX_TERM_JUMP: u64 = 1 << 32;
 #[derive(Debug)]
 pub struct Raft {
     pub leader: Option<Box<Leader>>,
+    /// The leader has it, while there is one.
+    key_table: KeyTable,
     follower: Follower,
     election: Election,
     /// Stopping: it will not lead again.
@@ -62,6 +65,7 @@ impl Raft {
     pub fn new(core: &mut Core) -> Self {
         Self {
             leader: None,
+            key_table: KeyTable::new(core.config.sizes.certifier_keys),
             follower: Follower::default(),
             election: Election::new(core),
             is_retiring: false,
@@ -163,7 +167,7 @@ impl Raft {
                 reached("log-took-over");
                 self.stand(core);
                 if planted("heir-needs-no-vote") {
-                    self.leader = Some(Box::new(Leader::new(core, &[])));
+                    self.lead(core, &[]);
                 }
             }
             Says::Resigned => self.election.suspect(core, from, Cause::Other),
@@ -261,9 +265,14 @@ impl Raft {
         self.election.enter_term(core);
     }
 
+    fn lead(&mut self, core: &mut Core, voters: &[Voter]) {
+        let table = std::mem::take(&mut self.key_table);
+        self.leader = Some(Box::new(Leader::new(core, voters, table)));
+    }
+
     fn step_down(&mut self, core: &mut Core) {
         if let Some(leader) = self.leader.take() {
-            leader.end(core);
+            self.key_table = leader.end(core);
             self.election.wait_for_leader(core);
         }
     }
@@ -341,7 +350,7 @@ impl Raft {
                 self.redraw(core);
             }
         } else if let Some(voters) = self.election.take_victory(core) {
-            self.leader = Some(Box::new(Leader::new(core, &voters)));
+            self.lead(core, &voters);
         } else if self.election.has_won_pre_vote(core) {
             self.stand(core);
         }

@@ -21,15 +21,16 @@ impl Recent {
         self.count += 1;
     }
 
-    /// The median, or the lesser of the last two if that is higher. Unlike a mean, it is not moved
-    /// by one long stall. Unlike a median, it rises soon even when a full link makes samples rare.
+    /// What three of the last seven reach, or both of the last two. Unlike a mean, it is not moved by
+    /// one long stall. Unlike a median, it sees a process that is prompt whenever it gets to run,
+    /// and rises soon when a full link makes samples rare.
     pub fn level(&self) -> Option<Duration> {
         let mut samples = self.samples;
         let latest = |back| self.count.checked_sub(back).map(|index| self.samples[index % RECENT]);
         let samples = &mut samples[..self.count.min(RECENT)];
         samples.sort_unstable();
-        let median = samples.get(samples.len().checked_sub(1)? / 2).copied();
-        median.max(latest(1).min(latest(2)))
+        let third_highest = samples.get(samples.len().saturating_sub(3)).copied();
+        third_highest.max(latest(1).min(latest(2)))
     }
 }
 
@@ -79,7 +80,7 @@ mod tests {
         };
         assert_eq!(after(&[1, 1, 1, 1, 1, 1, 900]), 1);
         assert_eq!(after(&[1, 30, 30]), 30);
-        assert_eq!(after(&[30, 30, 1]), 30);
+        assert_eq!(after(&[1, 1, 1, 30, 1, 30, 1, 30, 1]), 30);
     }
 
     #[test]

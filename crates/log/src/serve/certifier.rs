@@ -19,10 +19,33 @@ const BUCKET_SLOTS: usize = 4;
 const MAX_WARMED: usize = 4096;
 
 /// The high half of a key's hash above the write's offset in its body, then its position.
-/// Plain words, so that a new table is zero pages and costs an election nothing.
 type Slot = [u64; 2];
 
 const TAG_MASK: u64 = !0 << 32;
+
+/// An empty table, in memory that has been touched. A replica keeps one while it follows, since
+/// faulting in fresh pages would stall a new leader for tens of milliseconds.
+#[derive(Default)]
+pub struct KeyTable(Vec<Slot>);
+
+impl KeyTable {
+    pub fn new(keys: usize) -> Self {
+        // Zeros would be left to the system to supply on first use.
+        let slots = vec![[1; 2]; keys.max(BUCKET_SLOTS).next_power_of_two()];
+        Self::emptied(std::hint::black_box(slots))
+    }
+
+    fn emptied(mut slots: Vec<Slot>) -> Self {
+        slots.fill([0; 2]);
+        Self(slots)
+    }
+}
+
+impl std::fmt::Debug for KeyTable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "KeyTable({} slots)", self.0.len())
+    }
+}
 
 pub struct Certifier {
     /// Nothing is known of writes up to here.
@@ -48,9 +71,13 @@ enum Since {
 }
 
 impl Certifier {
-    pub fn new(start: Position, keys: usize) -> Self {
-        let slots = vec![[0; 2]; keys.max(BUCKET_SLOTS).next_power_of_two()];
-        Self { start, schema_written: Position::ORIGIN, slots, written: WrittenKeys::new(keys) }
+    pub fn new(start: Position, KeyTable(slots): KeyTable) -> Self {
+        let written = WrittenKeys::new(slots.len());
+        Self { start, schema_written: Position::ORIGIN, slots, written }
+    }
+
+    pub fn into_table(self) -> KeyTable {
+        KeyTable::emptied(self.slots)
     }
 
     fn bucket(&self, hash: KeyHash) -> std::ops::Range<usize> {

@@ -11,10 +11,10 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::brake::Brake;
-use super::certifier::Certifier;
+use super::certifier::{Certifier, KeyTable};
 use super::turns::Turns;
 use crate::core::Core;
-use crate::{ClientId, Counters, Sizes};
+use crate::{ClientId, Counters};
 
 /// Gives entries their headers.
 #[derive(Debug)]
@@ -70,15 +70,19 @@ pub struct Desk {
 
 impl Desk {
     /// `last` is the last entry before this term.
-    pub fn new(last: Position, sizes: &Sizes) -> Self {
+    pub fn new(last: Position, table: KeyTable) -> Self {
         Self {
             links: BTreeMap::new(),
             processes: BTreeMap::new(),
-            certifier: Certifier::new(last, sizes.certifier_keys),
+            certifier: Certifier::new(last, table),
             turns: Turns::default(),
             rebased_body: Vec::new(),
             rebased_writes: Vec::new(),
         }
+    }
+
+    pub fn into_table(self) -> KeyTable {
+        self.certifier.into_table()
     }
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {

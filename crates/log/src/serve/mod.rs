@@ -9,6 +9,7 @@ mod loans;
 mod ranges;
 mod turns;
 
+pub use certifier::KeyTable;
 pub use desk::{Desk, Pen};
 pub use feeds::Feeds;
 pub use loans::Loans;
