@@ -137,3 +137,11 @@ the same reading found about privileges.
 | Five tab-separated lines loaded as three rows | Quotes always enclosed a field | Every test file was a CSV file with its separator changed, so its writer always quoted |
 | Three codes became one number; `5.92E+10` became a drug's code | A value was checked against its column, never against its neighbours or its own precision | The tests asked whether each value survived alone |
 | PostgreSQL stopped at `\.`, and read `\N` as text | The export was written for our own import | No other reader had been given an export. `COPY` now is |
+
+## "All is well" on unchecked grounds
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| `status` saw nothing wrong after running replicas' markers were deleted | `keeps_marker` was decided once, at start. Writes to the deleted file still succeed | Tests lost markers only while nodes were stopped. It now checks that the file is the one that was opened |
+| It said "All is well" beside "rows agree up to 1421", at 78 million entries | The words meant only that no rule had fired | The tests checked each rule, and never what silence claims. The sentence now states its grounds |
+| A replica that ran, but heard no quorum or was far behind, was `serving` with no advice | Only closed connections were reported | No test asked `status` about a fault that leaves connections open |
