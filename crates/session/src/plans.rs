@@ -30,6 +30,8 @@ pub struct Source {
     pub parsed: Parsed,
     pub outline: syntax::Outline,
     pub is_write: bool,
+    /// It is a query with `FOR UPDATE`.
+    pub locks_rows: bool,
     pub is_shared: bool,
     /// A write that may take values from other rows than its target's.
     pub copies_rows: bool,
@@ -153,7 +155,10 @@ impl Source {
             clause.declare(&mut declared);
         }
         let is_write = daybook_write::is_write(&parsed.statement);
+        let locks_rows =
+            matches!(&parsed.statement, ast::Statement::Query(query) if !query.locks.is_empty());
         Ok(Self {
+            locks_rows,
             sql: sql.into(),
             parsed,
             outline: syntax::Outline::of(sql),
@@ -231,7 +236,7 @@ impl Source {
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
             let mut binder = Binder::new(catalog, &names, declared);
-            let query = binder.query(query)?;
+            let query = binder.statement(query)?;
             let bound = binder.finish()?;
             let views =
                 bound.relations.iter().filter_map(|r| catalog.relation_by_id(r.id)?.as_view());

@@ -118,6 +118,10 @@ impl Call {
         self.is_write() || matches!(self.action(), Action::Command(CopyFrom(_) | Execute { .. }))
     }
 
+    pub(crate) fn locks_rows(&self) -> bool {
+        matches!(self.action(), Action::Planned(source) if source.locks_rows)
+    }
+
     pub(crate) fn is_write(&self) -> bool {
         match self.action() {
             Action::Planned(source) => source.is_write,

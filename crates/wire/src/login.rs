@@ -126,7 +126,11 @@ impl Door {
         let Startup { role, settings, unknown_options, is_newer } =
             match read_opening(stream).await? {
                 Opening::Startup(startup) => startup,
-                Opening::Cancel(key) => return Ok(self.cancel(key)),
+                Opening::Cancel(key) => {
+                    self.engine.cancel(key);
+                    // libpq takes a close without TLS's own notice for a failure.
+                    return Ok(stream.shutdown().await.map(|()| None)?);
+                }
                 Opening::AskTls | Opening::AskGss => Err(violation("TLS has already started"))?,
             };
         if let Some(reason) = dismissal {

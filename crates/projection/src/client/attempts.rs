@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::BULK_BYTES;
-use daybook_format::{Label, Position, Refusal, Space, Time, Timestamp, TurnKind};
+use daybook_format::{KeyHash, Label, Position, Reads, Refusal, Space, Time, Timestamp, TurnKind};
 use daybook_store::{Reader, View};
 
 use super::chaining::Chaining;
@@ -59,6 +59,8 @@ pub struct Attempts {
     first_conflict: Option<Time>,
     begun: Time,
     turn: Option<u64>,
+    /// The keys of the last [`Attempts::hold_keys`], sorted.
+    held_keys: Vec<KeyHash>,
     chaining: Chaining,
     ack: Ack,
     commit_time: Option<Timestamp>,
@@ -75,6 +77,7 @@ impl Projection {
             first_conflict: None,
             begun: Time::default(),
             turn: None,
+            held_keys: Vec::new(),
             chaining: Chaining::default(),
             ack: Ack::OnApply,
             commit_time: None,
@@ -299,6 +302,36 @@ impl Attempts {
             reached("turn-taken");
         }
         Ok(Finish::RunAgain)
+    }
+
+    /// Takes a turn on every key that the run has read, until it commits or `lease` passes. An
+    /// earlier turn is given up first, so holders never deadlock. Returns false if that one already
+    /// has these keys. Otherwise the transaction must run again, and will see their last writes.
+    pub async fn hold_keys(
+        &mut self,
+        run: &Transaction,
+        lease: Duration,
+    ) -> Result<bool, ReadError> {
+        let reads = Reads { keys: run.all_reads().keys, ..Reads::default() };
+        if self.turn.is_some()
+            && reads.keys.iter().all(|key| self.held_keys.binary_search(key).is_ok())
+        {
+            return Ok(false);
+        }
+        self.held_keys.clone_from(&reads.keys);
+        self.held_keys.sort_unstable();
+        let hold = lease + self.waits.patience();
+        loop {
+            self.end_turn();
+            let ask = TurnAsk { kind: TurnKind::Single, reads: reads.clone(), hold };
+            if let Some(view) = self.take_turn(ask).await {
+                self.floor = self.floor.max(view.tip().position);
+                return Ok(true);
+            }
+            // Without a link there is no answer, and no wait either.
+            self.waits.try_applied(Position::UNCOMMITTED, TICK).await;
+            self.waits.go_on(Awaited::Leader)?;
+        }
     }
 
     /// A view with every entry before the turn, if that is granted and they commit in time.

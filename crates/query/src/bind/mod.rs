@@ -12,6 +12,7 @@ mod expr;
 mod fence;
 mod from;
 mod group;
+mod locks;
 mod operators;
 mod query;
 mod scope;
@@ -52,6 +53,7 @@ pub struct Binder<'a> {
     /// The tables given to [`Binder::add_table`].
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
+    locked: Vec<RelationUse>,
     expanded: Vec<Arc<View>>,
     has_fence: bool,
     virtual_tables: Vec<(u32, Option<Space>)>,
@@ -83,7 +85,9 @@ pub struct Bound {
     pub relations: Vec<RelationUse>,
     /// The views among them, as they were defined at the position read.
     pub views: Vec<Arc<View>>,
-    /// Whether any of those leaves rows out.
+    /// The tables of `FOR UPDATE`.
+    pub locked: Vec<RelationUse>,
+    /// Whether any of those views leaves rows out.
     pub has_fence: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
@@ -120,6 +124,9 @@ impl Bound {
             let reader = used.through.map_or(role, |view| today.owner(view));
             today.check(reader, used.id, &used.name, Privileges::SELECT)
         })?;
+        for table in &self.locked {
+            today.check(role, table.id, &table.name, Privileges::UPDATE)?;
+        }
         // A grant on a view stands for today's query. An earlier one may have shown more.
         for view in self.views.iter().filter(|view| today.has_replaced(view)) {
             for source in &view.sources {
@@ -163,6 +170,7 @@ impl<'a> Binder<'a> {
             repeated_uses: 0,
             tables: Vec::new(),
             relations: Vec::new(),
+            locked: Vec::new(),
             expanded: Vec::new(),
             has_fence: false,
             virtual_tables: Vec::new(),
@@ -280,6 +288,7 @@ impl<'a> Binder<'a> {
         Ok(Bound {
             parameters,
             relations: self.relations,
+            locked: self.locked,
             views: self.expanded,
             has_fence: self.has_fence,
             virtual_tables: self.virtual_tables,

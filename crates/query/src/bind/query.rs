@@ -32,8 +32,8 @@ impl Binder<'_> {
             pipe_operators,
         } = query;
         if !locks.is_empty() {
-            return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE")
-                .with_hint("Leave it out: transactions are serializable without locks."));
+            return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE here")
+                .with_hint("Only the outermost SELECT of a statement takes FOR UPDATE."));
         }
         refuse([
             (for_clause.is_some(), "FOR XML or FOR JSON"),

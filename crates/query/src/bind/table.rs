@@ -23,7 +23,7 @@ fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
 }
 
 impl Binder<'_> {
-    fn catalog(&self) -> &Catalog {
+    pub(super) fn catalog(&self) -> &Catalog {
         self.views.iter().rev().find_map(|view| view.catalog.as_ref()).unwrap_or(self.catalog)
     }
 

@@ -220,9 +220,10 @@ impl Session {
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
-        if call.is_write() {
+        if call.is_write() || call.locks_rows() {
             self.check_writable(is_past)?;
-        } else if is_alone || is_past {
+        }
+        if !call.is_write() && (is_alone || is_past) {
             return Box::pin(self.read(call, point)).await;
         }
         self.add(call, floor.unwrap_or_default(), is_alone, is_last).await

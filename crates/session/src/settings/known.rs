@@ -89,6 +89,8 @@ pub static KNOWN: &[Known] = &[
     reported("client_encoding", "UTF8", Rule::Parsed(client_encoding)),
     setting("client_min_messages", "notice", Rule::Parsed(client_min_messages)),
     reported("DateStyle", "ISO, MDY", Rule::Met(&["ISO", "MDY", "MDY, ISO", "ISO, US"])),
+    setting("default_table_access_method", "heap", Rule::Met(&[])),
+    setting("default_tablespace", "", Rule::Met(&[])),
     setting("default_transaction_isolation", "serializable", ISOLATION),
     reported(READ_ONLY_DEFAULT, "off", Rule::Parsed(read_only_default)),
     setting("escape_string_warning", "off", EITHER),
@@ -123,6 +125,8 @@ pub static KNOWN: &[Known] = &[
     setting("synchronous_commit", "on", Rule::Met(&["off", "local", "remote_write", "true"])),
     reported("TimeZone", "UTC", Rule::Parsed(time_zone)),
     setting("transaction_isolation", "serializable", ISOLATION),
+    setting("transaction_timeout", "0", Rule::Met(&[])),
+    setting("xmloption", "content", Rule::Met(&[])),
     setting(READ_ONLY, "", Rule::Parsed(read_only)),
 ];
 
@@ -238,9 +242,12 @@ fn read_only(settings: &mut Settings, value: &str) -> Result<Text> {
     Ok(on_or_off(settings.is_read_only()))
 }
 
-/// Every table is in `public`, so any path with that in it finds the same ones.
+/// Every table is in `public`, so any path with that in it finds the same ones. An empty
+/// one is for scripts that name the schema every time.
 fn search_path(_: &mut Settings, value: &str) -> Result<Text> {
-    match value.split(',').any(|schema| schema.trim().trim_matches('"') == "public") {
+    match value.trim_matches('"').is_empty()
+        || value.split(',').any(|schema| schema.trim().trim_matches('"') == "public")
+    {
         true => Ok(value.into()),
         false => Err(SqlError::unsupported("a search_path without public")),
     }

@@ -269,9 +269,23 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     }
     let value = match words.eat("default") || (is_zone && words.eat("local")) {
         true => None,
+        false if is_zone && words.eat("interval") => Some(hours_east(words)?),
         false => Some(words.separated(",", Words::scalar)?.join(", ")),
     };
     Ok(Command::Set { name, value, is_local, tag: "SET" })
+}
+
+/// Reads `'-05:30' [HOUR TO MINUTE]`, and gives the hours, which is a zone's spelling too.
+fn hours_east(words: &mut Words<'_>) -> Result<String> {
+    let text = words.scalar()?;
+    words.eat("hour to minute");
+    let hours = text.split_once(':').and_then(|(hours, minutes)| {
+        let minutes = f64::from(minutes.parse::<u8>().ok().filter(|minutes| *minutes < 60)?);
+        let hours = hours.parse::<i8>().ok().and(hours.parse::<f64>().ok())?;
+        Some(hours + (minutes / 60.0).copysign(hours))
+    });
+    let refusal = || SqlError::unsupported("an interval other than '+HH:MM' as a time zone");
+    hours.map(|hours| hours.to_string()).ok_or_else(refusal)
 }
 
 fn setting_calls(words: &mut Words<'_>) -> Result<Vec<SettingCall>, ()> {

@@ -34,6 +34,8 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
     function("pg_backend_pid", &[], Type::Int4, |system, _| {
         Ok(system.job.caller.key.session.into())
     }),
+    // No session can have taken one.
+    function("pg_advisory_unlock_all", &[], Type::Void, |_, _| Ok("".into())),
     function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
     SystemFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
     SystemFunction {

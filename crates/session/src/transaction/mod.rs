@@ -9,6 +9,7 @@
 mod budget;
 mod chain;
 mod commit;
+mod row_locks;
 mod run;
 mod streaming;
 
@@ -157,6 +158,9 @@ impl Work {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
+                Ok((_, Some(_))) if order.job.call.locks_rows() => {
+                    return Err(row_locks::too_many_rows());
+                }
                 Ok((effect, Some(rows))) => {
                     self.steps.push(Step { order, result: Ok(effect) });
                     return Ok(Added::Streaming(Box::new(rows)));
@@ -170,11 +174,15 @@ impl Work {
             Err(error) if is_transient(error) => return Err(error.clone()),
             Err(_) => self.failure = Some(self.steps.len()),
         }
+        let locks_rows = order.job.call.locks_rows() && result.is_ok();
         self.steps.push(Step { order, result });
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
             Box::pin(self.run_after(missed.position())).await?;
+        }
+        if locks_rows && self.failure.is_none() {
+            Box::pin(self.lock_rows()).await?;
         }
         if self.failure.is_some() {
             Box::pin(self.settle()).await?;

@@ -97,3 +97,63 @@ async fn a_transaction_sees_its_clients_last_write_however_soon_it_follows() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_read_for_update_take_turns() {
+    let cluster = Cluster::start();
+    let admin = &mut cluster.session(0, "admin").await;
+    say(admin, "CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)").await;
+    let mut clients = JoinSet::new();
+    for client in 0..CLIENTS {
+        let mut session = cluster.session(client, "admin").await;
+        clients.spawn(async move {
+            let mut commits = 0;
+            for _ in 0..ROUNDS {
+                let read = say(&mut session, "BEGIN; SELECT v FROM t WHERE k = 1 FOR UPDATE").await;
+                let next = read[1][2..].parse::<usize>().unwrap() + 1;
+                say(&mut session, &format!("UPDATE t SET v = {next} WHERE k = 1")).await;
+                commits += usize::from(say(&mut session, "COMMIT").await == ["COMMIT"]);
+            }
+            commits
+        });
+    }
+    let commits: usize = clients.join_all().await.into_iter().sum();
+    assert_eq!(say(admin, "SELECT v FROM t").await, [format!("| {commits}")]);
+    // Without the clause most of them fail. With it, only one that a stall keeps past its lease.
+    assert!(commits >= CLIENTS * ROUNDS * 9 / 10, "{commits}");
+}
+
+#[tokio::test]
+async fn an_idle_holder_loses_its_rows_and_then_cannot_overwrite() {
+    let cluster = Cluster::start();
+    let (holder, other) =
+        (&mut cluster.session(0, "admin").await, &mut cluster.session(1, "admin").await);
+    say(holder, "CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)").await;
+    say(holder, "BEGIN; SELECT v FROM t WHERE k = 1 FOR UPDATE").await;
+    assert_eq!(say(other, "UPDATE t SET v = 7 WHERE k = 1").await, ["UPDATE 1"]);
+    assert_eq!(say(holder, "UPDATE t SET v = 1 WHERE k = 1; COMMIT").await, ["error 40001"]);
+    assert_eq!(say(other, "SELECT v FROM t").await, ["| 7"]);
+}
+
+#[tokio::test]
+async fn for_update_needs_the_privilege_and_the_present() {
+    let cluster = Cluster::start();
+    let schema = "CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE u (k INT);
+        CREATE VIEW v AS SELECT * FROM t; CREATE ROLE ann LOGIN PASSWORD 'p';
+        GRANT SELECT ON t, u, v TO ann; GRANT UPDATE ON u TO ann";
+    cluster.session(0, "admin").await.query(schema).await.unwrap();
+    for (sql, code) in [
+        ("SELECT * FROM t FOR UPDATE", "42501"),
+        ("SELECT * FROM u JOIN t USING (k) FOR UPDATE", "42501"),
+        ("SELECT * FROM u mine JOIN t USING (k) FOR UPDATE OF mine", ""),
+        ("SELECT * FROM u FOR UPDATE OF t", "42P01"),
+        ("SELECT * FROM u AS OF POSITION 1 FOR UPDATE", "25006"),
+        ("BEGIN READ ONLY; SELECT * FROM u FOR UPDATE", "25006"),
+        ("SELECT * FROM v FOR UPDATE", "0A000"),
+        ("SELECT * FROM u FOR UPDATE SKIP LOCKED", "0A000"),
+        ("SELECT * FROM (SELECT * FROM u FOR UPDATE) it", "0A000"),
+    ] {
+        let error = cluster.session(0, "ann").await.query(sql).await.err();
+        assert_eq!(error.as_ref().map_or("", |error| error.code.as_str()), code, "{sql}");
+    }
+}

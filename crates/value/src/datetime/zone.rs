@@ -39,7 +39,7 @@ impl TimeZone {
     /// Greenwich, or a POSIX zone such as `UTC+5`, which counts west.
     pub fn parse(name: &str) -> Result<Self> {
         let zone = match name.parse::<f64>() {
-            Ok(hours) if hours.is_finite() => Self::fixed((hours * 3600.0) as i64),
+            Ok(hours) if hours.is_finite() => Self::fixed((hours * 3600.0).round() as i64),
             _ => Self::named(name),
         };
         zone.ok_or_else(|| {
