@@ -21,7 +21,10 @@ fn main() -> io::Result<()> {
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;
-    fs::write(out.join("planted_bugs.rs"), format!("{:?}", arguments(&source, "planted(")))?;
+    // The fetch's bugs cost only time, which its own tests measure.
+    let mut bugs = arguments(&source, "planted(");
+    bugs.retain(|bug| !bug.starts_with("fetch-"));
+    fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
 }
 

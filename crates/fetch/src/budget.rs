@@ -49,11 +49,12 @@ impl Budget {
         let queue = QUEUE.max(base / 4);
         let seconds = round_trip.as_secs_f64().max(1e-6);
         let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
-        let is_clear = round_trip <= base + queue / 4 || planted("fetch-ignores-delay");
+        let is_clear = known.is_some() && round_trip <= base + queue / 4;
+        let is_clear = is_clear || planted("fetch-ignores-delay");
         let yielding = if is_clear { MOST_BYTES } else { keeping(queue) };
         let least_rate = if planted("fetch-has-no-least-rate") { 0.0 } else { least_rate };
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
-        let most = if was_spent { self.bytes * 2.0 } else { self.bytes };
+        let most = if was_spent { self.bytes * 1.5 } else { self.bytes };
         self.bytes = yielding.max(pressing).clamp(self.bytes / 2.0, most);
         self.bytes = self.bytes.clamp(LEAST_BYTES, MOST_BYTES);
     }

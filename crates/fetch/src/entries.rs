@@ -1,5 +1,7 @@
 //! A fetch of the log's entries, in compressed blocks, toward a goal that may be moving.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
 use daybook_format::pull::{Piece, Pull, WantedEntries};
@@ -8,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Demand, Fetch, Supply};
 
+/// Every replica has the same entries, so another costs little.
+const PATIENCE: Duration = Duration::from_millis(200);
 /// More than any block holds, so that a bad length cannot cause a huge allocation.
 const MAX_BLOCK_BYTES: usize = 4 * MAX_BODY_BYTES;
 
@@ -76,7 +80,7 @@ impl EntryFetch {
 
     /// As [`Fetch::new`].
     pub fn new(random: u64) -> Self {
-        Self { fetch: Fetch::new(random), asked: None }
+        Self { fetch: Fetch::new(random, PATIENCE), asked: None }
     }
 
     /// As [`Fetch::advance`]. `wanted.after` is the end of what the caller has taken.
@@ -133,6 +137,11 @@ impl EntryFetch {
     /// As [`Fetch::pass_over`]: for a source that has gone, or whose blocks were unsound.
     pub fn pass_over(&mut self, source: LogId) {
         self.fetch.pass_over(source);
+    }
+
+    /// As [`Fetch::stop`].
+    pub fn stop(&mut self) {
+        self.fetch.stop();
     }
 
     /// As [`Fetch::finish`].

@@ -11,12 +11,11 @@ use daybook_format::pull::{Piece, Pull};
 use crate::budget::Budget;
 use crate::stream::Stream;
 
-/// How long a source may owe bytes, beyond three round trips. It doubles with each source that is
-/// left so, since the entry may be large, or every disk slow.
-const PATIENCE: Duration = Duration::from_millis(200);
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
-/// The limit for one that does not even say that it is reading.
-const MAX_SILENCE: Duration = Duration::from_millis(400);
+/// A piece that others have overtaken by this long, beyond three round trips, is lost.
+const REORDERING: Duration = Duration::from_millis(50);
+/// A gap this long between calls is the receiver's own, and says nothing of the source.
+const OWN_PAUSE: Duration = Duration::from_millis(100);
 /// The pause after every source has failed.
 const REST: Duration = Duration::from_millis(50);
 /// After this long with the last resort, the others are tried again.
@@ -50,14 +49,19 @@ pub struct Fetch<S, W> {
     least_rate: f64,
     stream: Option<Stream<W>>,
     failed: BTreeSet<S>,
+    /// How long a source may owe bytes, beyond three round trips. It doubles with each source
+    /// that is left so, since the parcel may be large, or every disk slow.
     patience: Duration,
+    least_patience: Duration,
     resting_until: Time,
+    advanced_at: Time,
     outbox: Vec<(S, Pull<W>)>,
 }
 
 impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     /// Streams are numbered from `random`, which no earlier process may have come near.
-    pub fn new(random: u64) -> Self {
+    /// `patience` is the longest pause in them that is worth bearing.
+    pub fn new(random: u64, patience: Duration) -> Self {
         Self {
             last_number: random,
             source: None,
@@ -65,8 +69,10 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             least_rate: 0.0,
             stream: None,
             failed: BTreeSet::new(),
-            patience: PATIENCE,
+            patience,
+            least_patience: patience,
             resting_until: Time::default(),
+            advanced_at: Time::default(),
             outbox: Vec::new(),
         }
     }
@@ -80,6 +86,9 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         want: impl FnOnce() -> W,
     ) -> Supply {
         self.least_rate = demand.least_rate;
+        if now.since(std::mem::replace(&mut self.advanced_at, now)) >= OWN_PAUSE {
+            self.stream.iter_mut().for_each(|stream| stream.excuse(now));
+        }
         self.review(now, demand.sources);
         if self.stream.is_none() && demand.has_room && now >= self.resting_until {
             let Some(source) = self.choose(demand.sources) else {
@@ -106,10 +115,14 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let waited = |since| now.since(since).saturating_sub(self.budget.round_trip() * 3);
         let fed_at = if planted("fetch-gives-up-by-time") { stream.began } else { stream.fed_at };
         let is_last_resort = sources.len() > 1 && sources.last() == Some(&source);
-        if waited(fed_at) >= self.patience || waited(stream.heard_at) >= MAX_SILENCE {
+        // One that does not even say that it is reading gets less time.
+        if waited(fed_at) >= self.patience || waited(stream.heard_at) >= self.least_patience * 2 {
             reached("fetch-source-fell-silent");
             self.patience = MAX_PATIENCE.min(self.patience * 2);
             self.pass_over(source);
+        } else if stream.gap_since.is_some_and(|since| waited(since) >= REORDERING) {
+            reached("fetch-piece-lost");
+            self.stop();
         } else if !sources.contains(&source) {
             self.stop();
         } else if is_last_resort
@@ -152,7 +165,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     pub fn finish(&mut self) {
         self.stop();
         self.failed.clear();
-        self.patience = PATIENCE;
+        (self.source, self.patience) = (None, self.least_patience);
     }
 
     /// The messages to send, on the bulk lane.

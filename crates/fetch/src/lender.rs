@@ -96,7 +96,7 @@ impl<R: Copy + Ord, W> Lender<R, W> {
 impl<W> Stream<W> {
     fn next_piece(&mut self, stream: u64) -> Option<Piece> {
         let offset = self.sent;
-        let until = if planted("lender-ignores-budget") { u64::MAX } else { self.until };
+        let until = if planted("fetch-budget-ignored") { u64::MAX } else { self.until };
         let room = (until - offset).min(self.piece_bytes as u64) as usize;
         let owes_word = std::mem::take(&mut self.owes_word);
         let Some(parcel) = self.parcels.front_mut().filter(|_| room > 0) else {

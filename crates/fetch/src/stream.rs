@@ -34,9 +34,11 @@ pub struct Stream<W> {
     round: Round,
     pub began: Time,
     pulled_at: Time,
-    /// When the source last sent what came next, even if that was nothing; and when it was bytes.
+    /// When the source last spoke, and when it last brought the next bytes.
     pub heard_at: Time,
     pub fed_at: Time,
+    /// Since when the source has been known to have sent bytes that have not come.
+    pub gap_since: Option<Time>,
 }
 
 /// Ends with the first byte that was allowed after it began.
@@ -63,11 +65,17 @@ impl<W: Clone> Stream<W> {
             pulled_at: now,
             heard_at: now,
             fed_at: now,
+            gap_since: None,
         }
     }
 
     pub fn is_between_parcels(&self) -> bool {
         self.parcel.is_empty()
+    }
+
+    /// Counts the source's silence from now.
+    pub fn excuse(&mut self, now: Time) {
+        (self.heard_at, self.fed_at) = (now, now);
     }
 
     pub fn closing(&self) -> Pull<W> {
@@ -78,7 +86,7 @@ impl<W: Clone> Stream<W> {
     pub fn pull(&mut self, now: Time, budget: &Budget, has_room: bool) -> Option<Pull<W>> {
         if self.received == self.until {
             // Nothing is owed, so silence is not the source's.
-            (self.heard_at, self.fed_at) = (now, now);
+            self.excuse(now);
         }
         self.round.was_held |= !has_room;
         let part = budget.bytes() / PARTS;
@@ -105,13 +113,18 @@ impl<W: Clone> Stream<W> {
         least_rate: f64,
     ) -> Vec<Bytes> {
         let mut parcels = Vec::new();
+        // What is left of an earlier stream may be in the way. The bytes have not stopped.
+        if piece.stream != self.number && !piece.bytes.is_empty() {
+            self.excuse(now);
+        }
         let is_allowed = piece.offset.saturating_add(piece.bytes.len() as u64) <= self.until;
         if piece.stream != self.number || piece.offset < self.received || !is_allowed {
             return parcels;
         }
         self.want = None;
-        if piece.offset == self.received {
-            self.heard_at = now;
+        self.heard_at = now;
+        if piece.offset > self.received {
+            self.gap_since.get_or_insert(now);
         }
         if !piece.bytes.is_empty() && self.parcel.len() < MAX_PARCEL_BYTES {
             self.early.insert(piece.offset, piece);
@@ -119,7 +132,7 @@ impl<W: Clone> Stream<W> {
         while let Some(piece) = self.early.remove(&self.received) {
             self.parcel.extend_from_slice(&piece.bytes);
             self.received += piece.bytes.len() as u64;
-            self.fed_at = now;
+            (self.fed_at, self.gap_since) = (now, None);
             parcels.extend(piece.ends_parcel.then(|| std::mem::take(&mut self.parcel).into()));
         }
         self.time_arrivals(now, budget, least_rate);

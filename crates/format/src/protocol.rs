@@ -61,6 +61,8 @@ impl ToLog {
 /// From a log replica to a projection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromLog {
+    /// Part of a fetch. [`FromLog::is_piece`] needs it to come first.
+    Piece(Piece),
     /// Committed entries, the moment that they commit. With nothing to send, an empty stretch
     /// goes every 50 ms, at the lower of the feed's position and the replica's commit point.
     Feed {
@@ -69,7 +71,14 @@ pub enum FromLog {
         commit: Position,
         leader: Leadership,
     },
-    Piece(Piece),
+    /// In place of `Feed`, to a projection that is too far behind to be fed. It fetches the
+    /// entries instead. The log has lately grown by `write_rate` bytes a second.
+    Far {
+        feed: u64,
+        commit: Position,
+        write_rate: u64,
+        leader: Leadership,
+    },
     /// Answers a message that only the leader can act on.
     NotLeader(Leadership),
     /// The leader does not know this link, or it has ended. Open another.
@@ -107,6 +116,11 @@ pub enum FromLog {
 }
 
 impl FromLog {
+    /// Tells a piece from other messages, without the work of decoding them.
+    pub fn is_piece(encoded: &[u8]) -> bool {
+        encoded.first() == Some(&0)
+    }
+
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Piece(_) | Self::Answer { .. })

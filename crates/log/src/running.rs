@@ -141,7 +141,6 @@ impl Running {
         let (core, reader) = (&mut self.core, done.reader);
         let stretch = core.storage.finish_read(done)?;
         match reader {
-            Reader::Feed(client) => self.feeds.finish_read(core, client, stretch),
             Reader::Query { client, ask } => {
                 self.disk_answers -= 1;
                 core.out.answer(client, ask, stretch);

@@ -23,15 +23,10 @@ pub struct Config {
     /// Progress is reported to the source after this many bytes. Keep it well below the
     /// log's feed window.
     pub report_bytes: usize,
-    /// The longest that a damaged projection waits for a donor before it replays the whole log.
-    pub donor_wait: Duration,
-    /// How long a damaged projection copies its peers before it asks whether replaying the whole
-    /// log would be quicker.
-    pub repair_trial: Duration,
+    /// How long copying a peer and replaying the log both run, before the slower is given up.
+    pub copy_trial: Duration,
     /// The least backlog, in entries, at which copying a peer is weighed against replaying.
     pub rebuild_backlog: u64,
-    /// The most that this projection sends to rebuilding peers, in bytes a second.
-    pub donor_bytes_per_second: u64,
 }
 
 impl Config {
@@ -44,10 +39,8 @@ impl Config {
             freshness: Duration::from_secs(10),
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
-            donor_wait: Duration::from_secs(10),
-            repair_trial: Duration::from_secs(3),
+            copy_trial: Duration::from_millis(300),
             rebuild_backlog: 1_000_000,
-            donor_bytes_per_second: 1 << 30,
         }
     }
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_format::protocol::{Answer, FromLog, ToLog};
+use daybook_fetch::Block;
+use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
 use daybook_format::{LogId, Position, ProjectionId, Time};
 use daybook_lock::Mutex;
 use daybook_store::{Store, View};
 
 use crate::desk::Desk;
-use crate::feed::Feed;
+use crate::feed::{CatchUp, Feed};
 use crate::peers::Peers;
 use crate::{Config, Failure, Host, PeerInput, PeerMessage, RebuildProgress, State, Status};
 
@@ -18,6 +19,12 @@ pub enum Input {
     /// Every [`crate::TICK`].
     Tick,
     FromLog(LogId, FromLog),
+    /// From [`Projection::unpack`].
+    Fetched {
+        from: LogId,
+        attempt: u64,
+        stretch: Stretch,
+    },
     /// The connection to this replica broke, so messages may have been lost. Only a hint.
     LogDisconnected(LogId),
     /// This replica has begun on a large entry, and may be silent for up to this long. A hint too.
@@ -29,8 +36,10 @@ impl Input {
     /// thread is applying.
     pub fn feed_bytes(&self) -> Option<usize> {
         match self {
-            Self::FromLog(_, FromLog::Feed { stretch, .. }) => Some(stretch.entries.len_bytes()),
-            Self::FromLog(_, FromLog::Answer { .. }) => Some(0),
+            Self::FromLog(_, FromLog::Feed { stretch, .. }) | Self::Fetched { stretch, .. } => {
+                Some(stretch.entries.len_bytes())
+            }
+            Self::FromLog(_, FromLog::Answer { .. } | FromLog::Far { .. }) => Some(0),
             Self::FromLog(..) => None,
             Self::Tick | Self::LogDisconnected(_) | Self::LogBusy(..) => Some(0),
         }
@@ -58,6 +67,7 @@ pub(crate) struct Shared {
     pub peers: Mutex<Peers>,
     /// Held by whoever changes the store's tip.
     pub feed: Mutex<Feed>,
+    pub catch_up: Mutex<CatchUp>,
     pub desk: Mutex<Desk>,
     pub gauges: Mutex<Gauges>,
 }
@@ -81,7 +91,8 @@ impl Projection {
             rebuild: None,
         };
         Self(Arc::new(Shared {
-            peers: Mutex::new(Peers::new(&config)),
+            peers: Mutex::new(Peers::new(host.now(), store.durable().position == Position::ORIGIN)),
+            catch_up: Mutex::new(CatchUp::new(&config)),
             feed: Mutex::new(feed),
             desk: Mutex::new(Desk::new(&config, store.view())),
             gauges: Mutex::new(gauges),
@@ -104,14 +115,36 @@ impl Projection {
         let now = shared.host.now();
         match input {
             Input::Tick => self.tick(now, effects),
-            Input::FromLog(..) | Input::LogDisconnected(_) if self.failure().is_some() => {}
+            Input::FromLog(..) | Input::Fetched { .. } | Input::LogDisconnected(_)
+                if self.failure().is_some() => {}
             Input::FromLog(from, message) => self.hear(now, from, message, effects),
+            Input::Fetched { from, attempt, stretch } => {
+                let applied =
+                    shared.feed.lock().fetched(shared, (from, attempt), &stretch, effects);
+                applied.unwrap_or_else(|failure| self.fail(failure));
+            }
             Input::LogBusy(log, limit) => shared.feed.lock().source.excuse(log, now + limit),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
                 shared.desk.lock().disconnected(log);
             }
         }
+    }
+
+    /// Turns a piece of a fetch into the inputs that it completes, and returns any other input as
+    /// it is. A driver may call it beside [`Projection::handle`], which otherwise does this too.
+    pub fn unpack(&self, input: Input, effects: &mut Vec<Effect>) -> Vec<Input> {
+        let Input::FromLog(from, FromLog::Piece(piece)) = input else { return vec![input] };
+        let (now, mut catch_up) = (self.0.host.now(), self.0.catch_up.lock());
+        let (attempt, blocks) = catch_up.take(now, from, piece);
+        catch_up.advance(now, effects);
+        drop(catch_up);
+        let input =
+            |block: &Block| Some(Input::Fetched { from, attempt, stretch: block.unpack()? });
+        blocks.iter().map(input).collect::<Option<_>>().unwrap_or_else(|| {
+            self.0.catch_up.lock().reject(attempt, from);
+            Vec::new()
+        })
     }
 
     /// Handles one input about other projections. It reads and writes files, so a node calls
@@ -146,7 +179,14 @@ impl Projection {
                 let applied = shared.feed.lock().received(shared, sender, &stretch, effects);
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
-            FromLog::Piece(_) => {}
+            FromLog::Far { feed, commit, write_rate, leader } => {
+                shared.desk.lock().heard_of(leader);
+                shared.feed.lock().told_to_fetch(shared, (from, feed, commit), write_rate, effects);
+            }
+            FromLog::Piece(_) => {
+                let inputs = self.unpack(Input::FromLog(from, message), effects);
+                inputs.into_iter().for_each(|input| self.handle(input, effects));
+            }
             FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
             FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
             FromLog::Refused { link, refusals } => shared.desk.lock().refused(now, link, refusals),
@@ -186,6 +226,12 @@ impl Projection {
     /// come from [`Projection::read`]. While recovering it may be old, or empty.
     pub fn view(&self) -> View {
         self.0.desk.lock().view().clone()
+    }
+
+    /// How far it has applied the log. While it copies a peer, this may be far past its view.
+    /// It waits for a stretch that is being applied.
+    pub fn followed(&self) -> Position {
+        self.0.feed.lock().store(&self.0).view().tip().position
     }
 
     pub fn store(&self) -> &Store {

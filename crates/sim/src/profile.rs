@@ -33,10 +33,10 @@ pub struct Profile {
     pub feed_from_leader: bool,
     pub freshness: Duration,
     pub rebuild_backlog: u64,
-    pub donor_bytes_per_second: u64,
-    /// In place of the default, with which a short log is replayed before a slow copy can end or
-    /// a silent donor is given up.
-    pub repair_trial: Option<Duration>,
+    /// The bytes a second at which a projection reads its files for its peers.
+    pub donor_rate: Option<u32>,
+    /// In place of the default, within which a short log is replayed before any copy can win.
+    pub copy_trial: Option<Duration>,
     pub wait_limit: Duration,
     pub plot: Plot,
     pub weather: Weather,
@@ -78,8 +78,8 @@ impl Profile {
             feed_from_leader: false,
             freshness: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
-            donor_bytes_per_second: 1 << 30,
-            repair_trial: None,
+            donor_rate: None,
+            copy_trial: None,
             wait_limit: Duration::from_secs(5),
             plot: Plot::ManyFaults,
             weather: Weather::CALM,
@@ -130,8 +130,8 @@ impl Profile {
             feed_from_leader: rng.random_bool(0.1),
             freshness: millis(rng, &[1000, 2000, 10_000]),
             rebuild_backlog: pick(rng, &[20, 100, 1_000_000]),
-            donor_bytes_per_second: pick(rng, &[100_000, 1 << 30, 1 << 30]),
-            repair_trial: pick(rng, &[None, Some(Duration::from_secs(4))]),
+            donor_rate: pick(rng, &[Some(100_000), None, None]),
+            copy_trial: pick(rng, &[None, Some(Duration::from_millis(5))]),
             wait_limit: millis(rng, &[200, 1000, 5000]),
             weather: Weather {
                 latency: micros(rng, &[50, 500, 2000, 10_000]),

@@ -89,7 +89,12 @@ pub fn cleanup<'l>(
     let (cleaned, horizon) = (layout.cleaned, layout.head.horizon);
     let count = layout.runs.iter().take_while(|run| run.meta.span.first <= horizon && !busy(run));
     let runs = &layout.runs[..count.count()];
-    if waited < options.cleanup_delay || runs.last()?.meta.span.last.min(horizon) <= cleaned {
+    // A follower lacks the oldest runs, so its cleanup could never end.
+    let is_whole = runs.first()?.meta.span.first == Position::ORIGIN.next();
+    if !is_whole
+        || waited < options.cleanup_delay
+        || runs.last()?.meta.span.last.min(horizon) <= cleaned
+    {
         return None;
     }
     let versions: f64 = runs.iter().map(|run| run.tally.versions as f64).sum();

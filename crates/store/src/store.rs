@@ -1,8 +1,8 @@
 //! The store's public face, and the one place where its state changes.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use daybook_disk::Disk;
 use daybook_format::{Batch, Position, Time, Tip, probe};
@@ -65,12 +65,33 @@ pub(crate) struct Shared {
     current: Mutex<View>,
     /// An unfinished import's layout, which holds the files received so far.
     pub importing: Mutex<Option<Layout>>,
+    importer: Mutex<Weak<Importer>>,
+    /// Whether this is an [`Importer::follower`], which has no manifest.
+    is_follower: bool,
     pub folder: Arc<Folder>,
     pub options: Options,
     pub counters: Counters,
 }
 
 impl Shared {
+    fn new(folder: Arc<Folder>, options: Options, layout: Layout) -> Self {
+        let layout = layout.ready_for_reads(&options);
+        Self {
+            flusher: Mutex::default(),
+            merger: Mutex::default(),
+            scrubber: Mutex::default(),
+            applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
+            committing: Mutex::default(),
+            current: Mutex::new(view_of(layout)),
+            importing: Mutex::default(),
+            importer: Mutex::default(),
+            is_follower: false,
+            folder,
+            options,
+            counters: Counters::default(),
+        }
+    }
+
     fn parts(&self) -> Arc<Parts> {
         self.current.lock().parts.clone()
     }
@@ -108,8 +129,10 @@ impl Shared {
     }
 
     fn write_manifest(&self, layout: Layout) -> Result<Arc<Layout>> {
-        self.folder.sync()?;
-        self.folder.replace_small(MANIFEST, &layout.encode())?;
+        if !self.is_follower {
+            self.folder.sync()?;
+            self.folder.replace_small(MANIFEST, &layout.encode())?;
+        }
         Ok(layout.ready_for_reads(&self.options))
     }
 
@@ -153,23 +176,32 @@ impl Store {
         let folder = Folder::open(disk, &options)?;
         let manifest = folder.read_small(MANIFEST)?;
         let layout = manifest.as_ref().map(|bytes| Layout::decode(bytes, &folder)).transpose()?;
-        let layout = layout.unwrap_or_default().ready_for_reads(&options);
+        let layout = layout.unwrap_or_default();
         let present = folder.present()?;
         for (_, missing) in layout.files().iter().filter(|(id, _)| !present.contains(id)) {
             missing.damaged("it is missing");
         }
-        Ok(Self(Arc::new(Shared {
-            flusher: Mutex::default(),
-            merger: Mutex::default(),
-            scrubber: Mutex::default(),
-            applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
-            committing: Mutex::default(),
-            current: Mutex::new(view_of(layout)),
-            importing: Mutex::new(transfer::unfinished(&folder, manifest.as_deref())?),
-            folder,
-            options,
-            counters: Counters::default(),
-        })))
+        let importing = Mutex::new(transfer::unfinished(&folder, manifest.as_deref())?);
+        Ok(Self(Arc::new(Shared { importing, ..Shared::new(folder, options, layout) })))
+    }
+
+    pub(crate) fn follower(main: &Shared, layout: Layout) -> Self {
+        let shared = Shared::new(main.folder.clone(), main.options.clone(), layout);
+        Self(Arc::new(Shared { is_follower: true, ..shared }))
+    }
+
+    pub(crate) fn layout(&self) -> Arc<Layout> {
+        self.0.layout()
+    }
+
+    /// Takes a step for the import under way, unless this store's own step had work.
+    fn or_import(
+        &self,
+        own: Progress,
+        step: impl FnOnce(&Importer) -> Result<Progress>,
+    ) -> Result<Progress> {
+        let importer = self.0.importer.lock().upgrade().filter(|_| own == Progress::Idle);
+        importer.map_or(Ok(own), |importer| step(&importer))
     }
 
     /// Empties a store that [`Store::open`] refused as damaged. Its files go once it is opened.
@@ -218,7 +250,12 @@ impl Store {
     ///
     /// After an error that is not [`StoreError::Fatal`], keep calling: it tries again after a pause.
     pub fn flush_step(&self, now: Time) -> Result<Progress> {
-        self.0.flusher.lock().step(&self.0, now)
+        let own = self.0.flusher.lock().step(&self.0, now)?;
+        self.or_import(own, |importer| {
+            let flushed = importer.started_follower().map(|it| it.flush_step(now)).transpose()?;
+            let checked = importer.step()?;
+            Ok(flushed.filter(|_| checked == Progress::Idle).unwrap_or(checked))
+        })
     }
 
     /// Makes everything applied so far durable: for a clean stop.
@@ -229,7 +266,8 @@ impl Store {
     /// Does a bounded piece of merging, of cleanup, or of removing files that nothing needs.
     /// Errors are as for [`Store::flush_step`].
     pub fn merge_step(&self, now: Time) -> Result<Progress> {
-        self.0.merger.lock().step(&self.0, now)
+        let own = self.0.merger.lock().step(&self.0, now)?;
+        self.or_import(own, |it| it.started_follower().map_or(Ok(own), |it| it.merge_step(now)))
     }
 
     /// Checks one more chunk. `Idle` ends a pass over every file; the next call starts another.
@@ -254,8 +292,10 @@ impl Store {
     }
 
     /// Starts or resumes copying a peer's [`Export::manifest`]. Use one importer at a time.
-    pub fn import(&self, manifest: &[u8]) -> Result<Importer> {
-        Importer::new(self.0.clone(), manifest)
+    pub fn import(&self, manifest: &[u8]) -> Result<Arc<Importer>> {
+        let importer = Arc::new(Importer::new(self.0.clone(), manifest)?);
+        *self.0.importer.lock() = Arc::downgrade(&importer);
+        Ok(importer)
     }
 
     /// Lets go of what unfinished imports have received.

@@ -5,17 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use daybook_format::{Tip, probe};
+use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{Draft, FileId, Folder, StoredFile};
 use crate::layout::{Layout, MANIFEST};
 use crate::scrub::FileCheck;
 use crate::store::Shared;
-use crate::{Progress, Result, StoreError};
+use crate::{Progress, Result, Store, StoreError};
 
 /// Holds the manifest being imported, so that a restart keeps the files received for it.
 const IMPORT: &str = "import";
@@ -107,22 +108,32 @@ enum State {
     /// With the offsets of the chunks still missing.
     Arriving(Draft, BTreeSet<u64>),
     Arrived(Draft, FileCheck),
+    /// A step has taken it, and is reading or syncing it.
+    Checking,
+}
+
+impl State {
+    fn is_here(&self) -> bool {
+        matches!(self, Self::Present(_) | Self::Arrived(..))
+    }
 }
 
 /// Receives a peer's state. A crash loses only the files that were incomplete.
+/// [`Store::flush_step`] checks the files that have come, for as long as this lives.
 pub struct Importer {
     store: Arc<Shared>,
     layout: Layout,
     total_bytes: u64,
     /// The files not yet known to be sound and synced.
-    wanted: BTreeMap<FileId, (Arc<StoredFile>, State)>,
+    wanted: Mutex<BTreeMap<FileId, (Arc<StoredFile>, State)>>,
+    follower: OnceLock<Store>,
 }
 
 impl fmt::Debug for Importer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Importer")
             .field("tip", &self.tip())
-            .field("wanted", &self.wanted.len())
+            .field("wanted", &self.wanted.lock().len())
             .finish()
     }
 }
@@ -143,7 +154,13 @@ impl Importer {
             false => State::Absent,
         };
         let wanted = files.into_iter().map(|(id, stored)| (id, (stored, state(id)))).collect();
-        Ok(Self { store, layout, total_bytes, wanted })
+        Ok(Self {
+            store,
+            layout,
+            total_bytes,
+            wanted: Mutex::new(wanted),
+            follower: OnceLock::new(),
+        })
     }
 
     /// Check this against the log before installing.
@@ -162,9 +179,9 @@ impl Importer {
             State::Arriving(_, offsets) => {
                 offsets.iter().map(|&offset| u64::from(self.chunk(stored, offset).length)).sum()
             }
-            State::Present(_) | State::Arrived(..) => 0,
+            State::Present(_) | State::Arrived(..) | State::Checking => 0,
         };
-        self.wanted.values().map(missing).sum()
+        self.wanted.lock().values().map(missing).sum()
     }
 
     fn chunk(&self, stored: &StoredFile, offset: u64) -> Chunk {
@@ -179,13 +196,14 @@ impl Importer {
                 (0..stored.file.bytes).step_by(self.store.options.chunk_bytes).collect()
             }
             State::Arriving(_, offsets) => offsets.clone(),
-            State::Present(_) | State::Arrived(..) => BTreeSet::new(),
+            State::Present(_) | State::Arrived(..) | State::Checking => BTreeSet::new(),
         }
     }
 
     /// The first `limit` chunks not yet accepted, those in flight included.
     pub fn missing(&self, limit: usize) -> Vec<Chunk> {
-        let chunks = self.wanted.values().flat_map(|(stored, state)| {
+        let wanted = self.wanted.lock();
+        let chunks = wanted.values().flat_map(|(stored, state)| {
             self.missing_offsets(stored, state).into_iter().map(|offset| self.chunk(stored, offset))
         });
         chunks.take(limit).collect()
@@ -193,8 +211,9 @@ impl Importer {
 
     /// Takes a chunk, in any order. A repeated or unwanted one is ignored.
     /// After an error the chunk is still missing.
-    pub fn accept(&mut self, chunk: Chunk, bytes: &[u8]) -> Result<()> {
-        let Some((stored, state)) = self.wanted.get(&chunk.file) else { return Ok(()) };
+    pub fn accept(&self, chunk: Chunk, bytes: &[u8]) -> Result<()> {
+        let mut wanted = self.wanted.lock();
+        let Some((stored, state)) = wanted.get_mut(&chunk.file) else { return Ok(()) };
         let mut offsets = self.missing_offsets(stored, state);
         if !offsets.remove(&chunk.offset) || chunk != self.chunk(stored, chunk.offset) {
             return Ok(());
@@ -202,7 +221,6 @@ impl Importer {
         if bytes.len() != chunk.length as usize {
             return Err(bad_transfer(chunk.file, "a chunk has the wrong length"));
         }
-        let (_, state) = self.wanted.get_mut(&chunk.file).expect("it was just found");
         let draft = match std::mem::replace(state, State::Absent) {
             State::Arriving(draft, _) => draft,
             _ => self.store.folder.draft()?,
@@ -217,22 +235,28 @@ impl Importer {
 
     /// Checks a chunk of a file that is here, and syncs the file after its last. Call it until
     /// `Idle` after starting and after accepting. A file that fails is missing again.
-    pub fn step(&mut self) -> Result<Progress> {
-        let is_here = |state: &State| matches!(state, State::Present(_) | State::Arrived(..));
-        let Some((&id, (stored, state))) =
-            self.wanted.iter_mut().find(|(_, (_, state))| is_here(state))
-        else {
-            return Ok(Progress::Idle);
+    pub fn step(&self) -> Result<Progress> {
+        let take = |(stored, state): &mut (Arc<StoredFile>, State)| {
+            state.is_here().then(|| (stored.clone(), std::mem::replace(state, State::Checking)))
         };
-        match Self::check(
-            stored,
-            std::mem::replace(state, State::Absent),
-            self.store.options.chunk_bytes,
-        )? {
-            Some(next) => *state = next,
-            None => drop(self.wanted.remove(&id)),
-        }
-        Ok(Progress::Worked)
+        let taken = self.wanted.lock().values_mut().find_map(take);
+        let Some((stored, state)) = taken else { return Ok(Progress::Idle) };
+        let (id, chunk_bytes) = (stored.file.id, self.store.options.chunk_bytes);
+        let (next, result) = match Self::check(&stored, state, chunk_bytes) {
+            Ok(next) => (next, Ok(Progress::Worked)),
+            Err(error) => (Some(State::Absent), Err(error)),
+        };
+        let mut wanted = self.wanted.lock();
+        match next {
+            Some(next) => wanted.insert(id, (stored, next)),
+            None => wanted.remove(&id),
+        };
+        result
+    }
+
+    /// How many files are here, and wait for [`Importer::step`].
+    pub fn unchecked_files(&self) -> usize {
+        self.wanted.lock().values().filter(|(_, state)| state.is_here()).count()
     }
 
     /// A file's next state; `None` once it is sound and synced.
@@ -262,16 +286,40 @@ impl Importer {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.wanted.is_empty()
+        self.wanted.lock().is_empty()
     }
 
-    /// Durably replaces the store's whole state, even by an earlier one. Open views stay valid.
+    /// A store for the entries after [`Importer::tip`]. It lacks everything before them, so it
+    /// must not be read, and a crash loses it. The main store's steps flush and merge it.
+    pub fn follower(&self) -> Store {
+        let empty = || Layout { runs: Vec::new(), ..self.layout.clone() };
+        self.follower.get_or_init(|| Store::follower(&self.store, empty())).clone()
+    }
+
+    pub(crate) fn started_follower(&self) -> Option<&Store> {
+        self.follower.get()
+    }
+
+    /// Call it before installing, which keeps only what the follower has flushed.
+    pub fn flush_follower(&self) -> Result<()> {
+        self.follower.get().map_or(Ok(()), Store::flush)
+    }
+
+    /// Durably replaces the store's whole state, even by an earlier one, with the peer's runs and
+    /// then the follower's. Open views stay valid.
     /// Drop the importer afterwards: it keeps these files on the disk.
-    pub fn install(&mut self) -> Result<()> {
-        if let Some(file) = self.wanted.keys().next() {
+    pub fn install(&self) -> Result<()> {
+        if let Some(file) = self.wanted.lock().keys().next() {
             return Err(bad_transfer(file, "it has not arrived yet"));
         }
-        self.store.replace(self.layout.clone())?;
+        let mut layout = self.layout.clone();
+        if let Some(later) = self.follower.get().map(Store::layout) {
+            layout.head = later.head;
+            if !probe::planted("follower-runs-lost") {
+                layout.runs.extend(later.runs.iter().cloned());
+            }
+        }
+        self.store.replace(layout)?;
         probe::reached("store-import-installed");
         // The state has changed, so this must not report failure. A restart removes the file too.
         let _ = end_import(&self.store);

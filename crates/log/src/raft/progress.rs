@@ -122,7 +122,7 @@ impl Progress {
             return self.send_goal(core, notice);
         }
         while self.send_pieces(core, notice)
-            && let Some(stretch) = self.window.next_in_memory(core, last, room_bytes)
+            && let Some(stretch) = self.window.next(core, last, room_bytes)
         {
             self.pieces = Some(Pieces { stretch, sent_bytes: 0, answered_bytes: 0 });
         }

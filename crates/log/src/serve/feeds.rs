@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use daybook_format::probe::{planted, reached};
+use daybook_format::probe::planted;
 use daybook_format::protocol::{FromLog, Leadership, Stretch};
 use daybook_format::{Position, Time};
 
 use crate::ClientId;
 use crate::core::Core;
-use crate::storage::Reader;
 use crate::window::Window;
 
 /// A feed that hears no `Follow` for this long ends.
@@ -26,8 +25,8 @@ struct Feed {
     /// When to speak even with nothing to send.
     due: Time,
     told: Leadership,
-    /// The last read for this feed failed, and nothing has been sent since.
-    is_unreadable: bool,
+    /// Whether the projection was last told to fetch.
+    is_far: bool,
 }
 
 impl Feeds {
@@ -39,7 +38,7 @@ impl Feeds {
         let feed = self.0.entry(client).or_default();
         if feed.id.replace(id) != Some(id) {
             feed.window.restart(after);
-            (feed.due, feed.is_unreadable) = (now, false);
+            feed.due = now;
         }
         feed.window.acknowledge(after);
         feed.heard_at = now;
@@ -53,14 +52,6 @@ impl Feeds {
     pub fn unfollow(&mut self, client: ClientId, id: u64) {
         if self.0.get(&client).is_some_and(|feed| feed.id == Some(id)) {
             self.0.remove(&client);
-        }
-    }
-
-    pub fn finish_read(&mut self, core: &Core, client: ClientId, stretch: Option<Stretch>) {
-        reached("log-feed-from-disk");
-        if let Some(feed) = self.0.get_mut(&client) {
-            feed.is_unreadable = stretch.is_none();
-            feed.window.finish_read(core, stretch);
         }
     }
 
@@ -79,16 +70,27 @@ impl Feed {
         let commit =
             if planted("feed-before-commit") { storage.last() } else { storage.commit_tip() };
         let room_bytes = core.config.sizes.feed_window_bytes;
-        while let Some(stretch) =
-            self.window.next(core, Reader::Feed(client), commit.position, room_bytes)
-        {
+        let is_far = self.window.is_far(core, room_bytes);
+        // A stalled follower is sent nothing new, so it should not look like a live source.
+        let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
+        let is_due = |feed: &Self, core: &Core| {
+            feed.told != leader
+                || feed.is_far != is_far
+                || (core.now.time >= feed.due && !is_cut_off)
+        };
+        if is_far {
+            if is_due(self, core) {
+                let (feed, write_rate) = (self.id(), core.storage.write_rate.bytes_per_second);
+                let far = FromLog::Far { feed, commit: commit.position, write_rate, leader };
+                core.out.client(client, far);
+                self.note_sent(core, leader, true);
+            }
+            return;
+        }
+        while let Some(stretch) = self.window.next(core, commit.position, room_bytes) {
             self.send(core, client, stretch, commit.position, leader);
         }
-        // A stalled follower is sent nothing new, so it should not look like a live source.
-        // Nor should a replica that cannot read what comes next.
-        let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
-        let is_silent = is_cut_off || self.is_unreadable;
-        if self.told != leader || (core.now.time >= self.due && !is_silent) {
+        if is_due(self, core) {
             let is_ahead = self.window.sent() >= commit.position;
             if let Some(tip) = if is_ahead { Some(commit) } else { self.window.sent_tip(core) } {
                 let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
@@ -105,9 +107,16 @@ impl Feed {
         commit: Position,
         leader: Leadership,
     ) {
-        let feed = self.id.expect("a feed is named when it is made");
-        core.out.client(client, FromLog::Feed { feed, stretch, commit, leader });
-        self.is_unreadable = false;
-        (self.due, self.told) = (core.now.time + core.config.timing.heartbeat, leader);
+        core.out.client(client, FromLog::Feed { feed: self.id(), stretch, commit, leader });
+        self.note_sent(core, leader, false);
+    }
+
+    fn id(&self) -> u64 {
+        self.id.expect("a feed is named when it is made")
+    }
+
+    fn note_sent(&mut self, core: &Core, leader: Leadership, is_far: bool) {
+        self.due = core.now.time + core.config.timing.heartbeat;
+        (self.told, self.is_far) = (leader, is_far);
     }
 }

@@ -140,7 +140,6 @@ impl Catalog {
 /// Who is waiting for a read.
 #[derive(Clone, Copy, Debug)]
 pub enum Reader {
-    Feed(ClientId),
     Query { client: ClientId, ask: u64 },
     Scrub,
 }

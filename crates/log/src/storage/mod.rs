@@ -274,9 +274,7 @@ impl Storage {
             return Some(Stretch::default());
         }
         if after >= self.tail.base() {
-            let is_live = matches!(reader, Reader::Feed(_));
-            let read = if is_live { Tail::next } else { Tail::read };
-            return Some(read(&self.tail, after, last, max_bytes).expect("the entries exist"));
+            return Some(self.tail.read(after, last, max_bytes).expect("the entries exist"));
         }
         let last = last.min(self.commit).min(self.durable.position);
         out.run(Work::Read(self.catalog.job(reader, after, last, max_bytes)));

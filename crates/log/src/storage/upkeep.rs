@@ -73,7 +73,7 @@ impl Upkeep {
         if let Some(Found::Blocks(patch)) = self.fetch.take(now, from, piece).into_iter().next()
             && let State::Fetching(mut sealing) = std::mem::take(&mut self.state)
         {
-            self.fetch.finish();
+            self.fetch.stop();
             sealing.patch = patch;
             self.state = State::Ready(Box::new(Chore::Seal(sealing)));
         }
@@ -198,6 +198,7 @@ impl Storage {
     fn finish_sealing(&mut self, source: &Segment, patched: bool) {
         self.upkeep.damaged.remove(&source.after);
         self.upkeep.setbacks = 0;
+        self.upkeep.fetch.finish();
         if patched {
             reached("log-segment-repaired");
             self.counters.segments_repaired += 1;

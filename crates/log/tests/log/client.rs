@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use daybook_format::protocol::{FromLog, Stretch, ToLog};
+use daybook_format::protocol::{Answer, FromLog, Query, Stretch, ToLog};
 use daybook_format::{
     Body, Entry, KeyHash, KeyRange, Kind, Label, LinkName, LogId, Op, Position, Proposal, Reads,
     Rebase, Step, Tip, Write, row,
@@ -22,6 +22,8 @@ pub struct Client {
     source: u8,
     feed: u64,
     fed_ms: u64,
+    /// What it has been told to fetch. Queries do, for a stand-in.
+    goal: Position,
     leader: u8,
     progress_ms: u64,
     link_count: u64,
@@ -69,6 +71,10 @@ impl Client {
         }
         let follow = ToLog::Follow { feed: self.feed, after: self.applied.position };
         let mut messages = vec![(LogId(self.source), follow)];
+        if self.applied.position < self.goal {
+            let query = Query::Entries { after: self.applied.position, last: self.goal };
+            messages.push((LogId(self.source), ToLog::Query { ask: 0, query }));
+        }
         if rng.random_ratio(1, 3) {
             let ask = ToLog::AskCommit { ask: self.asks.len() as u64 };
             self.asks.push(history.tip().position);
@@ -130,6 +136,13 @@ impl Client {
                 } else if stretch.before.position > self.applied.position {
                     self.feed += 1;
                 }
+            }
+            FromLog::Far { commit, .. } => self.goal = commit,
+            FromLog::Answer { answer: Answer::Entries(stretch), .. }
+                if stretch.before == self.applied =>
+            {
+                self.fed_ms = now_ms;
+                self.apply(now_ms, &stretch);
             }
             FromLog::LinkEnded { link } if self.link == Some(link) => self.start_link(now_ms),
             FromLog::Refused { link, refusals } => {

@@ -317,15 +317,22 @@ fn a_mark_is_appended_only_for_a_time_that_has_passed_unrecorded() {
 #[test]
 fn a_feed_stops_at_its_window_and_queries_reach_sealed_entries() {
     let (cluster, script) = &mut start(Sizes::tiny());
-    (0..200u8).for_each(|key| _ = script.put(cluster, &[key], &[key; 300]));
-    cluster.send(script.leader, ToLog::Follow { feed: 1, after: Position::ORIGIN });
-    cluster.run(500);
-    let sizes = cluster.heard.drain(..).map(|message| match message {
-        FromLog::Feed { stretch, .. } => stretch.entries.len_bytes(),
-        other => panic!("{other:?}"),
-    });
+    let follow = ToLog::Follow { feed: 1, after: cluster.history.tip().position };
+    let (mut fed_bytes, mut is_far) = (0, false);
+    for key in 0..200u8 {
+        cluster.send(script.leader, follow.clone());
+        let snapshot = cluster.history.tip().position;
+        script.send(cluster, writing(Op::Insert, &full_key(&[key]), &[key; 300], snapshot));
+        cluster.run(20);
+        for message in cluster.heard.drain(..) {
+            match message {
+                FromLog::Feed { stretch, .. } => fed_bytes += stretch.entries.len_bytes(),
+                other => is_far |= matches!(other, FromLog::Far { .. }),
+            }
+        }
+    }
     let window = Sizes::tiny().feed_window_bytes;
-    assert!((window..window * 3 / 2).contains(&sizes.sum()));
+    assert!((window..window * 3 / 2).contains(&fed_bytes) && is_far, "{fed_bytes} bytes were fed");
 
     cluster.send(script.leader, ToLog::Unfollow { feed: 1 });
     let mut ask = |after, last| {

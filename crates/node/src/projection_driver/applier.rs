@@ -1,6 +1,7 @@
 //! The thread that applies long stretches of the log, so that clients do not wait behind them.
 //!
-//! A short stretch is applied where it arrives, since waking a thread would take longer.
+//! A short stretch is applied where it arrives, since waking a thread would take longer. Another
+//! thread takes the pieces of a fetch, so that they are timed and unpacked beside the applying.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -8,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use bytes::Bytes;
 use daybook_cluster::{Event, Network, Peer};
 use daybook_format::LogId;
+use daybook_format::protocol::FromLog;
 use daybook_projection::{Host, Input, Projection};
 use tokio::sync::mpsc;
 
@@ -26,6 +28,8 @@ enum Work {
 }
 
 pub(super) struct Applier {
+    /// The fetch's budget bounds them.
+    pieces: mpsc::UnboundedSender<(LogId, Bytes)>,
     inputs: mpsc::Sender<Work>,
     unfinished: Arc<AtomicUsize>,
 }
@@ -33,7 +37,9 @@ pub(super) struct Applier {
 impl Applier {
     pub fn start(projection: &Projection, network: &Network, host: Arc<dyn Host>) -> Self {
         let (inputs, mut queue) = mpsc::channel(QUEUED_INPUTS);
-        let applier = Self { inputs, unfinished: Arc::default() };
+        let unfinished = Arc::default();
+        let pieces = start_unpacking(projection, network, &inputs, &unfinished);
+        let applier = Self { pieces, inputs, unfinished };
         let (projection, network) = (projection.clone(), network.clone());
         let unfinished = Arc::clone(&applier.unfinished);
         spawn_worker("apply", Priority::Normal, move || {
@@ -68,6 +74,10 @@ impl Applier {
     /// Takes a long message from the log before it is decoded, which includes decompressing it.
     pub async fn offer_packed(&self, event: Event) -> Option<Event> {
         match event {
+            Event::Message { from: Peer::Log(from), message } if FromLog::is_piece(&message) => {
+                self.pieces.send((from, message)).expect("the thread runs until the process ends");
+                None
+            }
             Event::Message { from: Peer::Log(from), message }
                 if message.len() >= LONG_MESSAGE_BYTES =>
             {
@@ -82,4 +92,27 @@ impl Applier {
         self.unfinished.fetch_add(1, SeqCst);
         self.inputs.send(work).await.expect("the thread runs until the process ends");
     }
+}
+
+fn start_unpacking(
+    projection: &Projection,
+    network: &Network,
+    inputs: &mpsc::Sender<Work>,
+    unfinished: &Arc<AtomicUsize>,
+) -> mpsc::UnboundedSender<(LogId, Bytes)> {
+    let (pieces, mut queue) = mpsc::unbounded_channel::<(LogId, Bytes)>();
+    let (projection, network) = (projection.clone(), network.clone());
+    let (inputs, unfinished) = (inputs.clone(), unfinished.clone());
+    spawn_worker("fetch", Priority::Normal, move || {
+        let mut effects = Vec::new();
+        while let Some((from, message)) = queue.blocking_recv() {
+            let Some(piece) = super::from_log(from, &message) else { continue };
+            for input in projection.unpack(piece, &mut effects) {
+                unfinished.fetch_add(1, SeqCst);
+                _ = inputs.blocking_send(Work::Decoded(input));
+            }
+            super::send(&network, &mut effects);
+        }
+    });
+    pieces
 }

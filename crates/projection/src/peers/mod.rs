@@ -4,13 +4,16 @@ mod donor;
 mod rebuild;
 mod transfer;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
-use daybook_format::{Position, ProjectionId};
+use daybook_format::pull::{Piece, Pull};
+use daybook_format::{Position, ProjectionId, Time};
 use daybook_store::{Chunk, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::Shared;
-use crate::{Config, Effect, Failure, State};
+use crate::{Effect, Failure, State};
 use donor::Donor;
 use rebuild::Rebuild;
 
@@ -40,16 +43,11 @@ pub enum PeerMessage {
         manifest: Bytes,
     },
     /// Also renews the pin.
-    AskChunks {
+    Pull {
         copy: u64,
-        chunks: Vec<Chunk>,
+        pull: Pull<VecDeque<Chunk>>,
     },
-    /// The only bulk message.
-    Chunk {
-        copy: u64,
-        chunk: Chunk,
-        bytes: Bytes,
-    },
+    Chunk(Piece),
     /// The donor has no such pin, or cannot read its files.
     Gone {
         copy: u64,
@@ -67,7 +65,7 @@ pub enum PeerMessage {
 impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Chunk { .. })
+        matches!(self, Self::Pull { .. } | Self::Chunk(_))
     }
 }
 
@@ -91,20 +89,24 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(config: &Config) -> Self {
-        Self { donor: Donor::new(config), rebuild: Rebuild::default() }
+    pub fn new(now: Time, is_empty: bool) -> Self {
+        Self { donor: Donor::default(), rebuild: Rebuild::new(now, is_empty) }
     }
 
     pub fn step(&mut self, shared: &Shared, input: PeerInput, effects: &mut Vec<Effect>) {
         if matches!(shared.desk.lock().state(), State::Failed(_)) {
             return;
         }
+        let is_piece = matches!(&input, PeerInput::FromPeer(_, message) if message.is_bulk());
         let outcome = match input {
             PeerInput::Tick => self.rebuild.tick(shared, effects),
             PeerInput::FromPeer(from, message) => self.hear(shared, from, message, effects),
             PeerInput::Members(members) => {
                 shared.desk.lock().roll_call().set_members(shared.config.id, &members);
                 Ok(())
+            }
+            PeerInput::StoreFailed(error @ StoreError::BadTransfer { .. }) => {
+                self.rebuild.advance(shared, Err(error), effects)
             }
             PeerInput::StoreFailed(error) => Err(error),
         };
@@ -113,7 +115,9 @@ impl Peers {
             shared.desk.lock().fail(Failure::Store(error.to_string()));
         }
         self.donor.serve(shared.host.now(), effects);
-        shared.gauges.lock().rebuild = self.rebuild.progress(shared.host.now());
+        if !is_piece {
+            shared.gauges.lock().rebuild = self.rebuild.progress(shared.host.now());
+        }
     }
 
     fn hear(
@@ -141,8 +145,8 @@ impl Peers {
                 reply(self.donor.pin(now, from, copy, &shared.store));
             }
             (PeerMessage::AskManifest { copy }, None) => reply(PeerMessage::Gone { copy }),
-            (PeerMessage::AskChunks { copy, chunks }, _) => {
-                self.donor.request(now, from, copy, chunks).into_iter().for_each(reply);
+            (PeerMessage::Pull { copy, pull }, _) => {
+                self.donor.hear(now, from, copy, pull).into_iter().for_each(reply);
             }
             (PeerMessage::Release { copy }, _) => self.donor.release(from, copy),
             (message, _) => return self.rebuild.hear(shared, from, message, effects),

@@ -1,56 +1,66 @@
 //! Deciding to copy a peer, choosing which, and installing the copy.
 //!
-//! A projection copies a peer when its own files are damaged, or when that is quicker than
-//! replaying the log. A damaged one with no peer, or only slow ones, empties itself and replays
-//! from position 1.
+//! A projection that is far behind replays the log and copies a peer at once, for a short trial.
+//! If the copy will end sooner, it stops replaying and follows the log from the copy's position,
+//! so that it is current when the last file arrives. A damaged projection first empties itself.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::{Position, ProjectionId, Time};
-use daybook_store::StoreError;
+use daybook_store::{Importer, StoreError};
 
 use super::Standing;
-use super::transfer::{Outcome, Transfer};
+use super::transfer::Transfer;
 use crate::driver::Shared;
 use crate::{Effect, PeerMessage, RebuildProgress};
 
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's answer is believed.
 const STANDING_LIFE: Duration = Duration::from_millis(500);
-/// Time enough for a peer that is serving to answer.
-const LEAST_WAIT: Duration = Duration::from_secs(1);
-/// What a copy and a replay are assumed to achieve, at best, over an ordinary link.
-const COPY_BYTES_PER_SECOND: f64 = 100e6;
-const REPLAY_ENTRIES_PER_SECOND: u64 = 300_000;
-/// A copy that only saves time is judged after a tenth of that time, within these limits.
-/// The longer one leaves room in the catch-up bound's first second.
-const TRIAL: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_millis(700);
+/// A copy is not tried if it has more bytes than this for each entry that it saves replaying.
+const BYTES_PER_ENTRY: u64 = 400;
 /// After a copy has proved slower than replaying, no other is tried for this long.
 const REPLAY_FOR: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
 pub(super) struct Rebuild {
-    /// Set while the store is damaged: when a donor was last in sight.
-    damaged: Option<Time>,
-    damage_found: Time,
+    /// Since when it has been filling an empty store, until it serves.
+    emptied: Option<Time>,
     surveyed: Time,
     standings: BTreeMap<ProjectionId, (Time, Standing)>,
     /// How often each donor has let a copy down. The least tried goes first.
     failures: BTreeMap<ProjectionId, u32>,
-    transfer: Option<Transfer>,
-    /// How long replaying would take to get as far as the transfer will.
-    replay_time: Duration,
+    transfer: Option<(Transfer, Race)>,
     replay_until: Time,
     /// Whether the files of unfinished copies have been removed.
     swept: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Race {
+    /// With the backlog when it began.
+    Trial(u64),
+    /// The copy won. This is how long replaying was going to take.
+    Following(Duration),
+}
+
+/// What is applied, and how many entries are known to be committed after it.
+fn backlog(shared: &Shared) -> (Position, u64) {
+    let desk = shared.desk.lock();
+    let applied = desk.view().tip().position;
+    (applied, desk.commit().since(applied))
+}
+
 impl Rebuild {
+    pub fn new(now: Time, is_empty: bool) -> Self {
+        let (surveyed, standings, failures, transfer, replay_until, swept) = Default::default();
+        let emptied = is_empty.then_some(now);
+        Self { emptied, surveyed, standings, failures, transfer, replay_until, swept }
+    }
+
     pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
-        self.transfer.as_ref()?.progress(now)
+        self.transfer.as_ref()?.0.progress(now)
     }
 
     pub fn heard(&mut self, now: Time, peer: ProjectionId, standing: Standing) {
@@ -59,100 +69,50 @@ impl Rebuild {
 
     pub fn tick(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
         let now = shared.host.now();
-        if self.damaged.is_none() && shared.store.damage().is_some() {
+        if shared.store.damage().is_some() {
             reached("store-damage-found");
-            (self.damaged, self.damage_found) = (Some(now), now);
-            shared.feed.lock().suspended = true;
             shared.desk.lock().begin_repair();
-        }
-        if self.is_slower_than_replay(now) {
-            reached("rebuild-slower-than-replay");
-            self.replay_until = now + REPLAY_FOR;
-            self.end_transfer(shared, true, effects);
-        }
-        if self.is_repair_slower_than_replay(shared, now) {
-            reached("repair-slower-than-replay");
-            self.replay_until = now + REPLAY_FOR;
-            self.end_transfer(shared, true, effects);
-            return self.replace_store(shared, || shared.store.reset());
+            self.end_transfer(shared, false, effects);
+            replace_store(shared, effects, || shared.store.reset())?;
+            (self.emptied, self.replay_until) = (Some(now), now);
         }
         if self.transfer.is_some() {
+            self.judge(shared, effects);
             return self.advance(shared, Ok(()), effects);
         }
-        let (applied, commit, peers, serving) = {
-            let mut desk = shared.desk.lock();
-            let serving = desk.serving(Position::ORIGIN).is_some();
-            (desk.view().tip().position, desk.commit(), desk.roll_call().members(), serving)
-        };
-        if self.damaged.is_none() && commit.since(applied) < shared.config.rebuild_backlog {
-            let sweep = serving && !std::mem::replace(&mut self.swept, true);
+        let ((applied, backlog), config) = (backlog(shared), &shared.config);
+        let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
+        self.emptied = self.emptied.filter(|_| !is_serving);
+        let is_slow_to_fill =
+            self.emptied.is_some_and(|since| now.since(since) >= config.copy_trial);
+        if backlog < config.rebuild_backlog && !is_slow_to_fill {
+            let sweep = is_serving && !std::mem::replace(&mut self.swept, true);
             return if sweep { shared.store.abandon_import() } else { Ok(()) };
         }
-        // A source with nothing more is about to be replaced, and copying would put that off.
+        // A source with nothing more is about to be replaced, which is the quicker cure.
         let is_source_spent = shared.gauges.lock().source_commit.is_some_and(|it| it <= applied);
-        if self.damaged.is_none() && (now < self.replay_until || is_source_spent) {
+        if now < self.replay_until || is_source_spent || now.since(self.surveyed) < SURVEY_EVERY {
             return Ok(());
         }
+        self.surveyed = now;
+        let peers = shared.desk.lock().roll_call().members();
+        effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskStanding)));
         self.standings.retain(|_, (heard, _)| now.since(*heard) < STANDING_LIFE);
-        if now.since(self.surveyed) >= SURVEY_EVERY {
-            self.surveyed = now;
-            effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskStanding)));
-            if let Some(donor) = self.choose_donor(shared, applied) {
-                reached("rebuild-begun");
-                shared.feed.lock().suspended = true;
-                let copy = shared.desk.lock().number();
-                self.transfer = Some(Transfer::new(donor, copy, applied, now));
-                let saved = self.standings[&donor].1.durable.since(applied);
-                self.replay_time = replay_time(shared, saved);
-                self.swept = false;
-                return self.advance(shared, Ok(()), effects);
-            }
+        if let Some(donor) = self.choose_donor(shared, applied) {
+            reached("rebuild-begun");
+            let copy = shared.desk.lock().number();
+            self.transfer = Some((Transfer::new(donor, copy, now), Race::Trial(backlog)));
+            self.swept = false;
         }
-        // Waiting for longer than the replay would take gains nothing.
-        let wait = replay_time(shared, commit.get()).max(LEAST_WAIT).min(shared.config.donor_wait);
-        match &mut self.damaged {
-            Some(since) if !self.standings.is_empty() => *since = now,
-            Some(since) if peers.is_empty() || now.since(*since) >= wait => {
-                reached("replay-from-origin");
-                return self.replace_store(shared, || shared.store.reset());
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Whether a copy that was chosen for its speed has turned out to be the slower way.
-    fn is_slower_than_replay(&self, now: Time) -> bool {
-        let Some(transfer) = self.transfer.as_ref().filter(|_| self.damaged.is_none()) else {
-            return false;
-        };
-        let spent = now.since(transfer.started);
-        let left = || self.progress(now).and_then(|progress| progress.time_left);
-        spent >= (self.replay_time / 10).clamp(*TRIAL.start(), *TRIAL.end())
-            && spent.max(left().unwrap_or_default()) > self.replay_time
-    }
-
-    /// Whether a damaged store's copies, however many donors they have been through, have taken
-    /// longer than replaying the whole log would, and this one still has longer to go.
-    fn is_repair_slower_than_replay(&self, shared: &Shared, now: Time) -> bool {
-        if self.damaged.is_none() || self.transfer.is_none() {
-            return false;
-        }
-        let commit = shared.desk.lock().commit();
-        let replay = replay_time(shared, commit.get());
-        let left = self.progress(now).and_then(|progress| progress.time_left);
-        now.since(self.damage_found) >= replay.max(shared.config.repair_trial)
-            && left.is_none_or(|left| left > replay)
+        self.advance(shared, Ok(()), effects)
     }
 
     fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {
         let helps = |peer: &Standing| {
             let saved = peer.durable.since(applied);
-            let copy_seconds = peer.disk_bytes as f64 / COPY_BYTES_PER_SECOND;
-            let quicker = copy_seconds < replay_time(shared, saved).as_secs_f64();
-            let worthwhile = quicker && saved >= shared.config.rebuild_backlog / 2;
-            // Even a damaged store is not replaced by an earlier one.
-            peer.durable >= applied && (worthwhile || self.damaged.is_some())
+            let is_worthwhile = saved >= shared.config.rebuild_backlog / 2
+                && peer.disk_bytes / BYTES_PER_ENTRY < saved;
+            saved > 0 && (is_worthwhile || self.emptied.is_some())
         };
         let donors = self.standings.iter().filter(|(_, (_, standing))| helps(standing));
         // Peers that rebuild together start at different donors, and return to the same one.
@@ -160,6 +120,35 @@ impl Rebuild {
             (self.failures.get(peer).copied(), peer.0.wrapping_sub(shared.config.id.0))
         };
         donors.map(|(peer, _)| *peer).min_by_key(order)
+    }
+
+    /// Compares the copy's time with the replay's, both as measured.
+    fn judge(&mut self, shared: &Shared, effects: &mut Vec<Effect>) {
+        let now = shared.host.now();
+        let left = self.progress(now).and_then(|progress| progress.time_left);
+        let Some((transfer, race)) = &mut self.transfer else { return };
+        let (spent, (_, backlog)) = (now.since(transfer.started), backlog(shared));
+        let Some(left) = left else { return };
+        let is_slower = match *race {
+            Race::Trial(_) if spent < shared.config.copy_trial => false,
+            Race::Trial(at_start) => {
+                let share = backlog as f64 / at_start.saturating_sub(backlog) as f64;
+                let replay = Duration::try_from_secs_f64(spent.as_secs_f64() * share);
+                let replay = replay.unwrap_or(Duration::MAX);
+                if let Some(importer) = transfer.importer().filter(|_| left < replay) {
+                    reached("rebuild-follows-the-log");
+                    *race = Race::Following(replay);
+                    shared.feed.lock().redirect(shared, Some(importer.follower()), effects);
+                }
+                left >= replay
+            }
+            Race::Following(replay) => spent.min(left) > replay,
+        };
+        if is_slower {
+            reached("rebuild-slower-than-replay");
+            self.replay_until = now + REPLAY_FOR;
+            self.end_transfer(shared, true, effects);
+        }
     }
 
     /// Takes a donor's message.
@@ -170,17 +159,14 @@ impl Rebuild {
         message: PeerMessage,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.donor == from)
-        else {
+        let Some((transfer, _)) = self.transfer.as_mut().filter(|it| it.0.donor == from) else {
             return Ok(());
         };
         let taken = match message {
             PeerMessage::Manifest { copy, manifest } if copy == transfer.copy => {
                 transfer.manifest(shared, &manifest)
             }
-            PeerMessage::Chunk { copy, chunk, bytes } if copy == transfer.copy => {
-                transfer.chunk(shared.host.now(), chunk, &bytes)
-            }
+            PeerMessage::Chunk(piece) => transfer.piece(shared.host.now(), piece),
             PeerMessage::Gone { copy } if copy == transfer.copy => {
                 reached("donor-gone");
                 self.end_transfer(shared, true, effects);
@@ -191,57 +177,68 @@ impl Rebuild {
         self.advance(shared, taken, effects)
     }
 
-    fn advance(
+    /// Goes on with the copy, unless `so_far` is an error that ends it.
+    pub fn advance(
         &mut self,
         shared: &Shared,
         so_far: Result<(), StoreError>,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        let Some(transfer) = &mut self.transfer else { return Ok(()) };
-        let outcome = so_far.and_then(|()| transfer.advance(shared, effects));
-        let (failed, result) = match outcome {
-            // A full disk is no fault of the donor's: keep the copy, and wait for space.
-            Ok(Outcome::Going) | Err(StoreError::DiskFull { .. }) => return Ok(()),
-            Ok(Outcome::Complete(mut importer)) => {
-                reached("rebuild-installed");
-                (false, self.replace_store(shared, || importer.install()))
-            }
-            Ok(Outcome::Failed) => (true, Ok(())),
-            Err(error) => (true, Err(error)),
-        };
-        self.end_transfer(shared, failed, effects);
-        result
+        let Some((transfer, _)) = &mut self.transfer else { return so_far };
+        // A full disk is no fault of the donor's: keep the copy, and wait for space.
+        let is_sound = matches!(so_far, Ok(()) | Err(StoreError::DiskFull { .. }));
+        if !is_sound || !transfer.advance(shared, effects) {
+            self.end_transfer(shared, true, effects);
+            return so_far;
+        }
+        let Some(importer) = transfer.importer() else { return Ok(()) };
+        if importer.is_complete() {
+            install(shared, importer, effects)?;
+        } else if importer.tip().position > backlog(shared).0 {
+            return Ok(());
+        }
+        self.end_transfer(shared, false, effects);
+        Ok(())
     }
 
     fn end_transfer(&mut self, shared: &Shared, failed: bool, effects: &mut Vec<Effect>) {
-        if let Some(Transfer { donor, copy, .. }) = self.transfer.take() {
+        if let Some((Transfer { donor, copy, .. }, race)) = self.transfer.take() {
             effects.push(Effect::ToPeer(donor, PeerMessage::Release { copy }));
             self.standings.remove(&donor);
             if failed {
                 *self.failures.entry(donor).or_default() += 1;
             }
+            if let Race::Following(_) = race {
+                shared.feed.lock().redirect(shared, None, effects);
+            }
         }
-        // The donor was in sight until now, so the wait for another starts afresh.
-        self.damaged = self.damaged.map(|_| shared.host.now());
-        shared.feed.lock().suspended = self.damaged.is_some();
-    }
-
-    fn replace_store(
-        &mut self,
-        shared: &Shared,
-        replace: impl FnOnce() -> Result<(), StoreError>,
-    ) -> Result<(), StoreError> {
-        let mut feed = shared.feed.lock();
-        replace()?;
-        shared.desk.lock().replaced(shared.host.now(), shared.store.view());
-        feed.suspended = false;
-        self.damaged = None;
-        Ok(())
     }
 }
 
-fn replay_time(shared: &Shared, entries: u64) -> Duration {
-    let measured = Some(shared.gauges.lock().apply_rate).filter(|&rate| rate > 0);
-    let rate = measured.unwrap_or(u64::MAX).min(REPLAY_ENTRIES_PER_SECOND);
-    Duration::from_micros(entries.saturating_mul(1_000_000) / rate)
+/// Takes the copy, unless replaying has got further.
+fn install(
+    shared: &Shared,
+    importer: &Importer,
+    effects: &mut Vec<Effect>,
+) -> Result<(), StoreError> {
+    importer.flush_follower()?;
+    replace_store(shared, effects, || {
+        if importer.tip().position <= shared.store.view().tip().position {
+            return Ok(());
+        }
+        reached("rebuild-installed");
+        importer.install()
+    })
+}
+
+fn replace_store(
+    shared: &Shared,
+    effects: &mut Vec<Effect>,
+    replace: impl FnOnce() -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let mut feed = shared.feed.lock();
+    replace()?;
+    shared.desk.lock().replaced(shared.host.now(), shared.store.view());
+    feed.redirect(shared, None, effects);
+    Ok(())
 }

@@ -1,36 +1,41 @@
 //! One copy of one peer's files: get its manifest, check it against the log, fetch its chunks.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use daybook_fetch::{Demand, Fetch, Supply};
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Answer, Query};
-use daybook_format::{LogId, Position, ProjectionId, Time};
-use daybook_store::{Chunk, Importer, Progress, StoreError};
+use daybook_format::pull::Piece;
+use daybook_format::{LogId, ProjectionId, Time};
+use daybook_store::{Chunk, Importer, StoreError};
 
 use crate::desk::Reply;
 use crate::driver::Shared;
 use crate::{Effect, PeerMessage, RebuildProgress};
 
-const CHUNKS_IN_FLIGHT: usize = 16;
+const CHUNKS_IN_A_STREAM: usize = 256;
 const RESEND_AFTER: Duration = Duration::from_millis(250);
-/// A donor that has sent nothing for this long, while it owed something, is given up.
-const DONOR_PATIENCE: Duration = Duration::from_secs(3);
-const CHECKS_A_STEP: usize = 32;
+/// Long, because another donor has other files.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Files that may be waiting to be checked and synced.
+const MAX_UNCHECKED_FILES: usize = 8;
 
 pub(super) struct Transfer {
     pub donor: ProjectionId,
     pub copy: u64,
     pub started: Time,
-    /// What this projection has applied. Nothing earlier may replace it.
-    applied: Position,
-    heard: Time,
-    advanced: Time,
+    /// When the manifest was last asked for.
     asked: Option<Time>,
     /// `None` until the manifest arrives.
-    importer: Option<Importer>,
-    missing_at_start: u64,
-    in_flight: BTreeMap<Chunk, Time>,
+    importer: Option<Arc<Importer>>,
+    fetch: Fetch<ProjectionId, VecDeque<Chunk>>,
+    /// What the stream has still to bring, in order.
+    coming: VecDeque<Chunk>,
+    fetched_bytes: u64,
+    /// After a write has failed, nothing is asked for until then.
+    resting_until: Time,
     check: Check,
 }
 
@@ -41,116 +46,101 @@ enum Check {
     Passed,
 }
 
-pub(super) enum Outcome {
-    Going,
-    Complete(Box<Importer>),
-    /// This donor is silent, is behind, or has another history.
-    Failed,
-}
-
 impl Transfer {
-    pub fn new(donor: ProjectionId, copy: u64, applied: Position, now: Time) -> Self {
+    pub fn new(donor: ProjectionId, copy: u64, now: Time) -> Self {
         Self {
             donor,
             copy,
             started: now,
-            applied,
-            heard: now,
-            advanced: now,
             asked: None,
             importer: None,
-            missing_at_start: 0,
-            in_flight: BTreeMap::new(),
+            fetch: Fetch::new(copy << 24, PATIENCE),
+            coming: VecDeque::new(),
+            fetched_bytes: 0,
+            resting_until: now,
             check: Check::Unasked,
         }
     }
 
+    /// The importer, once the log has vouched for its position.
+    pub fn importer(&self) -> Option<&Importer> {
+        self.importer.as_deref().filter(|_| matches!(self.check, Check::Passed))
+    }
+
     pub fn manifest(&mut self, shared: &Shared, manifest: &[u8]) -> Result<(), StoreError> {
         if self.importer.is_none() {
-            let importer = shared.store.import(manifest)?;
-            self.missing_at_start = importer.missing_bytes();
-            (self.importer, self.heard) = (Some(importer), shared.host.now());
+            self.importer = Some(shared.store.import(manifest)?);
         }
         Ok(())
     }
 
-    pub fn chunk(&mut self, now: Time, chunk: Chunk, bytes: &[u8]) -> Result<(), StoreError> {
-        self.heard = now;
-        self.in_flight.remove(&chunk);
-        self.importer.as_mut().map_or(Ok(()), |importer| importer.accept(chunk, bytes))
+    pub fn piece(&mut self, now: Time, piece: Piece) -> Result<(), StoreError> {
+        let Some(importer) = &self.importer else { return Ok(()) };
+        self.fetched_bytes += piece.bytes.len() as u64;
+        let parcels = self.fetch.take(now, self.donor, piece);
+        for (bytes, chunk) in parcels.iter().zip(std::iter::from_fn(|| self.coming.pop_front())) {
+            importer.accept(chunk, bytes).inspect_err(|_| {
+                self.resting_until = now + RESEND_AFTER;
+                self.fetch.stop();
+            })?;
+        }
+        if self.coming.is_empty() {
+            self.fetch.stop();
+        }
+        Ok(())
     }
 
-    pub fn advance(
-        &mut self,
-        shared: &Shared,
-        effects: &mut Vec<Effect>,
-    ) -> Result<Outcome, StoreError> {
+    /// Returns `false` if this donor is silent, or has another history.
+    pub fn advance(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> bool {
         let (now, copy) = (shared.host.now(), self.copy);
-        // Time that this process spent paused, or on its own disk, is not the donor's silence.
-        let away = now.since(std::mem::replace(&mut self.advanced, now));
-        if away >= RESEND_AFTER {
-            self.heard = now.min(self.heard + away);
-        }
-        if now.since(self.heard) >= DONOR_PATIENCE {
-            reached("donor-silent");
-            return Ok(Outcome::Failed);
-        }
-        // A donor's disk may have been rolled back since it was chosen.
-        if self.importer.as_ref().is_some_and(|importer| importer.tip().position < self.applied) {
-            return Ok(Outcome::Failed);
-        }
-        let due = self.asked.is_none_or(|asked| now.since(asked) >= RESEND_AFTER);
-        let request = if self.importer.is_none() {
-            due.then_some(PeerMessage::AskManifest { copy })
-        } else {
-            let chunks = self.next_chunks(now);
-            (due || !chunks.is_empty()).then_some(PeerMessage::AskChunks { copy, chunks })
+        let is_heard = match &self.importer {
+            Some(_) => self.pull(now),
+            None => now.since(self.started) < PATIENCE,
         };
-        if let Some(request) = request {
+        // The pin needs renewing too, while no stream is open.
+        if self.asked.is_none_or(|asked| now.since(asked) >= RESEND_AFTER)
+            && (self.importer.is_none() || self.coming.is_empty())
+        {
             self.asked = Some(now);
-            effects.push(Effect::ToPeer(self.donor, request));
+            effects.push(Effect::ToPeer(self.donor, PeerMessage::AskManifest { copy }));
         }
-        if !self.check_tip(shared, now) {
-            reached("donor-has-another-history");
-            return Ok(Outcome::Failed);
+        let pulls = self.fetch.pulls();
+        effects
+            .extend(pulls.map(|(to, pull)| Effect::ToPeer(to, PeerMessage::Pull { copy, pull })));
+        if !is_heard {
+            reached("donor-silent");
         }
-        let Some(importer) = &mut self.importer else { return Ok(Outcome::Going) };
-        for _ in 0..CHECKS_A_STEP {
-            if importer.step()? == Progress::Idle {
-                break;
-            }
-        }
-        let passed = matches!(self.check, Check::Passed);
-        let complete = self.importer.take_if(|importer| passed && importer.is_complete());
-        Ok(complete.map_or(Outcome::Going, |importer| Outcome::Complete(Box::new(importer))))
+        is_heard && self.check_tip(shared, now)
     }
 
-    fn next_chunks(&mut self, now: Time) -> Vec<Chunk> {
-        let mut chunks = self
-            .importer
-            .iter()
-            .flat_map(|importer| importer.missing(CHUNKS_IN_FLIGHT))
-            .collect::<Vec<_>>();
-        if chunks.is_empty() {
-            self.heard = now;
+    /// Returns `false` once the donor's bytes have stopped.
+    fn pull(&mut self, now: Time) -> bool {
+        let Some(importer) = &self.importer else { return true };
+        if self.coming.is_empty() && importer.missing(1).is_empty() {
+            return true;
         }
-        // While chunks keep coming, one that is late is most likely just queued.
-        let patience = RESEND_AFTER * if now.since(self.heard) >= RESEND_AFTER { 1 } else { 8 };
-        self.in_flight.retain(|_, asked| now.since(*asked) < patience);
-        chunks.retain(|chunk| !self.in_flight.contains_key(chunk));
-        self.in_flight.extend(chunks.iter().map(|&chunk| (chunk, now)));
-        chunks
+        let has_room =
+            now >= self.resting_until && importer.unchecked_files() < MAX_UNCHECKED_FILES;
+        let demand = Demand { sources: &[self.donor], least_rate: 0.0, has_room };
+        let supply = self.fetch.advance(now, demand, || {
+            self.coming = importer.missing(CHUNKS_IN_A_STREAM).into();
+            self.coming.clone()
+        });
+        supply == Supply::Going
     }
 
     /// Moves the check along. Returns `false` if the log has another hash.
     fn check_tip(&mut self, shared: &Shared, now: Time) -> bool {
-        let Some(tip) = self.importer.as_ref().map(Importer::tip) else { return true };
+        let Some(tip) = self.importer.as_deref().map(Importer::tip) else { return true };
         let log = match &mut self.check {
             Check::Passed => return true,
             Check::Unasked => shared.gauges.lock().source,
             Check::Asked(log, reply) => match reply.try_recv() {
                 Ok(None) => return true,
-                Ok(Some(Answer::Entries(stretch))) if stretch.after != tip => return false,
+                Ok(Some(Answer::Entries(stretch))) if stretch.after != tip => {
+                    reached("donor-has-another-history");
+                    return false;
+                }
                 Ok(Some(Answer::Entries(_))) => {
                     self.check = Check::Passed;
                     return true;
@@ -166,9 +156,8 @@ impl Transfer {
     pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
         let importer = self.importer.as_ref()?;
         let (total_bytes, missing) = (importer.total_bytes(), importer.missing_bytes());
-        let fetched = self.missing_at_start.saturating_sub(missing);
-        let time_left =
-            (fetched > 0).then(|| now.since(self.started).mul_f64(missing as f64 / fetched as f64));
+        let time_left = (self.fetched_bytes > 0)
+            .then(|| now.since(self.started).mul_f64(missing as f64 / self.fetched_bytes as f64));
         let copied_bytes = total_bytes - missing;
         Some(RebuildProgress { donor: self.donor, copied_bytes, total_bytes, time_left })
     }

@@ -64,6 +64,8 @@ impl World {
     pub(super) fn doom_next_copy(&mut self, node: Node) -> bool {
         let Node::Projection(index) = node else { return false };
         self.projections[index].loses_donor = true;
+        // Otherwise it would have replayed so short a log before the copy was under way.
+        self.network.history_rates.insert(node, Default::default());
         self.flip_a_bit(node)
     }
 

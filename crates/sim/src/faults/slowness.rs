@@ -25,6 +25,7 @@ impl World {
 
     pub fn speed_up(&mut self, node: Node) {
         self.network.delays.remove(&node);
+        self.network.history_rates.remove(&node);
         self.network.set_bandwidth(node, None);
         self.machine(node).starved = false;
     }

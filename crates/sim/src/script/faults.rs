@@ -35,6 +35,15 @@ impl Story<'_> {
                 let node = self.node(command.target());
                 self.world.network.feed_rates.insert(node, command.required_number("rate"));
             }
+            "old-entries" => {
+                for node in self.nodes(command.target()) {
+                    let rates = &mut self.world.network.history_rates;
+                    rates.remove(&node);
+                    rates.extend(
+                        command.number("rate").map(|rate| (node, (rate, Default::default()))),
+                    );
+                }
+            }
             "bandwidth" => {
                 for node in self.nodes(command.target()) {
                     self.world.network.set_bandwidth(node, command.number("rate"));

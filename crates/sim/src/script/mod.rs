@@ -54,9 +54,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         tiny: cluster.text("sizes") == Some("tiny"),
         keys: cluster.number("rows").unwrap_or(calm.keys),
         rebuild_backlog: cluster.number("rebuild_backlog").unwrap_or(calm.rebuild_backlog),
-        donor_bytes_per_second: cluster.number("donor_rate").unwrap_or(calm.donor_bytes_per_second),
-        site_round_trip: cluster.duration("sites").unwrap_or_default(),
-        repair_trial: cluster.duration("repair_trial"),
+        donor_rate: cluster.number("donor_rate"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
         ..calm
     }

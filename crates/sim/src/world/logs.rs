@@ -283,6 +283,7 @@ fn garble_piece<M: Serialize + DeserializeOwned>(message: &mut M) {
 /// Spoils the hash that a projection must check: a feed's, or the one for a donor's manifest.
 fn garble(message: &mut FromLog) {
     match message {
+        FromLog::Piece(_) => garble_piece(message),
         FromLog::Feed { stretch, .. } => stretch.after.hash.0[0] ^= 1,
         FromLog::Answer { answer: Answer::Entries(stretch), .. } if stretch.entries.is_empty() => {
             stretch.after.hash.0[0] ^= 1;

@@ -50,6 +50,8 @@ pub enum Work {
     /// Takes the first input that waits.
     ProjectionStep,
     Peer(projection::PeerInput),
+    /// Sends a piece of a file, which a slow donor has now read.
+    Donate(ProjectionId, projection::PeerMessage),
     Flush,
     Merge,
     Scrub,
@@ -106,7 +108,7 @@ impl World {
             .map(|id| ProjectionNode::new(&mut rng, &profile, ProjectionId(id)));
         let world = Self {
             projections: projections.collect(),
-            network: Network::new(profile.weather, profile.site_round_trip),
+            network: Network::new(&profile),
             checker: Rc::new(RefCell::new(Checker::new(&profile))),
             now: Time::default(),
             loaded: false,
@@ -172,10 +174,6 @@ impl World {
     }
 
     fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
-        self.network.occupy(self.now, (from, to), || match work() {
-            Work::Projection(input) => input.feed_bytes().unwrap_or_default(),
-            _ => 0,
-        });
         for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to), &work()) {
             if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
                 kept.push(work());

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use daybook_format::Time;
+use daybook_format::protocol::FromLog;
 use daybook_log::Input;
 use daybook_projection::{Input::FromLog as ToProjection, PeerInput};
 use rand::Rng;
 
 use super::port::{Lane, Port};
 use super::{Node, Work};
-use crate::profile::up_to;
+use crate::profile::{Profile, up_to};
 
 /// A sender and a receiver.
 pub type Route = (Node, Node);
@@ -47,6 +48,9 @@ pub struct Network {
     pub clogged: BTreeMap<Route, Vec<Work>>,
     /// The bytes of entries that reach each of these projections in a second, from one replica.
     pub feed_rates: BTreeMap<Node, u32>,
+    /// The rate at which replicas read old entries for these projections, and when each
+    /// replica will have read what it was asked for.
+    pub history_rates: BTreeMap<Node, (u32, BTreeMap<Node, Time>)>,
     /// Each machine's link: what it sends, and what it receives.
     pub uplinks: BTreeMap<Node, Port>,
     pub downlinks: BTreeMap<Node, Port>,
@@ -57,16 +61,17 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(weather: Weather, site_round_trip: Duration) -> Self {
+    pub fn new(profile: &Profile) -> Self {
         Self {
-            weather,
+            weather: profile.weather,
             cut: BTreeSet::new(),
             clogged: BTreeMap::new(),
             feed_rates: BTreeMap::new(),
+            history_rates: BTreeMap::new(),
             uplinks: BTreeMap::new(),
             downlinks: BTreeMap::new(),
             delays: BTreeMap::new(),
-            site_round_trip,
+            site_round_trip: profile.site_round_trip,
             last_arrival: BTreeMap::new(),
         }
     }
@@ -78,11 +83,16 @@ impl Network {
         }
     }
 
-    /// Makes a feed's entries, and whatever follows them, wait for a slow link.
-    pub fn occupy(&mut self, now: Time, route: Route, feed_bytes: impl FnOnce() -> usize) {
+    /// Makes entries, and whatever follows them on their lane, wait for a slow link.
+    fn occupy(&mut self, now: Time, route: Route, lane: Lane, work: &Work) {
+        let bytes = match work {
+            Work::Projection(ToProjection(_, FromLog::Piece(piece))) => piece.bytes.len(),
+            Work::Projection(input) => input.feed_bytes().unwrap_or_default(),
+            _ => 0,
+        };
         if let Some(&rate) = self.feed_rates.get(&route.1) {
-            let last = self.last_arrival.entry((route, Lane::Live)).or_default();
-            *last = now.max(*last) + Duration::from_secs(feed_bytes() as u64) / rate;
+            let last = self.last_arrival.entry((route, lane)).or_default();
+            *last = now.max(*last) + Duration::from_secs(bytes as u64) / rate;
         }
     }
 
@@ -106,10 +116,19 @@ impl Network {
             return Vec::new();
         }
         let (lane, bytes) = on_the_wire(work);
+        self.occupy(now, route, lane, work);
         let sent = self.uplinks.entry(route.0).or_default().pass(now, lane, bytes);
         let now = sent.max(self.downlinks.entry(route.1).or_default().pass(now, lane, bytes));
         let now =
             now + self.distance(route) + self.delays.get(&route.0).copied().unwrap_or_default();
+        if let Work::Projection(ToProjection(_, FromLog::Piece(piece))) = work
+            && let Some((rate, read_at)) = self.history_rates.get_mut(&route.1)
+        {
+            let read_at = read_at.entry(route.0).or_default();
+            let time = Duration::from_secs(piece.bytes.len() as u64).checked_div(*rate);
+            *read_at = now.max(*read_at) + time.unwrap_or_default();
+            return Vec::from_iter(time.map(|_| *read_at + weather.latency));
+        }
         let copies = 1 + usize::from(rng.random_bool(weather.duplication));
         let arrival = |_| {
             if rng.random_bool(weather.straggling) {

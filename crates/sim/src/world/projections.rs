@@ -39,6 +39,8 @@ struct Process {
     clock: Arc<Clock>,
     /// Inputs wait here while entries are being applied. The first is the one in hand.
     inbox: VecDeque<Input>,
+    /// When a slow donor will have read all that it owes.
+    donated_at: Time,
 }
 
 #[derive(Default)]
@@ -113,8 +115,7 @@ impl World {
         };
         let mut config = Config::new(node.id, profile.logs, peers, self.rng.random());
         (config.freshness, config.rebuild_backlog) = (profile.freshness, profile.rebuild_backlog);
-        config.donor_bytes_per_second = profile.donor_bytes_per_second;
-        config.repair_trial = profile.repair_trial.unwrap_or(config.repair_trial);
+        config.copy_trial = profile.copy_trial.unwrap_or(config.copy_trial);
         if profile.feed_from_leader {
             config.feed_from = FeedFrom::Leader;
         }
@@ -125,7 +126,13 @@ impl World {
         let store = store.map_err(|error| error.to_string())?;
         let (recovered, inbox) = (store.view().latest(), VecDeque::new());
         let projection = Projection::new(config, store, clock.clone());
-        node.process = Some(Process { tasks: Tasks::default(), projection, clock, inbox });
+        node.process = Some(Process {
+            tasks: Tasks::default(),
+            projection,
+            clock,
+            inbox,
+            donated_at: self.now,
+        });
         if !node.machine.damaged {
             check_whole_state(&recovered, &self.checker.borrow()).expect("a recovered store reads");
         }
@@ -152,11 +159,13 @@ impl World {
         let now = self.projections[index].machine.clocks(self.now).time;
         let Some(process) = &mut self.projections[index].process else { return };
         if let Work::Projection(input) = work {
-            process.inbox.push_back(input);
-            if process.inbox.len() == 1 {
+            process.clock.0.store(now.0, Relaxed);
+            let was_idle = process.inbox.is_empty();
+            process.inbox.extend(process.projection.unpack(input, &mut effects));
+            if was_idle {
                 self.take_next_input(index);
             }
-            return;
+            return effects.into_iter().for_each(|it| self.send_from_projection(index, it));
         }
         process.clock.0.store(now.0, Relaxed);
         let projection = process.projection.clone();
@@ -186,6 +195,7 @@ impl World {
                 self.note(|| format!("{node:?} <- {:.300}", format!("{input:?}")));
                 self.in_background(node, || projection.step_peers(input, &mut effects));
             }
+            Work::Donate(to, message) => self.send_to_peer(index, to, &message),
             Work::Resume(task) => process.tasks.wake(task),
             Work::Flush => self.step_store(node, work, || store.flush_step(now)),
             Work::Merge => self.step_store(node, work, || store.merge_step(now)),
@@ -200,13 +210,15 @@ impl World {
         let Some(Process { projection, inbox, .. }) = &self.projections[index].process else {
             return;
         };
-        let entries = match (inbox.front(), projection.status()) {
+        let entries = match (inbox.front(), projection.followed()) {
             (None, _) => return,
-            (Some(Input::FromLog(_, FromLog::Feed { stretch, .. })), status)
-                if status.rebuild.is_none() && stretch.before.position <= status.replayed =>
-            {
-                stretch.after.position.since(status.replayed)
-            }
+            (
+                Some(
+                    Input::FromLog(_, FromLog::Feed { stretch, .. })
+                    | Input::Fetched { stretch, .. },
+                ),
+                applied,
+            ) if stretch.before.position <= applied => stretch.after.position.since(applied),
             _ => 0,
         };
         let busy = self.profile.apply_time * entries as u32;
@@ -259,7 +271,7 @@ impl World {
     }
 
     fn send_from_projection(&mut self, index: usize, effect: Effect) {
-        let (node, id) = (Node::Projection(index), self.projections[index].id);
+        let node = Node::Projection(index);
         match effect {
             Effect::ToLog(to, message) => {
                 self.send_to_log(node, to, || daybook_log::Input::Client {
@@ -268,12 +280,25 @@ impl World {
                 })
             }
             Effect::ToPeer(to, message) => {
-                if matches!(message, PeerMessage::AskChunks { .. }) {
-                    self.spring_on_copy(index, Node::Projection(to.index()));
+                if let (PeerMessage::Chunk(piece), Some(rate), Some(Process { donated_at, .. })) =
+                    (&message, self.profile.donor_rate, &mut self.projections[index].process)
+                {
+                    let time = Duration::from_secs(piece.bytes.len() as u64) / rate;
+                    *donated_at = self.now.max(*donated_at) + time;
+                    let wait = donated_at.since(self.now);
+                    return self.schedule_own(node, wait, Work::Donate(to, message));
                 }
-                let work = || Work::Peer(PeerInput::FromPeer(id, message.clone()));
-                self.send(node, Node::Projection(to.index()), work);
+                self.send_to_peer(index, to, &message);
             }
         }
+    }
+
+    fn send_to_peer(&mut self, index: usize, to: ProjectionId, message: &PeerMessage) {
+        let (id, to) = (self.projections[index].id, Node::Projection(to.index()));
+        if matches!(message, PeerMessage::Pull { .. }) {
+            self.spring_on_copy(index, to);
+        }
+        let work = || Work::Peer(PeerInput::FromPeer(id, message.clone()));
+        self.send(Node::Projection(index), to, work);
     }
 }

@@ -17,7 +17,7 @@ fn donor(seed: u64, entries: usize) -> (Node, Model) {
 }
 
 /// Fetches what is missing, out of order and twice over. Returns how many bytes were needed.
-fn fetch(importer: &mut Importer, export: &Export) -> Result<u64> {
+fn fetch(importer: &Importer, export: &Export) -> Result<u64> {
     let mut fetched = 0;
     loop {
         while importer.step()? == Progress::Worked {}
@@ -34,8 +34,8 @@ fn fetch(importer: &mut Importer, export: &Export) -> Result<u64> {
 }
 
 fn rebuild(node: &Node, export: &Export) -> Result<u64> {
-    let mut importer = node.store.import(&export.manifest())?;
-    let fetched = fetch(&mut importer, export)?;
+    let importer = node.store.import(&export.manifest())?;
+    let fetched = fetch(&importer, export)?;
     importer.install().map(|()| fetched)
 }
 
@@ -117,15 +117,15 @@ fn wrong_bytes_are_refused_and_an_abandoned_import_leaves_nothing() {
         Err(StoreError::BadTransfer { .. })
     ));
 
-    let mut importer = node.store.import(&export.manifest()).unwrap();
+    let importer = node.store.import(&export.manifest()).unwrap();
     let chunk = importer.missing(1)[0];
     let beyond = Chunk { offset: u64::MAX, ..chunk };
     assert!(matches!(export.read(beyond), Err(StoreError::BadTransfer { .. })));
     assert!(matches!(importer.accept(chunk, b"short"), Err(StoreError::BadTransfer { .. })));
     importer.accept(chunk, &vec![7; chunk.length as usize]).unwrap();
-    assert!(matches!(fetch(&mut importer, &export), Err(StoreError::BadTransfer { .. })));
+    assert!(matches!(fetch(&importer, &export), Err(StoreError::BadTransfer { .. })));
     assert!(matches!(importer.install(), Err(StoreError::BadTransfer { .. })));
-    fetch(&mut importer, &export).unwrap();
+    fetch(&importer, &export).unwrap();
     assert_eq!(importer.missing_bytes(), 0);
 
     drop(importer);

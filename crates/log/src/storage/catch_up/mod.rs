@@ -10,7 +10,7 @@ mod refill;
 use std::collections::VecDeque;
 
 use daybook_fetch::{Demand, EntryFetch, Found};
-use daybook_format::probe::{planted, reached};
+use daybook_format::probe::reached;
 use daybook_format::pull::{Piece, WantedEntries};
 use daybook_format::{LogId, Position, Time, Tip};
 
@@ -159,7 +159,7 @@ impl Storage {
         let taken = queue.back().map(|it| it.after).or(refill.as_ref().map(|it| it.tip));
         let after = taken.map_or(self.commit, |tip| tip.position);
         let mut sources = self.config.sources();
-        sources.sort_by_key(|&peer| (peer == far.leader) != planted("fetch-prefers-the-leader"));
+        sources.sort_by_key(|&peer| peer == far.leader);
         let demand = Demand {
             sources: &sources,
             least_rate: if far.is_needed {

@@ -1,15 +1,20 @@
 //! Following the log: checking each stretch of committed entries, and applying it.
 
+mod catch_up;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Query, Stretch, ToLog};
 use daybook_format::{Batch, Header, LogId, Position, Time, Tip, codec::Decoder};
+use daybook_store::Store;
 
 use crate::driver::Shared;
 use crate::source::Source;
 use crate::{Config, Effect, Failure};
+pub(crate) use catch_up::CatchUp;
+use catch_up::Goal;
 
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 const REPORT_EVERY: Duration = Duration::from_millis(50);
@@ -18,8 +23,8 @@ pub(crate) struct Feed {
     pub source: Source,
     /// The number of the running feed, if there is one.
     running: Option<u64>,
-    /// While a peer's files are being copied, nothing is applied.
-    pub suspended: bool,
+    /// While a peer's files are being copied, entries go here. Nobody reads it.
+    follower: Option<Store>,
     /// The source's own commit point, once it has sent one.
     pub source_commit: Option<Position>,
     reported_at: Time,
@@ -32,7 +37,7 @@ impl Feed {
         Self {
             source: Source::new(config, now),
             running: None,
-            suspended: false,
+            follower: None,
             source_commit: None,
             reported_at: now,
             unreported_bytes: 0,
@@ -47,10 +52,11 @@ impl Feed {
             desk.applied(now, shared.store.view(), &[]);
             (desk.commit(), desk.leader(), desk.number())
         };
-        if self.suspended || shared.store.is_full() {
+        if self.store(shared).is_full() {
             self.source.heard(now, commit, commit);
-            return self.stop(effects);
+            return self.restart(shared, effects);
         }
+        shared.catch_up.lock().advance(now, effects);
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
             let query = Query::Entries { after: commit, last: commit };
@@ -59,6 +65,30 @@ impl Feed {
         if self.running.is_none() || now.since(self.reported_at) >= REPORT_EVERY {
             self.report(shared, now, effects);
         }
+    }
+
+    pub fn store<'a>(&'a self, shared: &'a Shared) -> &'a Store {
+        self.follower.as_ref().unwrap_or(&shared.store)
+    }
+
+    /// Applies entries to `follower` from now on, or else to the projection's own store.
+    pub fn redirect(
+        &mut self,
+        shared: &Shared,
+        follower: Option<Store>,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.follower = follower;
+        self.restart(shared, effects);
+    }
+
+    /// Ends the running feed and any fetch. The next report starts from the applied position.
+    fn restart(&mut self, shared: &Shared, effects: &mut Vec<Effect>) {
+        self.stop(effects);
+        let mut catch_up = shared.catch_up.lock();
+        catch_up.start_over();
+        catch_up.aim(None);
+        catch_up.advance(shared.host.now(), effects);
     }
 
     /// `log` holds the commit point that it was probed for.
@@ -72,18 +102,50 @@ impl Feed {
         }
     }
 
-    /// Ends the running feed. The next report starts another from the applied position.
-    pub fn stop(&mut self, effects: &mut Vec<Effect>) {
+    fn stop(&mut self, effects: &mut Vec<Effect>) {
         let to = self.source.current();
         effects.extend(self.running.take().map(|feed| Effect::ToLog(to, ToLog::Unfollow { feed })));
     }
 
     fn report(&mut self, shared: &Shared, now: Time, effects: &mut Vec<Effect>) {
-        let mut desk = shared.desk.lock();
-        let feed = *self.running.get_or_insert_with(|| desk.number());
-        let after = desk.view().tip().position;
+        let feed = *self.running.get_or_insert_with(|| shared.desk.lock().number());
+        let mut catch_up = shared.catch_up.lock();
+        catch_up.note_applied(self.store(shared).view().tip().position);
+        // The feed's first entries will be applied after those that have been fetched.
+        let after = catch_up.fetched();
         effects.push(Effect::ToLog(self.source.current(), ToLog::Follow { feed, after }));
         (self.reported_at, self.unreported_bytes) = (now, 0);
+    }
+
+    /// Takes the word of a feed's source that this projection must fetch up to `commit`.
+    pub fn told_to_fetch(
+        &mut self,
+        shared: &Shared,
+        (from, feed, commit): (LogId, u64, Position),
+        write_rate: u64,
+        effects: &mut Vec<Effect>,
+    ) {
+        if self.heard(shared, feed, commit) {
+            let sources = Goal::sources(&shared.config, from, shared.desk.lock().leader());
+            let mut catch_up = shared.catch_up.lock();
+            catch_up.aim(Some(Goal { last: commit, write_rate, sources }));
+            catch_up.advance(shared.host.now(), effects);
+        }
+    }
+
+    /// Returns whether this is the running feed.
+    fn heard(&mut self, shared: &Shared, feed: u64, commit: Position) -> bool {
+        let known = {
+            let mut desk = shared.desk.lock();
+            desk.heard_commit(commit);
+            desk.commit()
+        };
+        let is_current = self.running == Some(feed);
+        if is_current {
+            self.source.heard(shared.host.now(), commit, known);
+            self.source_commit = Some(commit);
+        }
+        is_current
     }
 
     /// Takes a stretch from any feed, old ones too: its entries are committed whoever sent them.
@@ -94,61 +156,93 @@ impl Feed {
         stretch: &Stretch,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
-        let started = shared.host.now();
-        let (applied, known) = {
-            let mut desk = shared.desk.lock();
-            desk.heard_commit(commit);
-            (desk.view().tip(), desk.commit())
-        };
-        let is_current = self.running == Some(feed);
-        if self.suspended || shared.store.is_full() {
+        shared.desk.lock().heard_commit(commit);
+        match self.apply(shared, stretch, commit, effects)? {
+            Fit::Applied if self.heard(shared, feed, commit) => shared.catch_up.lock().aim(None),
+            Fit::Gap if self.running == Some(feed) => {
+                reached("feed-gap");
+                self.restart(shared, effects);
+                self.report(shared, shared.host.now(), effects);
+            }
+            Fit::Unsound => self.source.distrust(from),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes a stretch that this attempt of the catch-up has fetched.
+    pub fn fetched(
+        &mut self,
+        shared: &Shared,
+        (from, attempt): (LogId, u64),
+        stretch: &Stretch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Failure> {
+        let commit = shared.desk.lock().commit();
+        let fit = self.apply(shared, stretch, commit, effects)?;
+        let mut catch_up = shared.catch_up.lock();
+        if matches!(fit, Fit::Gap | Fit::Unsound) {
+            catch_up.reject(attempt, from);
+        }
+        catch_up.note_applied(self.store(shared).view().tip().position);
+        catch_up.advance(shared.host.now(), effects);
+        Ok(())
+    }
+
+    /// `commit` is the sender's commit point.
+    fn apply(
+        &mut self,
+        shared: &Shared,
+        stretch: &Stretch,
+        commit: Position,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Fit, Failure> {
+        let (started, store) = (shared.host.now(), self.store(shared));
+        let applied = store.view().tip();
+        if store.is_full() {
             reached("feed-paused");
-            self.stop(effects);
-            return Ok(());
+            self.restart(shared, effects);
+            return Ok(Fit::NoRoom);
         }
         if stretch.before.position > applied.position {
-            if is_current {
-                reached("feed-gap");
-                self.stop(effects);
-                self.report(shared, started, effects);
-            }
-            return Ok(());
+            return Ok(Fit::Gap);
         }
         let Some(news) = News::beyond(applied, stretch) else {
             reached("feed-unsound");
-            self.source.distrust(from);
-            return Ok(());
+            return Ok(Fit::Unsound);
         };
         if let Some(theirs) = news.log_hash_at_applied.filter(|&tip| tip != applied) {
             let (position, ours) = (applied.position, applied.hash);
             return Err(Failure::Diverged { position, ours, theirs: theirs.hash });
         }
-        if !news.headers.is_empty() {
-            self.apply(shared, &news, stretch.after)?;
-            let is_behind = stretch.after.position < commit;
-            self.rate.record(news.headers.len(), started..shared.host.now(), is_behind);
+        if news.headers.is_empty() {
+            return Ok(Fit::Applied);
+        }
+        let stored = store.apply(&news.entries, stretch.after);
+        stored.map_err(|error| Failure::Store(error.to_string()))?;
+        if self.follower.is_none() {
+            let settled =
+                shared.desk.lock().applied(shared.host.now(), store.view(), &news.headers);
+            settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
         }
         let now = shared.host.now();
-        if is_current {
-            self.source.heard(now, commit, known);
-            self.source_commit = Some(commit);
-        }
+        self.source.made_progress();
+        self.rate.record(news.headers.len(), started..now, stretch.after.position < commit);
+        self.unreported_bytes += news.entries.len_bytes();
         if self.unreported_bytes >= shared.config.report_bytes {
             self.report(shared, now, effects);
         }
-        Ok(())
+        Ok(Fit::Applied)
     }
+}
 
-    fn apply(&mut self, shared: &Shared, news: &News, after: Tip) -> Result<(), Failure> {
-        let applied = shared.store.apply(&news.entries, after);
-        applied.map_err(|error| Failure::Store(error.to_string()))?;
-        let view = shared.store.view();
-        let settled = shared.desk.lock().applied(shared.host.now(), view, &news.headers);
-        settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
-        self.source.made_progress();
-        self.unreported_bytes += news.entries.len_bytes();
-        Ok(())
-    }
+/// What became of a stretch.
+enum Fit {
+    Applied,
+    NoRoom,
+    /// It begins after the applied position.
+    Gap,
+    Unsound,
 }
 
 /// The part of a stretch that lies beyond the applied position.

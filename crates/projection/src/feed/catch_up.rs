@@ -1,0 +1,99 @@
+//! Fetching entries while the feed's source finds this projection too far behind to feed.
+
+use std::collections::VecDeque;
+
+use daybook_fetch::{Block, Demand, EntryFetch, Found};
+use daybook_format::protocol::ToLog;
+use daybook_format::pull::{Piece, WantedEntries};
+use daybook_format::{LogId, Position, Time};
+
+use crate::{Config, Effect};
+
+/// Parcels that may be waiting to be applied.
+const MAX_UNAPPLIED: usize = 4;
+
+pub(crate) struct CatchUp {
+    fetch: EntryFetch,
+    goal: Option<Goal>,
+    /// Rises each time that what was fetched is given up.
+    attempt: u64,
+    applied: Position,
+    /// Where each parcel that waits to be applied ends.
+    unapplied: VecDeque<Position>,
+}
+
+pub(crate) struct Goal {
+    pub last: Position,
+    pub write_rate: u64,
+    pub sources: Vec<LogId>,
+}
+
+impl Goal {
+    /// The replicas from `first` on, with the leader last.
+    pub fn sources(config: &Config, first: LogId, leader: Option<LogId>) -> Vec<LogId> {
+        let mut logs: Vec<_> = (0..config.logs).map(LogId).collect();
+        logs.sort_by_key(|&log| (Some(log) == leader, log.0.wrapping_sub(first.0)));
+        logs
+    }
+}
+
+impl CatchUp {
+    pub fn new(config: &Config) -> Self {
+        let (goal, attempt, applied, unapplied) = Default::default();
+        Self { fetch: EntryFetch::new(config.process), goal, attempt, applied, unapplied }
+    }
+
+    /// The end of what has been applied, or is about to be.
+    pub fn fetched(&self) -> Position {
+        self.unapplied.back().copied().unwrap_or(self.applied)
+    }
+
+    pub fn aim(&mut self, goal: Option<Goal>) {
+        if goal.is_none() && self.goal.is_some() {
+            self.fetch.finish();
+        }
+        self.goal = goal;
+    }
+
+    pub fn note_applied(&mut self, applied: Position) {
+        self.applied = applied;
+        while self.unapplied.pop_front_if(|end| *end <= applied).is_some() {}
+    }
+
+    /// The entries that waited will not be applied.
+    pub fn start_over(&mut self) {
+        self.attempt += 1;
+        self.unapplied.clear();
+    }
+
+    /// Some entries from `source` could not be applied.
+    pub fn reject(&mut self, attempt: u64, source: LogId) {
+        if attempt == self.attempt {
+            self.fetch.pass_over(source);
+            self.start_over();
+        }
+    }
+
+    /// Returns the attempt, and the blocks that this piece completes. They must be applied in
+    /// order, or rejected.
+    pub fn take(&mut self, now: Time, from: LogId, piece: Piece) -> (u64, Vec<Block>) {
+        let mut all = Vec::new();
+        for found in self.fetch.take(now, from, piece) {
+            if let Found::Blocks(blocks) = found {
+                self.unapplied.extend(blocks.last().map(|block| block.after.position));
+                all.extend(blocks);
+            }
+        }
+        (self.attempt, all)
+    }
+
+    pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        if let Some(Goal { last, write_rate, sources }) = &self.goal {
+            let wanted = WantedEntries { after: self.fetched(), last: *last, hash: None };
+            let least_rate = EntryFetch::outrunning(*write_rate);
+            let has_room = self.unapplied.len() < MAX_UNAPPLIED;
+            self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room });
+        }
+        effects.extend(self.fetch.pulls().map(|(to, pull)| Effect::ToLog(to, ToLog::Pull(pull))));
+    }
+}

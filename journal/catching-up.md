@@ -1,0 +1,35 @@
+# One fetch for the past
+
+## The problem
+
+0.2.0 had five fetch-and-retry loops, each with its own timers, and a log replica had five ways to get old
+entries: appends from the leader's disk, entries that the leader borrowed, a refill, a repair and mending at start.
+On separate machines an emptied replica behind a 200 Mbit/s link received 11 times the bytes that it needed,
+and a returning leader stopped all writes for 0.93 s.
+
+The simulator could not show either, since its links had no bandwidth. Once they had, `refill-on-a-slow-link`
+gave the same flood. The refill asked all four peers again whenever 3 MiB had not come within 100 ms.
+
+| 20 MB of log, simulated 200 Mbit/s | Received | From the leader | Time | Longest delay to a live message |
+|---|--:|--:|--:|--:|
+| 0.2.0's refill | 291 MB | 71 MB | 11.7 s | 100 ms, the whole queue |
+| The fetch | 20.2 MB | 0 | under 1.1 s | under 10 ms |
+
+## A stream of bytes, not asks for ranges
+
+Asking for ranges of positions keeps the source stateless, but the receiver cannot know their size. It can then
+neither budget bytes nor tell a 64 MiB entry from a dead source. Cutting at arbitrary positions would also have the
+source compress each sealed block again. So the source keeps a cursor, and the receiver allows bytes. Entries and
+files then differ only in what a parcel holds, and "bytes have stopped" has one meaning.
+
+## Budgets
+
+The delay is timed from allowing a byte to receiving it. That needs no second clock, and includes the source's
+threads and disk, which a link's own round trip would not.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Least rate from the entries a second that commit, times the size of the entries being fetched | Old entries of 40 KB and new ones of 60 B asked for 80 MB/s of a 5 MB/s link. The queue stayed at 30 ms throughout. | No: the sender reports bytes |
+| Doubling while the path is clear | The queue peaked at 6.6 ms at 250 MB/s | No: times 1.5 |
+| Calling the path clear at the least budget, where the base is taken afresh | At 60 Mbit/s, half of it live, the budget doubled every other round and the queue reached 14 ms | No |
+| 2 ms above the base, 30 ms below the least rate | Over 90% of what is left at 60 Mbit/s, at 2 Gbit/s and across 50 ms (`crates/fetch/tests/path.rs`) | Yes |
