@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use daybook_disk::RealDisk;
-use daybook_format::codec::put_bytes;
 use daybook_format::Position;
+use daybook_format::codec::put_bytes;
 use daybook_log::LogReader;
 use rustix::time::{ClockId, clock_gettime};
 use zstd::bulk::{Compressor, Decompressor};
