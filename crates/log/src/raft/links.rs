@@ -154,6 +154,11 @@ impl Links {
         now < self.large_entry_until
     }
 
+    /// The leader's gaps turned out to be its machine's fault, so the next need not be allowed them.
+    pub fn forget_leader_gaps(&mut self) {
+        self.leader_gaps = Peak::default();
+    }
+
     /// The silence that follows a closed connection is an outage, and no sample of the usual.
     pub fn disconnected(&mut self, peer: LogId) {
         if let Some(link) = self.links.get_mut(peer.index()) {

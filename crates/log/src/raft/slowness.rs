@@ -106,12 +106,13 @@ impl Slowness {
         true
     }
 
-    fn review_trial(&mut self, core: &Core, leader: LogId) {
+    fn review_trial(&mut self, core: &mut Core, leader: LogId) {
         let Some(trial) = &mut self.trial else { return };
         let age = core.now.time.since(trial.began);
         trial.stays_slow &= is_slow(core, trial.deposed);
         if trial.stays_slow && trial.deposed != leader && age >= SPELL {
             reached("log-slow-machine-shown");
+            core.links.forget_leader_gaps();
             (self.trial, self.doubtful, self.resting_until) = (None, 0, core.now.time);
         } else if age >= LONGEST_TRIAL {
             self.trial = None;
