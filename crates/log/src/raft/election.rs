@@ -122,6 +122,7 @@ impl Election {
     /// Gives an election in progress time to finish.
     pub fn wait_for_leader(&mut self, core: &mut Core) {
         let least = core.links.exchange() * 2;
+        // At random, so that candidates which split one vote do not split the next.
         self.deadline = core.now.time + core.rng.random_range(least..=least * 2);
     }
 
@@ -140,12 +141,16 @@ impl Election {
     ) {
         let (theirs, ours) = ((request.last_term, request.last), log_rank(core));
 
+        // The election restriction (Raft, section 5.4.1). A committed entry is on some voter of
+        // every quorum, and that voter refuses any log that could lack it.
         let is_fit = term == core.term() && theirs >= ours && !is_leading;
         if request.pre_vote.is_some() {
             if let Some(clock) = request.leader_clock.filter(|_| term == core.term()) {
                 self.compare_liveness(core, clock);
             }
             let now = core.now.time;
+            // A replica that alone cannot hear the leader must not depose it (Ongaro's thesis,
+            // section 9.6). Granting a pre-vote promises nothing, so it need not be saved.
             let has_leader = self.heard.is_some_and(|(id, at)| now.since(at) < patience(core, id));
             // Slow disks need no longer timeout: no new term can start until they have voted.
             let is_deciding = self.is_saving(core) || now < self.deciding_until;
@@ -155,6 +160,9 @@ impl Election {
             }
             return send_reply(core, from, request.pre_vote, granted);
         }
+        // One vote in a term, so that two candidates cannot both have a quorum. It is given to an
+        // incarnation: a candidate that lost its disk has forgotten what it appended in this term,
+        // and must not win the term a second time.
         let is_free = core.me.vote.choice.is_none_or(|choice| {
             choice == from
                 || (choice.0 == from.0
@@ -207,6 +215,8 @@ impl Election {
         self.failed_pre_vote = failed.or(self.failed_pre_vote.take());
     }
 
+    /// A vote leaves only once it is on disk. Otherwise a restart could forget it, and give another
+    /// in the same term.
     pub fn send_owed_vote(&mut self, core: &mut Core) {
         if self.owes_vote && core.storage.has_saved(core.me.vote) {
             self.owes_vote = false;
@@ -219,6 +229,8 @@ impl Election {
     }
 
     pub fn take_reply(&mut self, core: &Core, from: Candidate, is_current: bool, reply: VoteReply) {
+        // A reply counts only for the question that it answers. A pre-vote is not a vote, and an
+        // earlier pre-vote's grant may date from before the leader was heard again.
         let tally = if reply.pre_vote.is_some() { &mut self.pre_vote } else { &mut self.votes };
         let Some(tally) = tally.as_mut().filter(|it| is_current && it.pre_vote == reply.pre_vote)
         else {
@@ -274,6 +286,7 @@ impl Election {
     }
 
     /// If the election is won, ends it and returns those who answered.
+    /// Its own vote counts only once it is on disk, like any other.
     pub fn take_victory(&mut self, core: &Core) -> Option<Vec<Voter>> {
         let votes =
             self.votes.take_if(|it| it.is_won(core, core.storage.has_saved(core.me.vote)))?;
@@ -343,12 +356,14 @@ fn own_vote(core: &Core) -> Voter {
     Voter { member: core.member(), clock, granted: true, blank }
 }
 
-/// A replica refuses pre-votes for this long after it has heard its leader.
+/// A replica refuses pre-votes for this long after it has heard its leader. It is less than the
+/// timeout, so that the first follower to time out is not refused by one that heard a little later.
 fn patience(core: &Core, leader: LogId) -> Duration {
     core.links.election_timeout(core.now.time, leader) * 3 / 4
 }
 
-/// The greater log is the more complete.
+/// The greater log is the more complete. The term comes first, because a long log of an old term
+/// may consist of entries that a later leader has overwritten.
 fn log_rank(core: &Core) -> (Term, Position) {
     (core.storage.last_term, core.storage.last().position)
 }

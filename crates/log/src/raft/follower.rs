@@ -60,6 +60,10 @@ impl Follower {
         if core.storage.is_refilling() {
             return Ok(Some(last));
         }
+        // Raft's log matching, by hash instead of term: equal chain hashes at one position mean
+        // equal logs up to it. Every leader has every committed entry, so a difference at or below
+        // the commit point is damage, and one above it is an old leader's tail. That is sent again
+        // from the last position known to agree.
         match core.storage.tail.tip_at(before.position) {
             Some(tip) if tip == before => {}
             Some(_) if before.position <= commit => {
@@ -113,6 +117,8 @@ impl Follower {
     /// Acknowledges, if there is news. Entries are acknowledged only once they are synced.
     pub fn advance(&mut self, core: &mut Core) {
         let Some((leader, to)) = self.leader else { return };
+        // Synced entries past `matched` may be an old leader's. Reporting them would let this
+        // leader count a copy of its own entries that does not exist.
         let durable = core.held().min(self.matched);
         core.confirm_if_ready(durable);
         core.me.confirmed |= planted("catch-up-then-vote")

@@ -93,6 +93,8 @@ impl Leader {
             handover: Handover::new(core),
             excused_until: now,
         };
+        // This is also Raft's first entry of a term. Until it commits, the leader does not know
+        // which of the entries that it inherited are committed (section 8).
         leader.append_roster(core);
         leader
     }
@@ -223,6 +225,10 @@ impl Leader {
         }
     }
 
+    /// Commits the highest position that a quorum has synced, if it is of this term. An older entry
+    /// can be on a majority and still be overwritten, by a candidate whose last term is later
+    /// (Raft, figure 8). Once an entry of this term is on a quorum, no such candidate can win, and
+    /// everything before that entry commits with it.
     fn advance_commit(&mut self, core: &mut Core) {
         let first = if planted("commit-old-term") { Position::ORIGIN } else { self.first };
         let least = first.max(core.storage.commit().next());
@@ -246,6 +252,10 @@ impl Leader {
                 == core.config.replicas
     }
 
+    /// Raft's read index (Ongaro's thesis, section 6.4). A quorum that answers a round sent after
+    /// the ask had elected nobody else when the ask arrived, so nothing newer had committed. Before
+    /// this term's first entry commits, the commit point here may be behind the last leader's, so
+    /// asks wait for that too.
     fn answer_asks(&mut self, core: &mut Core) {
         if self.asks.is_empty() || core.storage.commit() < self.first {
             return;
@@ -283,6 +293,8 @@ impl Leader {
         core.is_quorum(live.map(hopeful))
     }
 
+    /// Check-quorum. A leader that can send but not hear would commit nothing, while its heartbeats
+    /// kept the followers from electing another. Safety does not depend on it.
     fn is_in_touch(&self, core: &Core) -> bool {
         let is_in_touch =
             core.now.time < self.excused_until || self.has_heard_quorum(core, Self::patience(core));

@@ -1,6 +1,18 @@
 //! Consensus: Raft with pre-vote and check-quorum, and quorums that allow for old disks.
 //!
-//! This file routes messages and changes roles. `docs/log.md` gives the rules and why they hold.
+//! A committed entry is never lost, for three reasons:
+//!
+//! 1. A term has at most one leader, since any two quorums share a replica that votes once in it.
+//! 2. An entry commits when a quorum has synced it in the term that wrote it, or has so synced a
+//!    later one (`leader`).
+//! 3. A replica votes only for a log at least as complete as its own (`election`). The quorum that
+//!    elects shares a replica with the one that committed, so every later leader has the entry.
+//!
+//! Each needs the shared replica to remember. One whose disk may be old cannot promise that, so it
+//! takes a new incarnation and counts toward no majority until it is confirmed ([`Core::is_quorum`]).
+//! Nothing here needs a clock to be right: timers decide only when an election is tried.
+//!
+//! This file routes messages and changes roles. `docs/log.md` lists the rules.
 
 mod clock;
 mod election;
@@ -117,6 +129,8 @@ impl Raft {
         incarnation: Incarnation,
         says: Says,
     ) -> Result<(), LogError> {
+        // Pings only measure, and pass between all replicas whatever their terms. So their terms
+        // are not adopted: only a vote or a leader ends a term.
         if let Says::Ping(ping) = says {
             self.hear_ping(core, (from, incarnation), term, ping);
             return Ok(());
@@ -125,6 +139,9 @@ impl Raft {
         if is_absurd || !self.is_heeded(core, from, term, incarnation, &says) {
             return Ok(());
         }
+        // Some replica has stood in that term, so a quorum may have left this one. Whatever this
+        // replica led or was counting votes for is over. A pre-vote is sent in its sender's present
+        // term, so it never raises one by itself.
         if term > core.term() {
             self.enter_term(core, term);
         }
@@ -138,6 +155,8 @@ impl Raft {
                 self.election.take_reply(core, (from, incarnation), is_current, reply)
             }
             Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
+            // A deposed leader must not be acknowledged, or it could commit over its successor.
+            // Telling it spares its clients the wait for check-quorum.
             Says::Append(_) if !is_current => core.say(from, Says::Outdated),
             _ if !is_current => {}
             // Two leaders in one term mean that the old-disk rule's bound was passed.
@@ -157,6 +176,9 @@ impl Raft {
                     leader.take_ack(core, from, incarnation, ack);
                 }
             }
+            // The heir skips the pre-vote, which followers of a live leader would refuse. It must
+            // have the leader's whole log, or a follower that had more would refuse its vote, and
+            // the term would be spent for nothing.
             Says::TakeOver { last }
                 if self.leader.is_none()
                     && (core.storage.last_term, core.storage.last().position) == (term, last)
@@ -256,6 +278,8 @@ impl Raft {
         }
     }
 
+    /// Forgets all that held only for the last term. Above all, how far this log matched that
+    /// term's leader says nothing about the next one's.
     fn enter_term(&mut self, core: &mut Core, term: Term) {
         self.slowness.end_term(core);
         self.shuns_until = Time::default();
@@ -277,6 +301,8 @@ impl Raft {
         }
     }
 
+    /// Stays in the term and keeps its vote, so nobody else can lead it. Saying so spares the
+    /// followers their timeout.
     fn resign(&mut self, core: &mut Core) {
         if self.leader.is_some() {
             self.step_down(core);
@@ -293,6 +319,7 @@ impl Raft {
         self.election.enter_term(core);
     }
 
+    /// Always in a new term, since this replica may have voted for another in the present one.
     fn stand(&mut self, core: &mut Core) {
         let cause = self.election.cause;
         self.enter_term(core, Term(core.term().0 + 1));
@@ -331,6 +358,7 @@ impl Raft {
     /// Silence during this process's own pause says nothing about the others.
     fn excuse_pause(&mut self, core: &Core) {
         let gap = core.now.time.since(std::mem::replace(&mut self.stepped_at, core.now.time));
+        // Never twice running, or a replica that is always slow would never time out at all.
         self.was_paused = !self.was_paused && gap > core.config.timing.ping * 2;
         if self.was_paused {
             self.excuse_until(core.now.time + core.links.exchange() * 3);

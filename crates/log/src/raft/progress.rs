@@ -85,6 +85,8 @@ impl Progress {
         let (round, durable, stalled) = (ack.round, ack.durable.min(last), ack.stalled);
         let mut report = Report { member, round, durable, stalled, heard_at: core.now.time };
         match self.report {
+            // Within a term, one incarnation never takes back what it has synced, so a lower figure
+            // is only an older message. Another incarnation starts from what it says.
             Some(old) if old.member.incarnation == member.incarnation => {
                 report.member.confirmed |= old.member.confirmed;
                 (report.round, report.durable) = (round.max(old.round), durable.max(old.durable));
