@@ -189,6 +189,12 @@ impl Orderer {
             let (term, confirmed, commit) = (now.term.0, now.confirmed, now.commit.get());
             tracing::info!(term, %leader, confirmed, commit, "standing");
         }
+        let (is, was) = (&now.counters, told.map_or(&now.counters, |told| &told.counters));
+        if is.elections_for_silence > was.elections_for_silence {
+            tracing::warn!("stood for election, since the leader was silent");
+        } else if is.elections_for_slowness > was.elections_for_slowness {
+            tracing::warn!("stood for election, since a quorum found the leader slow");
+        }
         for trouble in &now.troubles {
             if told.is_none_or(|told| !told.troubles.contains(trouble)) {
                 tracing::warn!("{trouble}");

@@ -252,7 +252,7 @@ impl ProjectionDriver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut effects = Vec::new();
-        let mut told = State::Recovering;
+        let mut told = (State::Recovering, None);
         loop {
             tokio::select! {
                 Some(event) = events.recv() => {
@@ -298,9 +298,12 @@ impl ProjectionDriver {
         }
     }
 
-    fn review(&self, told: &mut State) {
+    fn review(&self, (told, source): &mut (State, Option<LogId>)) {
         let status = self.projection.status();
         workers::note_pending_writes(status.pending_writes);
+        if source.replace(status.source) != Some(status.source) {
+            tracing::info!(source = %status.source, "following");
+        }
         if status.state != *told {
             let position = status.replayed.get();
             match &status.state {
