@@ -72,4 +72,8 @@ pub trait File: Debug + Send + Sync {
 
     /// Makes earlier writes, and the size, durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// A hint that these bytes will not be read soon. The system may drop from its cache those
+    /// that are on the disk already.
+    fn forget(&self, _range: std::ops::Range<u64>) {}
 }

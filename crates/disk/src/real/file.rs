@@ -1,5 +1,6 @@
 //! A file of the operating system's, which takes care not to hold up others.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -71,6 +72,10 @@ impl File for RealFile {
             }
         }
         Ok(())
+    }
+
+    fn forget(&self, range: Range<u64>) {
+        linux::forget(&self.file, range);
     }
 
     fn size(&self) -> io::Result<u64> {

@@ -1,6 +1,6 @@
 //! The calls that only Linux has. Elsewhere each does what is safe without it.
 
-pub use calls::{is_open_elsewhere, read_cached, write_back};
+pub use calls::{forget, is_open_elsewhere, read_cached, write_back};
 
 #[cfg(target_os = "linux")]
 mod calls {
@@ -35,6 +35,17 @@ mod calls {
             }
         }
         Ok(())
+    }
+
+    /// Drops the clean pages of a range from the system's cache.
+    pub fn forget(file: &File, range: Range<u64>) {
+        let (offset, length) = (range.start as _, (range.end - range.start) as _);
+        if !range.is_empty() {
+            // SAFETY: the descriptor is open, and no memory is passed.
+            unsafe {
+                libc::posix_fadvise(file.as_raw_fd(), offset, length, libc::POSIX_FADV_DONTNEED)
+            };
+        }
     }
 
     /// Whether any process has another handle to a file that has no name left.
@@ -72,6 +83,8 @@ mod calls {
     pub fn write_back(_: &File, _: Range<u64>, _: Range<u64>) -> io::Result<()> {
         Ok(())
     }
+
+    pub fn forget(_: &File, _: Range<u64>) {}
 
     pub fn is_open_elsewhere(_: &File) -> io::Result<bool> {
         Err(io::ErrorKind::Unsupported.into())

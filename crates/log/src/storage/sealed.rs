@@ -18,6 +18,11 @@ use crate::{LogError, record};
 /// A sealed segment's name until it is complete.
 pub const DRAFT: &str = "sealing.new";
 
+/// A draft leaves the system's cache in pieces of this size, so that the next piece takes the same
+/// pages. Sealed entries are seldom read, and would otherwise fill the machine's memory. A virtual
+/// machine stalls when it later reclaims them and returns them to its host.
+pub const UNCACHED_BYTES: u64 = 2 << 20;
+
 /// All that recovery needs of the log up to one entry.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -143,6 +148,8 @@ impl Draft {
         self.file.write_at(offset, &bytes).map_err(LogError::io("write", self.name))?;
         self.index.add(block.before.position, offset..offset + bytes.len() as u64, 0);
         self.ending = Some((block.after, ending));
+        let settled = |end: u64| (end / UNCACHED_BYTES).saturating_sub(1) * UNCACHED_BYTES;
+        self.file.forget(settled(offset)..settled(self.index.bytes));
         Ok(())
     }
 
@@ -156,6 +163,7 @@ impl Draft {
         bytes.extend_from_slice(&offset.to_le_bytes());
         self.file.write_at(offset, &bytes).map_err(LogError::io("write", name))?;
         self.file.sync().map_err(LogError::sync(name))?;
+        self.file.forget(0..offset);
         self.disk.rename(name, &sealed).map_err(LogError::io("rename", name))?;
         sync_folder(&*self.disk)
     }

@@ -154,6 +154,10 @@ impl Segment {
                 }
             }
             if joiner.tips.is_none() || joiner.bytes.len() >= max_bytes {
+                // Whoever fills a message is passing through, as the scrub does, and will not be back.
+                if self.is_sealed() {
+                    file.forget(span.end.saturating_sub(sealed::UNCACHED_BYTES * 2)..span.end);
+                }
                 break;
             }
         }

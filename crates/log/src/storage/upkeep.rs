@@ -153,7 +153,10 @@ impl Storage {
         (self.upkeep.spare == Spare::Absent && used >= allocated / 2).then(|| {
             let bytes = (4 * allocated.max(used) as usize).max(sizes.first_segment_bytes);
             let disk = self.catalog.disk.clone();
-            Chore::Allocate(Allocation::new(disk, bytes.min(sizes.segment_bytes), sizes))
+            // Replicas write the same bytes. With files of one size, all would seal at once.
+            let full_bytes =
+                sizes.segment_bytes - sizes.segment_bytes / 40 * self.config.id.index();
+            Chore::Allocate(Allocation::new(disk, bytes.min(full_bytes), sizes))
         })
     }
 
