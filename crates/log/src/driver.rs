@@ -6,16 +6,12 @@ use daybook_format::LogId;
 use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
 use daybook_format::pull::{Pull, WantedEntries};
 
-use crate::job::Work;
 use crate::message::Message;
-use crate::{Done, Job, PeerMessage};
+use crate::storage::{Requests, Work};
+use crate::{ClientId, Done, Job, PeerMessage};
 
 /// The longest that a driver should leave between steps.
 pub const TICK: Duration = Duration::from_millis(10);
-
-/// A projection or a tool, under any number that the driver likes. Each has at most one feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId(pub u64);
 
 #[derive(Debug)]
 pub enum Input {
@@ -101,17 +97,19 @@ impl Outbox {
         self.0.push(Effect::SendClient { to, message });
     }
 
-    pub fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>) {
-        self.peer(to, Message::Pull(pull));
-    }
-
     /// Answers a query with its entries, or says that they cannot be read.
     pub fn answer(&mut self, client: ClientId, ask: u64, stretch: Option<Stretch>) {
         let answer = stretch.map_or(Answer::Unavailable, Answer::Entries);
         self.client(client, FromLog::Answer { ask, answer });
     }
+}
 
-    pub fn run(&mut self, work: Work) {
+impl Requests for Outbox {
+    fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>) {
+        self.peer(to, Message::Pull(pull));
+    }
+
+    fn run(&mut self, work: Work) {
         self.0.push(Effect::Run(Job(Box::new(work))));
     }
 }

@@ -13,7 +13,6 @@ mod config;
 mod core;
 mod driver;
 mod error;
-mod job;
 mod mend;
 mod message;
 mod offline;
@@ -29,14 +28,14 @@ mod storage;
 mod window;
 
 pub use config::{Config, MAX_REPLICAS, Sizes, Timing};
-pub use driver::{ClientId, Effect, Input, TICK};
+pub use driver::{Effect, Input, TICK};
 pub use error::LogError;
-pub use job::{Done, Job, Lane};
-pub use message::PeerMessage;
+pub use message::{ClientId, PeerMessage};
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
 pub use standing::FILE as MARKER_FILE;
 pub use status::{Counters, Measurements, Role, Status, Trouble};
+pub use storage::{Done, Job, Lane};
 
 /// The bugs that `daybook_format::probe::plant` can plant in this crate.
 pub const PLANTED_BUGS: &[&str] = &[

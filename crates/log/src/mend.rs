@@ -15,11 +15,11 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::driver::Outbox;
-use crate::job::Outcome;
 use crate::message::Message;
 use crate::serve::Loans;
 use crate::storage::frame::Slice;
 use crate::storage::{Borrower, Hole, Scan, Shelf, is_chained};
+use crate::storage::{Outcome, Requests};
 use crate::{Config, Input, LogError, PeerMessage, Sizes};
 
 #[derive(Debug)]

@@ -1,10 +1,14 @@
-//! Messages between log replicas.
+//! Messages between log replicas, and the names of their other senders.
+
+use std::time::Duration;
 
 use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{Batch, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::Ping;
+/// A projection or a tool, under any number that the driver likes. Each has at most one feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
 
 /// A message from one replica to another. The transport authenticates the sender.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +64,28 @@ pub(crate) enum Says {
     },
     /// From the leader: I have stopped leading.
     Resigned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's monotonic clock.
+    pub sent: Time,
+    pub echo: Option<Echo>,
+    pub leads: bool,
+    pub finds_leader_slow: bool,
+    pub confirmed: bool,
+    pub stalled: bool,
+    pub quorum_round_trip: Option<Duration>,
+}
+
+/// The oldest ping that had not been echoed. The newest would hide how long a peer stood still.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    /// Another incarnation may have another clock.
+    pub to: Incarnation,
+    pub sent: Time,
+    /// From reading that ping to sending this one.
+    pub held: Duration,
 }
 
 /// Asks for a vote in the sender's term.

@@ -5,14 +5,14 @@ use daybook_format::protocol::{FromLog, Query, ToLog};
 use daybook_format::{Incarnation, Now, Position};
 use rand::Rng;
 
-use crate::core::Core;
+use crate::core::{Core, Links};
 use crate::driver::Outbox;
-use crate::job::Outcome;
 use crate::mend::Mending;
 use crate::message::{Message, Says};
-use crate::raft::{Links, Raft};
+use crate::raft::Raft;
 use crate::serve::{Feeds, Loans};
 use crate::standing::Marker;
+use crate::storage::Outcome;
 use crate::storage::{Borrower, ReadDone, Reader, Storage};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
 

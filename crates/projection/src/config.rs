@@ -68,3 +68,12 @@ pub trait Host: Send + Sync {
         work();
     }
 }
+
+/// When a committed transaction's client is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ack {
+    /// Once this projection has applied the entry, so that its newest view has it.
+    OnApply,
+    /// As soon as the leader says so, which is a hop sooner and waits for no one follower.
+    OnWord,
+}

@@ -1,18 +1,20 @@
 //! The driver's side of a projection: inputs in, messages out.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_fetch::Block;
-use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
-use daybook_format::{LogId, Position, ProjectionId, Time};
+use daybook_format::protocol::{Answer, FromLog, Stretch};
+use daybook_format::{LogId, Position, Time};
 use daybook_lock::Mutex;
 use daybook_store::{Store, View};
 
 use crate::desk::Desk;
 use crate::feed::{CatchUp, Feed};
 use crate::peers::Peers;
-use crate::{Config, Failure, Host, PeerInput, PeerMessage, RebuildProgress, State, Status};
+use crate::shared::{Gauges, Shared};
+use crate::{Config, Effect, Failure, Host, PeerInput, State, Status};
 
 #[derive(Debug)]
 pub enum Input {
@@ -46,60 +48,46 @@ impl Input {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Effect {
-    ToLog(LogId, ToLog),
-    ToPeer(ProjectionId, PeerMessage),
-}
-
 /// A handle to one projection. Every method may be called from any thread.
 ///
 /// The driver also runs the store's flush, merge and scrub steps, and passes their errors on
 /// as [`PeerInput::StoreFailed`].
 #[derive(Clone)]
-pub struct Projection(pub(crate) Arc<Shared>);
+pub struct Projection(pub(crate) Arc<Parts>);
 
 /// Locks are taken in the order of the fields.
-pub(crate) struct Shared {
-    pub config: Config,
-    pub host: Arc<dyn Host>,
-    pub store: Store,
-    pub peers: Mutex<Peers>,
+pub(crate) struct Parts {
+    peers: Mutex<Peers>,
     /// Held by whoever changes the store's tip.
-    pub feed: Mutex<Feed>,
-    pub catch_up: Mutex<CatchUp>,
-    pub desk: Mutex<Desk>,
-    pub gauges: Mutex<Gauges>,
+    feed: Arc<Mutex<Feed>>,
+    catch_up: Arc<Mutex<CatchUp>>,
+    shared: Shared,
 }
 
-/// Copies of what `status` reports from behind the locks that are held for long.
-#[derive(Clone, Copy)]
-pub(crate) struct Gauges {
-    pub source: LogId,
-    pub source_commit: Option<Position>,
-    pub apply_rate: u64,
-    pub rebuild: Option<RebuildProgress>,
+impl Deref for Parts {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
 }
 
 impl Projection {
     pub fn new(config: Config, store: Store, host: Arc<dyn Host>) -> Self {
-        let feed = Feed::new(&config, host.now());
+        let catch_up = Arc::new(Mutex::new(CatchUp::new(&config)));
+        let feed = Feed::new(&config, host.now(), catch_up.clone());
         let gauges = Gauges {
             source: feed.source.current(),
             source_commit: None,
             apply_rate: 0,
             rebuild: None,
         };
-        Self(Arc::new(Shared {
-            peers: Mutex::new(Peers::new(host.now(), store.durable().position == Position::ORIGIN)),
-            catch_up: Mutex::new(CatchUp::new(&config)),
-            feed: Mutex::new(feed),
-            desk: Mutex::new(Desk::new(&config, store.view())),
-            gauges: Mutex::new(gauges),
-            config,
-            host,
-            store,
-        }))
+        let feed = Arc::new(Mutex::new(feed));
+        let is_empty = store.durable().position == Position::ORIGIN;
+        let peers = Mutex::new(Peers::new(host.now(), is_empty, feed.clone()));
+        let desk = Mutex::new(Desk::new(&config, store.view()));
+        let shared = Shared { config, host, store, desk, gauges: Mutex::new(gauges) };
+        Self(Arc::new(Parts { peers, feed, catch_up, shared }))
     }
 
     /// Handles one input, then flushes.

@@ -15,15 +15,18 @@ mod desk;
 mod driver;
 mod error;
 mod feed;
+mod message;
 mod peers;
+mod shared;
 mod source;
 #[cfg(feature = "standalone")]
 pub mod standalone;
 mod status;
 
-pub use client::{Ack, Attempts, Finish, LastWrite, ReadAt, Savepoint, Transaction};
-pub use config::{Config, FeedFrom, Host, TICK};
-pub use driver::{Effect, Input, Projection};
+pub use client::{Attempts, Finish, LastWrite, ReadAt, Savepoint, Transaction};
+pub use config::{Ack, Config, FeedFrom, Host, TICK};
+pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
-pub use peers::{PeerInput, PeerMessage, Standing, Strain};
+pub use message::{Effect, PeerMessage, Standing, Strain};
+pub use peers::PeerInput;
 pub use status::{RebuildProgress, State, Status};

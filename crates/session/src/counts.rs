@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::read_log::ReadLog;
+use daybook_read_log::ReadLog;
 
 /// Figures for metrics. Counts run from when the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,14 +1,14 @@
 //! What all the sessions of one projection share.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_disk::Disk;
-use daybook_format::Timestamp;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
 use daybook_query::Limits;
+use daybook_read_log::ReadLog;
 use daybook_value::Result;
 use daybook_write::Writer;
 use ring::hmac;
@@ -18,7 +18,6 @@ use crate::counts::Counts;
 use crate::holdings::Holdings;
 use crate::login::Turnstiles;
 use crate::plans::Sources;
-use crate::read_log::ReadLog;
 use crate::settings::Settings;
 use crate::threads::Threads;
 use crate::transaction::Budget;
@@ -112,7 +111,11 @@ impl Engine {
             holdings: Holdings::default(),
             transaction_memory: Budget::new(options.transaction_memory_bytes),
             counts: Counts::default(),
-            read_log: ReadLog::new(&options),
+            read_log: ReadLog::new(
+                options.name.clone(),
+                options.disk.clone(),
+                options.read_log_bytes,
+            ),
             projection,
             options,
             key,
@@ -142,9 +145,4 @@ impl Shared {
     pub fn local_catalog(&self) -> Result<Arc<Catalog>> {
         self.catalogs.of(&self.projection.view().latest())
     }
-}
-
-pub(crate) fn wall_clock() -> Timestamp {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Timestamp(since_1970.as_micros() as i64)
 }

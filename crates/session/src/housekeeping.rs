@@ -8,13 +8,13 @@ use std::time::Duration;
 use daybook_catalog::spaces;
 use daybook_format::{KeyRange, Label};
 use daybook_projection::{Finish, State, Transaction};
+use daybook_read_log::wall_clock;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use crate::engine::wall_clock;
 use crate::{Engine, request};
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
 //! - `system` has the `daybook` schema's tables, and the functions that ask about the session.
-//! - `witness` is passed by every login, read and refusal, and `read_log` commits their records.
+//! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
 //!
 //! `docs/transactions.md` says what clients see.
 
@@ -24,7 +24,6 @@ mod login;
 mod outcome;
 mod pass;
 mod plans;
-mod read_log;
 mod request;
 mod session;
 mod settings;
@@ -38,13 +37,15 @@ mod version;
 mod witness;
 
 pub use caller::{CancelKey, Interrupter};
-pub use copy::{CopyEncoder, CopyIn, CopyOut, MAX_COPY_BYTES};
+pub use copy::{CopyIn, CopyOut, MAX_COPY_BYTES};
 pub use counts::Stats;
 pub use daybook_catalog::Verifier;
+pub use daybook_copy::CopyEncoder;
+pub use daybook_value::{Column, Layout};
 pub use engine::{Engine, Options};
 pub use holdings::Claim;
 pub use login::Login;
-pub use outcome::{Column, Layout, Notice, Outcome, Reply, Rows, Table, Tag};
+pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
 pub use pass::Pass;
 pub use session::{Freshness, Moment, Session, Then, TransactionStatus};
 pub use statement::{Call, Statement};

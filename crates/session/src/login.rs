@@ -8,6 +8,7 @@ use std::time::Duration;
 use daybook_catalog::{Role, RoleId, Verifier};
 use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
+use daybook_read_log::Room;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
@@ -15,7 +16,6 @@ use tokio::sync::Mutex;
 
 use crate::caller::Seat;
 use crate::engine::Shared;
-use crate::read_log::Room;
 use crate::witness::Event;
 use crate::{Engine, Pass, Session};
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
+use daybook_value::{Column, Layout, Result, SqlError, SqlState, Value, text};
 use serde::{Deserialize, Serialize};
 
 use crate::{CopyIn, CopyOut, RowStream};
@@ -96,26 +96,6 @@ impl fmt::Display for Tag {
 pub enum Notice {
     Note(String),
     Warning(SqlState, String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Column {
-    pub name: String,
-    pub ty: Type,
-}
-
-/// What it takes to write a result's values.
-#[derive(Clone)]
-pub struct Layout {
-    pub columns: Arc<[Column]>,
-    /// The statement's own, because settings may change before its rows are written.
-    pub context: Context,
-}
-
-impl fmt::Debug for Layout {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.columns.fmt(f)
-    }
 }
 
 #[derive(Clone, Debug)]

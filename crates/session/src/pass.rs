@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use daybook_catalog::Role;
 use daybook_format::Timestamp;
+use daybook_read_log::wall_clock;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{Shared, wall_clock};
+use crate::engine::Shared;
 use crate::login::{check_serving, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 

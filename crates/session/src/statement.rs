@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use daybook_copy::CopyOptions;
 use daybook_value::{Result, Type, Value};
 
 use crate::Column;
-use crate::copy::{CopyFrom, CopyOptions};
+use crate::copy::CopyFrom;
 use crate::plans::Source;
 use crate::syntax::Command;
 use crate::witness::Asked;

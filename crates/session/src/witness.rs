@@ -13,6 +13,7 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, Record, put_parameter};
 use daybook_format::{Actor, Position};
+use daybook_read_log::{Outlive, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -20,7 +21,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
-use crate::read_log::{Outlive, ReadLog, Room, Ticket};
 use crate::statement::Action;
 use crate::{Call, Session, syntax};
 

@@ -15,7 +15,9 @@ mod error;
 mod functions;
 mod json;
 pub mod key;
+mod layout;
 mod numeric;
+pub mod setting;
 mod store_error;
 pub mod text;
 mod types;
@@ -30,6 +32,7 @@ pub use functions::{
     Function, ScalarFn, SetFunction, like_prefix, quote_identifier, quote_literal,
 };
 pub use json::Json;
+pub use layout::{Column, Layout};
 pub use numeric::Numeric;
 pub use types::{Element, Precision, Type};
 pub use value::{MAX_VALUE_BYTES, Text, Value};

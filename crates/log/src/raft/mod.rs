@@ -20,11 +20,9 @@ mod follower;
 mod handover;
 mod invariants;
 mod leader;
-mod links;
 mod liveness;
 mod progress;
 mod retired;
-mod samples;
 mod slowness;
 
 use std::time::Duration;
@@ -35,10 +33,9 @@ use daybook_format::{Incarnation, LogId, Term, Time};
 use rand::Rng;
 
 pub use leader::Leader;
-pub use links::{Links, Ping};
 
-use crate::core::{Core, ignores_incarnations};
-use crate::message::Says;
+use crate::core::{Core, Links, ignores_incarnations, is_clearly_slower};
+use crate::message::{Ping, Says};
 use crate::serve::KeyTable;
 use crate::standing::Standing;
 use crate::storage::vote::Vote;
@@ -46,7 +43,6 @@ use crate::{LogError, Measurements, Role, Trouble};
 use election::{Cause, Election, Voter};
 use follower::Follower;
 use invariants::Observed;
-use links::is_clearly_slower;
 use retired::{PROBATION, RetiredPeers};
 use slowness::Slowness;
 

@@ -13,8 +13,8 @@ use std::time::Duration;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{LogId, Position, Time};
 
-use super::links::is_clearly_slower;
 use crate::core::Core;
+use crate::core::is_clearly_slower;
 
 /// A leader must be slow for this many pings before a follower complains.
 const PINGS_TO_COMPLAIN: u32 = 10;

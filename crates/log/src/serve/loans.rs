@@ -7,9 +7,9 @@ use daybook_format::pull::{Pull, WantedEntries};
 
 use crate::LogError;
 use crate::driver::Outbox;
-use crate::job::Work;
 use crate::message::Message;
 use crate::storage::{Borrower, LendJob, Lent, Shelf};
+use crate::storage::{Requests, Work};
 
 #[derive(Debug, Default)]
 pub struct Loans(Lender<Borrower, WantedEntries>);

@@ -12,8 +12,7 @@ use super::upkeep::Spare;
 use super::vote::Vote;
 use super::writer::{Target, WriteDone, WriteJob};
 use crate::LogError;
-use crate::driver::Outbox;
-use crate::job::Work;
+use crate::storage::{Requests, Work};
 
 /// After this long without a write, an empty frame records the commit point.
 const IDLE: Duration = Duration::from_millis(500);
@@ -21,7 +20,13 @@ const IDLE: Duration = Duration::from_millis(500);
 impl Storage {
     /// Ends a step: starts whatever jobs are due, and frees memory.
     /// `is_stopping` records the commit point without waiting to be idle.
-    pub fn start_jobs(&mut self, now: Time, vote: Vote, is_stopping: bool, out: &mut Outbox) {
+    pub fn start_jobs(
+        &mut self,
+        now: Time,
+        vote: Vote,
+        is_stopping: bool,
+        out: &mut impl Requests,
+    ) {
         let rested = now.since(self.written_at);
         if !self.is_writing && (!self.is_full || rested >= self.config.timing.retry) {
             self.start_write(vote, is_stopping || self.is_full || rested >= IDLE, out);
@@ -31,7 +36,7 @@ impl Storage {
         self.tail.evict(self.commit.min(self.durable.position), self.config.sizes.cache_bytes);
     }
 
-    fn start_write(&mut self, vote: Vote, is_idle: bool, out: &mut Outbox) {
+    fn start_write(&mut self, vote: Vote, is_idle: bool, out: &mut impl Requests) {
         let mut entries = self.unwritten();
         // Only a segment that has ended can be sealed, and so repaired.
         let last_segment = self.catalog.open.back().filter(|it| it.last > it.after);

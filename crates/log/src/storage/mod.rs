@@ -8,6 +8,7 @@ mod catch_up;
 mod chore;
 mod flush;
 pub mod frame;
+mod job;
 mod lending;
 mod parsed;
 mod scan;
@@ -28,12 +29,12 @@ use rand_chacha::ChaCha8Rng;
 pub use catalog::{ReadDone, ReadJob, Reader};
 pub use catch_up::{Check, Checked, Writing, Written};
 pub use chore::{Chore, ChoreDone, is_chained};
+pub use job::{Done, Job, Lane};
+pub(crate) use job::{Outcome, Requests, Work};
 pub use lending::{Borrower, LendJob, Lent, Shelf};
 pub use scan::{Hole, Scan};
 pub use writer::{WriteDone, WriteJob};
 
-use crate::driver::Outbox;
-use crate::job::Work;
 use crate::roster::Roster;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
@@ -267,7 +268,7 @@ impl Storage {
         reader: Reader,
         after: Position,
         last: Position,
-        out: &mut Outbox,
+        out: &mut impl Requests,
     ) -> Option<Stretch> {
         let max_bytes = self.config.sizes.message_bytes;
         if last == Position::ORIGIN {

@@ -12,8 +12,7 @@ use super::catalog::{ReadDone, Reader};
 use super::chore::{Allocation, Chore, ChoreDone, Sealing};
 use super::segment::Segment;
 use crate::LogError;
-use crate::driver::Outbox;
-use crate::job::Work;
+use crate::storage::{Requests, Work};
 
 #[derive(Debug)]
 pub struct Upkeep {
@@ -86,7 +85,7 @@ impl Storage {
         self.commit.min(self.durable.position)
     }
 
-    pub(super) fn start_chore(&mut self, now: Time, out: &mut Outbox) {
+    pub(super) fn start_chore(&mut self, now: Time, out: &mut impl Requests) {
         self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
         let chore = match std::mem::replace(&mut self.upkeep.state, State::Working) {
             State::Working => return,
@@ -100,7 +99,7 @@ impl Storage {
         }
     }
 
-    fn fetch_patch(&mut self, now: Time, sealing: Box<Sealing>, out: &mut Outbox) {
+    fn fetch_patch(&mut self, now: Time, sealing: Box<Sealing>, out: &mut impl Requests) {
         let wanted =
             WantedEntries { after: sealing.progress(), last: sealing.source.last, hash: None };
         let demand = Demand { sources: &self.config.sources(), least_rate: 0.0, has_room: true };

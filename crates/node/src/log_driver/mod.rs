@@ -22,8 +22,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::driver::{Condition, Driver};
 use crate::marker::{KeptMarker, MarkerPlace};
-use crate::node::{Condition, Driver};
 use crate::prover::{Prover, TreeGauges};
 use crate::remote_log::RemoteLog;
 use crate::report::{LogReport, NodeState, RoleReport};

@@ -28,7 +28,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::client_threads::ClientThreads;
 use crate::descriptors::{Descriptors, Slot};
-use crate::node::{Condition, Driver};
+use crate::driver::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 

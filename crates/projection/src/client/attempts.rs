@@ -10,7 +10,7 @@ use daybook_store::{Reader, View};
 use super::chaining::Chaining;
 use super::waits::Waits;
 use crate::desk::{TurnAsk, Verdict};
-use crate::{Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
+use crate::{Ack, Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
 
 /// After this many conflicts, a transaction asks the leader for a turn.
 const TURN_AFTER: u32 = 2;
@@ -37,15 +37,6 @@ pub enum Finish {
     Held(Position),
     /// Something that it read has changed. Nothing was written. Begin again.
     RunAgain,
-}
-
-/// When a committed transaction's client is told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ack {
-    /// Once this projection has applied the entry, so that its newest view has it.
-    OnApply,
-    /// As soon as the leader says so, which is a hop sooner and waits for no one follower.
-    OnWord,
 }
 
 /// The runs of one transaction. Make it after the transaction's first request has arrived.

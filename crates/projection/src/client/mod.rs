@@ -12,7 +12,7 @@ mod revalidation;
 mod transaction;
 mod waits;
 
-pub use attempts::{Ack, Attempts, Finish};
+pub use attempts::{Attempts, Finish};
 pub use last_write::LastWrite;
 pub use read::ReadAt;
 pub use transaction::{Savepoint, Transaction};

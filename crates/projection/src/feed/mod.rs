@@ -3,14 +3,16 @@
 mod catch_up;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Query, Stretch, ToLog};
 use daybook_format::{Batch, Header, LogId, Position, Time, Tip, codec::Decoder};
+use daybook_lock::Mutex;
 use daybook_store::Store;
 
-use crate::driver::Shared;
+use crate::shared::Shared;
 use crate::source::Source;
 use crate::{Config, Effect, Failure};
 pub(crate) use catch_up::CatchUp;
@@ -21,6 +23,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Feed {
     pub source: Source,
+    /// Shared with the thread that unpacks fetched entries.
+    catch_up: Arc<Mutex<CatchUp>>,
     /// The number of the running feed, if there is one.
     running: Option<u64>,
     /// While a peer's files are being copied, entries go here. Nobody reads it.
@@ -33,8 +37,9 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub fn new(config: &Config, now: Time) -> Self {
+    pub fn new(config: &Config, now: Time, catch_up: Arc<Mutex<CatchUp>>) -> Self {
         Self {
+            catch_up,
             source: Source::new(config, now),
             running: None,
             follower: None,
@@ -56,7 +61,7 @@ impl Feed {
             self.source.heard(now, commit, commit);
             return self.restart(shared, effects);
         }
-        shared.catch_up.lock().advance(now, effects);
+        self.catch_up.lock().advance(now, effects);
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
             let query = Query::Entries { after: commit, last: commit };
@@ -85,7 +90,7 @@ impl Feed {
     /// Ends the running feed and any fetch. The next report starts from the applied position.
     fn restart(&mut self, shared: &Shared, effects: &mut Vec<Effect>) {
         self.stop(effects);
-        let mut catch_up = shared.catch_up.lock();
+        let mut catch_up = self.catch_up.lock();
         catch_up.start_over();
         catch_up.aim(None);
         catch_up.advance(shared.host.now(), effects);
@@ -109,7 +114,7 @@ impl Feed {
 
     fn report(&mut self, shared: &Shared, now: Time, effects: &mut Vec<Effect>) {
         let feed = *self.running.get_or_insert_with(|| shared.desk.lock().number());
-        let mut catch_up = shared.catch_up.lock();
+        let mut catch_up = self.catch_up.lock();
         catch_up.note_applied(self.store(shared).view().tip().position);
         // The feed's first entries will be applied after those that have been fetched.
         let after = catch_up.fetched();
@@ -127,7 +132,7 @@ impl Feed {
     ) {
         if self.heard(shared, feed, commit) {
             let sources = Goal::sources(&shared.config, from, shared.desk.lock().leader());
-            let mut catch_up = shared.catch_up.lock();
+            let mut catch_up = self.catch_up.lock();
             catch_up.aim(Some(Goal { last: commit, write_rate, sources }));
             catch_up.advance(shared.host.now(), effects);
         }
@@ -158,7 +163,7 @@ impl Feed {
     ) -> Result<(), Failure> {
         shared.desk.lock().heard_commit(commit);
         match self.apply(shared, stretch, commit, effects)? {
-            Fit::Applied if self.heard(shared, feed, commit) => shared.catch_up.lock().aim(None),
+            Fit::Applied if self.heard(shared, feed, commit) => self.catch_up.lock().aim(None),
             Fit::Gap if self.running == Some(feed) => {
                 reached("feed-gap");
                 self.restart(shared, effects);
@@ -180,7 +185,7 @@ impl Feed {
     ) -> Result<(), Failure> {
         let commit = shared.desk.lock().commit();
         let fit = self.apply(shared, stretch, commit, effects)?;
-        let mut catch_up = shared.catch_up.lock();
+        let mut catch_up = self.catch_up.lock();
         if matches!(fit, Fit::Gap | Fit::Unsound) {
             catch_up.reject(attempt, from);
         }

@@ -4,16 +4,15 @@ mod donor;
 mod rebuild;
 mod transfer;
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use daybook_format::pull::{Piece, Pull};
 use daybook_format::{Position, ProjectionId, Time};
-use daybook_store::{Chunk, StoreError};
-use serde::{Deserialize, Serialize};
+use daybook_lock::Mutex;
+use daybook_store::StoreError;
 
-use crate::driver::Shared;
-use crate::{Effect, Failure, State};
+use crate::feed::Feed;
+use crate::shared::Shared;
+use crate::{Effect, Failure, PeerMessage, Standing, State};
 use donor::Donor;
 use rebuild::Rebuild;
 
@@ -28,69 +27,14 @@ pub enum PeerInput {
     StoreFailed(StoreError),
 }
 
-/// Between projections. Any message may be lost, delayed, duplicated or reordered.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PeerMessage {
-    AskStanding,
-    /// Sent only by a projection that is serving.
-    Standing(Standing),
-    /// Pin the durable state under the number `copy`, unless that is done, and describe it.
-    AskManifest {
-        copy: u64,
-    },
-    Manifest {
-        copy: u64,
-        manifest: Bytes,
-    },
-    /// Also renews the pin.
-    Pull {
-        copy: u64,
-        pull: Pull<VecDeque<Chunk>>,
-    },
-    Chunk(Piece),
-    /// The donor has no such pin, or cannot read its files.
-    Gone {
-        copy: u64,
-    },
-    Release {
-        copy: u64,
-    },
-    /// Belongs to the standing comparison, which runs beside the projection.
-    Compare(Bytes),
-    /// These two belong to the node too, which decides when to send its clients elsewhere.
-    AskStrain,
-    Strain(Strain),
-}
-
-impl PeerMessage {
-    /// Whether to send it where it cannot delay the others.
-    pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Pull { .. } | Self::Chunk(_))
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    pub applied: Position,
-    pub durable: Position,
-    pub disk_bytes: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Strain {
-    /// What any request there might have to wait.
-    pub delay: std::time::Duration,
-    pub is_shedding: bool,
-}
-
 pub(crate) struct Peers {
     donor: Donor,
     rebuild: Rebuild,
 }
 
 impl Peers {
-    pub fn new(now: Time, is_empty: bool) -> Self {
-        Self { donor: Donor::default(), rebuild: Rebuild::new(now, is_empty) }
+    pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
+        Self { donor: Donor::default(), rebuild: Rebuild::new(now, is_empty, feed) }
     }
 
     pub fn step(&mut self, shared: &Shared, input: PeerInput, effects: &mut Vec<Effect>) {

@@ -5,15 +5,18 @@
 //! so that it is current when the last file arrives. A damaged projection first empties itself.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::{Position, ProjectionId, Time};
+use daybook_lock::Mutex;
 use daybook_store::{Importer, StoreError};
 
 use super::Standing;
 use super::transfer::Transfer;
-use crate::driver::Shared;
+use crate::feed::Feed;
+use crate::shared::Shared;
 use crate::{Effect, PeerMessage, RebuildProgress};
 
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
@@ -25,6 +28,7 @@ const BYTES_PER_ENTRY: u64 = 400;
 const REPLAY_FOR: Duration = Duration::from_secs(30);
 
 pub(super) struct Rebuild {
+    feed: Arc<Mutex<Feed>>,
     /// Since when it has been filling an empty store, until it serves.
     emptied: Option<Time>,
     surveyed: Time,
@@ -53,10 +57,10 @@ fn backlog(shared: &Shared) -> (Position, u64) {
 }
 
 impl Rebuild {
-    pub fn new(now: Time, is_empty: bool) -> Self {
+    pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
         let (surveyed, standings, failures, transfer, replay_until, swept) = Default::default();
         let emptied = is_empty.then_some(now);
-        Self { emptied, surveyed, standings, failures, transfer, replay_until, swept }
+        Self { feed, emptied, surveyed, standings, failures, transfer, replay_until, swept }
     }
 
     pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
@@ -73,7 +77,7 @@ impl Rebuild {
             reached("store-damage-found");
             shared.desk.lock().begin_repair();
             self.end_transfer(shared, false, effects);
-            replace_store(shared, effects, || shared.store.reset())?;
+            replace_store(shared, &self.feed, effects, || shared.store.reset())?;
             (self.emptied, self.replay_until) = (Some(now), now);
         }
         if self.transfer.is_some() {
@@ -138,7 +142,7 @@ impl Rebuild {
                 if let Some(importer) = transfer.importer().filter(|_| left < replay) {
                     reached("rebuild-follows-the-log");
                     *race = Race::Following(replay);
-                    shared.feed.lock().redirect(shared, Some(importer.follower()), effects);
+                    self.feed.lock().redirect(shared, Some(importer.follower()), effects);
                 }
                 left >= replay
             }
@@ -193,7 +197,7 @@ impl Rebuild {
         }
         let Some(importer) = transfer.importer() else { return Ok(()) };
         if importer.is_complete() {
-            install(shared, importer, effects)?;
+            install(shared, &self.feed, importer, effects)?;
         } else if importer.tip().position > backlog(shared).0 {
             return Ok(());
         }
@@ -209,7 +213,7 @@ impl Rebuild {
                 *self.failures.entry(donor).or_default() += 1;
             }
             if let Race::Following(_) = race {
-                shared.feed.lock().redirect(shared, None, effects);
+                self.feed.lock().redirect(shared, None, effects);
             }
         }
     }
@@ -218,11 +222,12 @@ impl Rebuild {
 /// Takes the copy, unless replaying has got further.
 fn install(
     shared: &Shared,
+    feed: &Mutex<Feed>,
     importer: &Importer,
     effects: &mut Vec<Effect>,
 ) -> Result<(), StoreError> {
     importer.flush_follower()?;
-    replace_store(shared, effects, || {
+    replace_store(shared, feed, effects, || {
         if importer.tip().position <= shared.store.view().tip().position {
             return Ok(());
         }
@@ -233,10 +238,11 @@ fn install(
 
 fn replace_store(
     shared: &Shared,
+    feed: &Mutex<Feed>,
     effects: &mut Vec<Effect>,
     replace: impl FnOnce() -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
-    let mut feed = shared.feed.lock();
+    let mut feed = feed.lock();
     replace()?;
     shared.desk.lock().replaced(shared.host.now(), shared.store.view());
     feed.redirect(shared, None, effects);

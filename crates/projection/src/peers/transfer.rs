@@ -12,7 +12,7 @@ use daybook_format::{LogId, ProjectionId, Time};
 use daybook_store::{Chunk, Importer, StoreError};
 
 use crate::desk::Reply;
-use crate::driver::Shared;
+use crate::shared::Shared;
 use crate::{Effect, PeerMessage, RebuildProgress};
 
 const CHUNKS_IN_A_STREAM: usize = 256;

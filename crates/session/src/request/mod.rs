@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_catalog::{RoleId, spaces};
+use daybook_copy::take_binary_field;
 use daybook_format::{DecodeError, Position, Space, Timestamp};
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, Type, Value, binary};
@@ -17,7 +18,6 @@ use daybook_write::Stamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::fingerprint::Fingerprint;
-use crate::copy::take_binary_field;
 use crate::job::Job;
 use crate::transaction::Effect;
 use crate::{Column, Layout, Outcome, Rows, Table, Tag};

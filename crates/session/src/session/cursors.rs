@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use daybook_copy::CopyOptions;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
-use crate::copy::CopyOptions;
 use crate::errors::needs_block;
 use crate::statement::Action;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};

@@ -20,6 +20,7 @@ use std::time::Duration;
 use daybook_format::Position;
 use daybook_projection::LastWrite;
 use daybook_query::ReadPoint;
+use daybook_read_log::wall_clock;
 use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
 
@@ -27,7 +28,7 @@ pub use self::browse::Moment;
 use self::cursors::Cursor;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
-use crate::engine::{Shared, wall_clock};
+use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::job::Job;
 use crate::settings::{POSITION, Scopes, Settings};

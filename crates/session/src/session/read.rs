@@ -6,11 +6,11 @@ use std::time::Duration;
 use daybook_catalog::Catalog;
 use daybook_projection::ReadAt;
 use daybook_query::{ReadPoint, Sink};
+use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
 
 use super::Session;
-use crate::engine::wall_clock;
 use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::statement::Action;

@@ -1,9 +1,10 @@
 //! SET, RESET and SHOW, and the functions that do the same.
 
+use daybook_value::setting::boolean;
 use daybook_value::{Result, SqlError, SqlState, Value, text};
 
 use super::{Session, TransactionStatus};
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings, boolean};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
 

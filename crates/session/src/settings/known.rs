@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use daybook_catalog::ReadLogMode;
 use daybook_format::Position;
+use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
 use super::Settings;
@@ -131,29 +132,8 @@ pub static KNOWN: &[Known] = &[
 ];
 
 /// What matters of a value's spelling.
-fn letters(value: &str) -> impl Iterator<Item = u8> {
-    value.bytes().filter(|byte| *byte != b' ').map(|byte| byte.to_ascii_lowercase())
-}
-
-fn invalid(value: &str, expected: &str) -> SqlError {
-    SqlError::invalid_parameter(format!("invalid value \"{value}\": expected {expected}"))
-}
-
-pub fn boolean(value: &str) -> Result<bool> {
-    match value.to_ascii_lowercase().as_str() {
-        "on" | "true" | "t" | "yes" | "1" => Ok(true),
-        "off" | "false" | "f" | "no" | "0" => Ok(false),
-        _ => Err(invalid(value, "on or off")),
-    }
-}
-
 fn on_or_off(is_on: bool) -> Text {
     Text::new_static(if is_on { "on" } else { "off" })
-}
-
-pub fn is_utf8(encoding: &str) -> bool {
-    let name: Vec<_> = letters(encoding).filter(u8::is_ascii_alphanumeric).collect();
-    matches!(&*name, b"utf8" | b"unicode")
 }
 
 fn request_id(settings: &mut Settings, value: &str) -> Result<Text> {

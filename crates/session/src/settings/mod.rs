@@ -12,7 +12,6 @@ use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
 use self::known::{KNOWN, Known, REASON, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, SERVER_VERSION};
-pub use self::known::{boolean, is_utf8};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;

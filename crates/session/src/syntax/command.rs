@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use daybook_copy::CopyOptions;
 use daybook_value::{Result, SqlError, Type};
 
 use super::copy;
 use super::lexer::Kind;
 use super::words::Words;
-use crate::copy::{CopyFrom, CopyOptions};
+use crate::copy::CopyFrom;
 
 #[derive(Debug)]
 pub enum Command {

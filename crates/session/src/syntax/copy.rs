@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use daybook_copy::{CopyOptions, Direction, OptionValue};
 use daybook_value::{Result, SqlError};
 
 use super::Command;
 use super::words::Words;
-use crate::copy::{CopyFrom, CopyOptions, Direction, OptionValue};
+use crate::copy::CopyFrom;
 
 pub fn parse(words: &mut Words<'_>) -> Result<Command> {
     if words.eat("(") {

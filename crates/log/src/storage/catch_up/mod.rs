@@ -21,9 +21,8 @@ use super::Storage;
 use super::sealed::Summary;
 use super::tail::Tail;
 use crate::LogError;
-use crate::driver::Outbox;
-use crate::job::Work;
 use crate::message::Far;
+use crate::storage::{Requests, Work};
 use checking::CheckedBlock;
 use refill::Writer;
 
@@ -77,7 +76,7 @@ impl CatchUp {
         self.goal = far.map(|far| (commit, far));
     }
 
-    pub fn take(&mut self, now: Time, source: LogId, piece: Piece, out: &mut Outbox) {
+    pub fn take(&mut self, now: Time, source: LogId, piece: Piece, out: &mut impl Requests) {
         for found in self.fetch.take(now, source, piece) {
             if let Found::Blocks(blocks) = found {
                 self.last_number += 1;
@@ -131,7 +130,7 @@ impl Storage {
     }
 
     /// Adds what has been checked to the log, and asks for more.
-    pub fn advance_catch_up(&mut self, now: Time, out: &mut Outbox) -> Result<(), LogError> {
+    pub fn advance_catch_up(&mut self, now: Time, out: &mut impl Requests) -> Result<(), LogError> {
         let sealed_goal = self.catch_up.goal.map(|(_, far)| far.sealed).unwrap_or_default();
         let is_all_sealed = self.catalog.open.is_empty()
             && self.last().position == self.sealed_end()
@@ -191,7 +190,11 @@ impl Storage {
     }
 
     /// Gives the writer its next job, if it is free. Ends the refill once all is sealed.
-    fn refill_with_checked(&mut self, goal: Position, out: &mut Outbox) -> Result<(), LogError> {
+    fn refill_with_checked(
+        &mut self,
+        goal: Position,
+        out: &mut impl Requests,
+    ) -> Result<(), LogError> {
         let refill = self.catch_up.refill.take_if(|it| it.writer.is_some());
         let Some(Refill { mut tip, mut writer }) = refill else { return Ok(()) };
         let mut checked = Vec::new();

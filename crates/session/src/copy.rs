@@ -1,25 +1,18 @@
-//! COPY, in PostgreSQL's text, CSV and binary formats.
+//! The COPY statements. `daybook_copy` has their formats.
 //!
 //! The data of `COPY ... FROM` is kept whole until it has all come. One transaction is one entry,
 //! so it is bounded anyway, and it is needed again if the transaction must run again.
 
-mod decoder;
-mod encoder;
-mod options;
-
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
+use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
 use daybook_query::Limits;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_value::{Result, SqlError, Value};
 use daybook_write::{Loader, Run};
 
-use self::decoder::Decoder;
-pub(crate) use self::decoder::take_binary_field;
-pub use self::encoder::CopyEncoder;
-pub(crate) use self::options::{CopyOptions, Direction, OptionValue};
 use crate::errors::is_transient;
 use crate::plans::to_columns;
 use crate::statement::Action;
@@ -34,8 +27,6 @@ const BULK_BYTES: usize = 64 << 10;
 
 /// Each thread reads about this much at a time.
 const PIECE_BYTES: usize = 256 << 10;
-
-const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 #[derive(Debug)]
 pub(crate) struct CopyFrom {
@@ -120,7 +111,7 @@ impl CopyIn {
     }
 
     pub fn is_binary(&self) -> bool {
-        self.copy.options.format == options::Format::Binary
+        self.copy.options.format == Format::Binary
     }
 
     /// The number of columns.
@@ -169,10 +160,10 @@ impl CopyOut {
         let is_packed = self.rows.is_packed;
         let Some(row) = self.rows.next().await? else { return Ok(None) };
         if let ([Value::Bytes(packed)], true) = (row, is_packed) {
-            return Ok(Some(encoder::unpack(packed)));
+            return Ok(Some(unpack(packed)));
         }
         self.packed.clear();
         self.encoder.pack(row, &mut self.packed);
-        Ok(Some(encoder::unpack(&self.packed)))
+        Ok(Some(unpack(&self.packed)))
     }
 }

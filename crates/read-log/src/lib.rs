@@ -11,10 +11,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use daybook_disk::Disk;
 use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
-use daybook_format::{Label, Position};
+use daybook_format::{Label, Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::{Finish, Projection};
 use daybook_store::Reader;
@@ -27,7 +28,6 @@ use zstd::bulk::Compressor;
 
 use self::spool::Spool;
 pub use self::spool::Ticket;
-use crate::engine::{Options, wall_clock};
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
@@ -88,15 +88,15 @@ struct Batch {
 }
 
 impl ReadLog {
-    pub fn new(options: &Options) -> Self {
-        let inherited = options.disk.as_deref().map(sheet::inherited).unwrap_or_default();
+    pub fn new(name: String, disk: Option<Arc<dyn Disk>>, limit_bytes: usize) -> Self {
+        let inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
         Self {
-            name: options.name.clone(),
+            name,
             process: rand::random(),
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|(_, batch)| batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
-            spool: options.disk.clone().map(|disk| Arc::new(Spool::start(disk))),
-            limit_bytes: options.read_log_bytes,
+            spool: disk.map(|disk| Arc::new(Spool::start(disk))),
+            limit_bytes,
             committed: watch::Sender::default(),
             has_records: Notify::new(),
             is_urgent: Notify::new(),
@@ -248,4 +248,10 @@ async fn try_commit(projection: &Projection, key: &[u8], value: &[u8]) -> Result
     txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
     let label = Label { reason: "read log", ..Label::default() };
     Ok(attempts.finish(&txn, label).await.map_err(commit_error)? != Finish::RunAgain)
+}
+
+/// The time that records get, and that statements see.
+pub fn wall_clock() -> Timestamp {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(since_1970.as_micros() as i64)
 }

@@ -7,40 +7,17 @@
 use std::time::Duration;
 
 use daybook_format::{Incarnation, LogId, Term, Time};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::samples::{Peak, Recent};
-use crate::core::{Core, Member};
-use crate::message::Says;
+use super::{Core, Member};
+use crate::message::{Echo, Ping, Says};
 use crate::{Config, MAX_REPLICAS, TICK, Timing};
 
 /// No two sites on Earth are further apart. A longer round trip is a queue, and will pass.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(300);
 /// After a sign of a very large entry, gaps and round trips say nothing about a peer for this long.
 const LARGE_ENTRY_GRACE: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ping {
-    /// The sender's monotonic clock.
-    pub sent: Time,
-    echo: Option<Echo>,
-    pub leads: bool,
-    pub finds_leader_slow: bool,
-    confirmed: bool,
-    stalled: bool,
-    quorum_round_trip: Option<Duration>,
-}
-
-/// The oldest ping that had not been echoed. The newest would hide how long a peer stood still.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Echo {
-    /// Another incarnation may have another clock.
-    to: Incarnation,
-    sent: Time,
-    /// From reading that ping to sending this one.
-    held: Duration,
-}
 
 #[derive(Clone, Copy, Debug)]
 struct Heard {

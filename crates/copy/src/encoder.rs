@@ -2,16 +2,15 @@
 
 use std::borrow::Borrow;
 
-use daybook_value::{Result, Value, binary, text};
+use daybook_value::{Layout, Result, Value, binary, text};
 
 use super::BINARY_SIGNATURE;
 use super::options::{CopyOptions, Format, Header};
-use crate::Layout;
 
 const LENGTH_BYTES: usize = size_of::<usize>();
 
 /// The rows that [`CopyEncoder::pack`] wrote.
-pub(super) fn unpack(mut packed: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn unpack(mut packed: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let (length, rest) = packed.split_first_chunk()?;
         let row;
@@ -29,7 +28,7 @@ pub struct CopyEncoder {
 }
 
 impl CopyEncoder {
-    pub(crate) fn new(options: CopyOptions, layout: Layout) -> Result<Self> {
+    pub fn new(options: CopyOptions, layout: Layout) -> Result<Self> {
         let is_special = std::array::from_fn(|byte| match (options.format, byte as u8) {
             (Format::Text, byte) => text_escape(byte, options.delimiter).is_some(),
             (_, byte) => [options.delimiter, options.quote, b'\n', b'\r'].contains(&byte),
@@ -68,7 +67,7 @@ impl CopyEncoder {
     }
 
     /// Appends a row after its length.
-    pub(crate) fn pack(&self, row: &[impl Borrow<Value>], out: &mut Vec<u8>) {
+    pub fn pack(&self, row: &[impl Borrow<Value>], out: &mut Vec<u8>) {
         let start = out.len() + LENGTH_BYTES;
         out.resize(start, 0);
         self.row(row, out);

@@ -1,10 +1,9 @@
 //! The bytes of `COPY ... FROM` to rows.
 
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, text};
+use daybook_value::{Column, Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
 use super::BINARY_SIGNATURE;
 use super::options::{CopyOptions, Format, Header};
-use crate::Column;
 
 pub struct Decoder<'a> {
     rest: &'a [u8],

@@ -1,13 +1,17 @@
 //! What every role of a running replica shares, and the quorum rule.
 
+mod links;
+mod samples;
+
 use daybook_format::probe::planted;
 use daybook_format::{Incarnation, LogId, Now, Position, Term};
 use rand_chacha::ChaCha8Rng;
 
+pub use links::{Links, is_clearly_slower};
+
 use crate::Config;
 use crate::driver::Outbox;
 use crate::message::{Message, Says};
-use crate::raft::Links;
 use crate::standing::Standing;
 use crate::storage::Storage;
 

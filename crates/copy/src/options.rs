@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use daybook_value::{Result, SqlError, SqlState};
-
-use crate::Column;
-use crate::settings::{boolean, is_utf8};
+use daybook_value::setting::{boolean, is_utf8};
+use daybook_value::{Column, Result, SqlError, SqlState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {

@@ -2,12 +2,19 @@
 
 use std::time::Duration;
 
-use daybook_format::Timestamp;
+use daybook_format::pull::{Pull, WantedEntries};
+use daybook_format::{LogId, Timestamp};
 
-use crate::storage::{
+use super::{
     Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, WriteDone, WriteJob,
     Writing, Written,
 };
+
+/// Takes what the storage needs from outside itself.
+pub(crate) trait Requests {
+    fn run(&mut self, work: Work);
+    fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>);
+}
 
 /// Blocking disk work. It is `Send`.
 #[derive(Debug)]

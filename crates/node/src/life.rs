@@ -1,0 +1,150 @@
+//! One node's life: start, serve, and stop in good order.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
+use daybook_format::ClusterVersion;
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep};
+
+use crate::log_driver::LogHandle;
+use crate::node::{Node, Role};
+use crate::projection_driver::ProjectionHandle;
+use crate::{NodeError, client_threads, folder, front, marker, process, upgrade};
+
+/// A killed predecessor may take this long to let go of the data folder.
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
+/// How often `cluster.toml` and the certificate are read again.
+const RELOAD_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub home: Home,
+    pub name: Peer,
+    pub data: PathBuf,
+    /// Where to listen, if not at the address that the others dial.
+    pub listen: Option<Address>,
+    pub marker_root: PathBuf,
+    /// A projection's threads for clients. By default, one for each core.
+    pub threads: Option<NonZeroUsize>,
+    /// Whether `up` started this node, and will pass on a Ctrl-C.
+    pub supervised: bool,
+}
+
+/// Runs a node until it is told to stop, leaves the cluster, or fails.
+pub fn run(options: &Options) -> Result<(), NodeError> {
+    process::stop_on_panic();
+    process::raise_open_file_limit();
+    let membership = Membership::load(&options.home, options.name)?;
+    let runtime = runtime(options)?;
+    let outcome = runtime.block_on(live(options, membership));
+    // Queries may still be running, and nothing depends on their ending.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn runtime(options: &Options) -> std::io::Result<Runtime> {
+    match options.name.is_log() {
+        true => crate::log_driver::runtime(),
+        false => client_threads::runtime("links"),
+    }
+}
+
+async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), NodeError> {
+    let signalled = process::stop_signal(options.supervised)?;
+    let (name, cluster) = (options.name, membership.cluster());
+    let member = membership.first_config().member(name)?;
+    let (disk, version) = patiently(|| folder::open(&options.data, cluster, name)).await?;
+    membership.learn_version(version);
+    tokio::spawn(upgrade::keep_label(membership.clone(), disk.clone(), version));
+
+    let (network, events) = Network::start(membership.clone());
+    let (role, driver) = match name {
+        Peer::Log(id) => {
+            let folder = marker::folder(&options.marker_root, cluster, member);
+            let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
+            let (log, driver) = LogHandle::start(id, &membership, disk, marker, &network, events)?;
+            (Role::Log(log), driver)
+        }
+        Peer::Projection(id) => {
+            let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+            let threads = options.threads.unwrap_or_else(cores);
+            let (projection, driver) =
+                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
+            let engine = projection.engine.clone();
+            // A crash may have come between applying a version and labelling the folder.
+            if let Ok(version) = engine.cluster_version()
+                && version > ClusterVersion::NEWEST
+            {
+                return Err(NodeError::NewerData { path: options.data.clone(), version });
+            }
+            tokio::spawn(upgrade::follow_log(engine, membership.clone(), network.clone()));
+            (Role::Projection(projection), driver)
+        }
+        Peer::Operator => unreachable!("the roster does not list the operator"),
+    };
+
+    let address = options.listen.as_ref().unwrap_or(&member.address);
+    let listener = front::listen(address).await;
+    let listener =
+        listener.map_err(|cause| NodeError::Listen { address: address.clone(), cause })?;
+    tracing::info!(%name, %cluster, %address, version = env!("CARGO_PKG_VERSION"), "started");
+    let (address, data) = (member.address.clone(), options.data.clone());
+    let node = Arc::new(Node::new(membership, network, role, address, data));
+    tokio::spawn(front::serve(listener, node.clone()));
+    tokio::spawn(reload(node.membership.clone()));
+
+    tokio::select! {
+        ended = driver => return ended.expect("a panic in a driver aborts").map(drop),
+        () = signalled => tracing::info!("stopping"),
+        reason = dismissed(&node.membership) => tracing::warn!(%reason, "stopping"),
+    }
+    node.wind_down().await;
+    if let Role::Projection(handle) = &node.role {
+        // So that a restart has little to replay.
+        handle.projection.store().flush().map_err(NodeError::Store)?;
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn patiently<T>(open: impl Fn() -> Result<T, NodeError>) -> Result<T, NodeError> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    loop {
+        match open() {
+            Err(NodeError::InUse(_)) if Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Completes when the roster no longer lists this node's key.
+async fn dismissed(membership: &Membership) -> ClusterError {
+    let mut rosters = membership.watch_roster();
+    loop {
+        if let Err(reason) =
+            membership.vouch(membership.me(), &membership.credentials().certificate)
+        {
+            return reason;
+        }
+        rosters.changed().await.expect("the membership holds the sender");
+    }
+}
+
+async fn reload(membership: Arc<Membership>) {
+    let mut reported = None;
+    loop {
+        sleep(RELOAD_GAP).await;
+        let membership = membership.clone();
+        let outcome = tokio::task::spawn_blocking(move || membership.reload()).await;
+        let problem = outcome.ok().and_then(Result::err).map(|error| error.to_string());
+        if let Some(problem) = problem.as_ref().filter(|_| problem != reported) {
+            tracing::warn!(problem, "carrying on with the files as they were");
+        }
+        reported = problem;
+    }
+}

@@ -1,0 +1,71 @@
+//! What a projection sends.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use daybook_format::protocol::ToLog;
+use daybook_format::pull::{Piece, Pull};
+use daybook_format::{LogId, Position, ProjectionId};
+use daybook_store::Chunk;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    ToLog(LogId, ToLog),
+    ToPeer(ProjectionId, PeerMessage),
+}
+
+/// Between projections. Any message may be lost, delayed, duplicated or reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    AskStanding,
+    /// Sent only by a projection that is serving.
+    Standing(Standing),
+    /// Pin the durable state under the number `copy`, unless that is done, and describe it.
+    AskManifest {
+        copy: u64,
+    },
+    Manifest {
+        copy: u64,
+        manifest: Bytes,
+    },
+    /// Also renews the pin.
+    Pull {
+        copy: u64,
+        pull: Pull<VecDeque<Chunk>>,
+    },
+    Chunk(Piece),
+    /// The donor has no such pin, or cannot read its files.
+    Gone {
+        copy: u64,
+    },
+    Release {
+        copy: u64,
+    },
+    /// Belongs to the standing comparison, which runs beside the projection.
+    Compare(Bytes),
+    /// These two belong to the node too, which decides when to send its clients elsewhere.
+    AskStrain,
+    Strain(Strain),
+}
+
+impl PeerMessage {
+    /// Whether to send it where it cannot delay the others.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Pull { .. } | Self::Chunk(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub applied: Position,
+    pub durable: Position,
+    pub disk_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strain {
+    /// What any request there might have to wait.
+    pub delay: std::time::Duration,
+    pub is_shedding: bool,
+}
