@@ -6,6 +6,7 @@ never taken to be less than 80% of the rate at which the checker saw it replay.
 
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import groupby, pairwise
 from statistics import median
@@ -76,7 +77,8 @@ def _catch_up(
     had = next((s for s in newest_first if s.ended < healed and s.durable is not None), None)
     kept = 0
     if had and not history.disk_was_hurt(had.name, had.began, healed):
-        kept = had.durable or 0
+        # A process that has lived through the fault keeps all that it had applied.
+        kept = (had.replayed if had.pid and had.pid == last.pid else had.durable) or 0
     shown = history.known.before(healed)
     return CatchUp(
         healed,
@@ -100,11 +102,19 @@ def within_bound(history: History, findings: Findings, slack: float) -> None:
         return
     rates = [case.measured for case in cases if case.measured]
     usual = median(rates) if rates else 0
+    by_fault: dict[str, list[CatchUp]] = defaultdict(list)
     for case in cases:
         bound = case.bound(usual)
-        fault = [mark.kind for mark in history.marks if mark.time < case.healed][-1:]
+        fault = ["start", *(mark.kind for mark in history.marks if mark.time < case.healed)][-1]
+        by_fault[fault].append(case)
         problem = f"behind for {case.took:.2f} s after {fault}, against {bound:.2f} s:"
         findings.expect(Rule.CATCH_UP, case.took <= bound + slack, problem, case)
+    for fault, group in by_fault.items():
+        worst = min(group, key=lambda case: case.bound(usual) - case.took)
+        findings.notes.append(
+            f"  {fault}: longest {max(case.took for case in group):.2f} s; nearest the bound,"
+            f" {worst.took:.2f} s against {worst.bound(usual):.2f} s, {worst.behind} behind"
+        )
     margins = [case.bound(usual) - case.took for case in cases]
     low = sum(c.reported < LEAST_SHARE_OF_MEASURED * c.measured for c in cases if c.measured)
     findings.notes.append(

@@ -4,7 +4,7 @@ import argparse
 import gc
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -36,6 +36,7 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
         partial(timing.stale_after, slack=slack),
         partial(timing.available, slack=slack),
         partial(timing.bystanders, slack=slack),
+        partial(timing.queues, slack=slack),
         partial(catch_up.within_bound, slack=catch_up_slack),
         partial(read_log.recorded, slack=slack),
         partial(replay, slack=slack),
@@ -68,6 +69,15 @@ def _summarize(history: History, findings: Findings) -> None:
     ]
 
 
+def report(findings: Findings, rules: Iterable[Rule], show: int) -> None:
+    print(*findings.notes, sep="\n")
+    for rule in rules:
+        violations = findings.violations.get(rule, [])
+        print(f"{rule:12} {findings.judged[rule]:9} judged {len(violations):6} violated")
+        for violation in violations[:show]:
+            print("  VIOLATION", violation[:1500])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path)
@@ -79,12 +89,7 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()  # Millions of objects, and no cycles among them.
     findings = check(load(options.record), options.slack, options.catch_up_slack)
-    print(*findings.notes, sep="\n")
-    for rule in Rule:
-        violations = findings.violations.get(rule, [])
-        print(f"{rule:12} {findings.judged[rule]:9} judged {len(violations):6} violated")
-        for violation in violations[: options.show]:
-            print("  VIOLATION", violation[:1500])
+    report(findings, Rule, options.show)
     sys.exit(1 if findings.violations else 0)
 
 

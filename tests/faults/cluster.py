@@ -1,4 +1,4 @@
-"""A cluster of real processes on this machine, and the ways to break one node."""
+"""A cluster of real processes, and the ways to break the nodes that run on this machine."""
 
 import os
 import random
@@ -6,35 +6,49 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from network import Network
+from record import Mark, add_mark
 from recorder import health
 
 PORT = 7400
 
 
+def node_names(logs: int, projections: int) -> list[str]:
+    return [f"log{n + 1}" for n in range(logs)] + [f"proj{n + 1}" for n in range(projections)]
+
+
 class Cluster:
-    def __init__(self, binary: Path, folder: Path, logs: int, projections: int) -> None:
-        self.binary, self.folder = binary, folder
-        self.logs = [f"log{number + 1}" for number in range(logs)]
-        self.projections = [f"proj{number + 1}" for number in range(projections)]
-        self.names = self.logs + self.projections
+    def __init__(self, binary: Path, folder: Path, network: Network, record: Path | None) -> None:
+        self.binary, self.folder, self.network, self.record = binary, folder, network, record
+        self.names = list(network.hosts)
+        self.logs = [name for name in self.names if name.startswith("log")]
+        self.projections = [name for name in self.names if name.startswith("proj")]
         #: Each node's program. `binary` is the one that runs commands.
         self.builds = dict.fromkeys(self.names, binary)
-        self.network = Network(self.names)
-        #: Nodes that ended without being told to.
-        self.deaths: list[str] = []
+        #: How often a node has ended without being told to.
+        self.deaths = 0
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._markers = tempfile.TemporaryDirectory(dir="/dev/shm")
-        subprocess.check_output([binary, "init", "--dir", folder, *self.layout()])
+        if not folder.exists():
+            subprocess.check_output([binary, "init", "--dir", folder, *self.layout()])
         (folder / "output").mkdir(exist_ok=True)
         self._shim = folder.resolve() / "slow_disk.so"
         source = Path(__file__).parent / "slow_disk.c"
         subprocess.check_output(["cc", "-shared", "-fPIC", "-o", self._shim, source])
-        for name in self.names:
-            if not (folder / name).exists():
-                shutil.unpack_archive(folder / "bundles" / f"{name}.tar.gz", folder)
+        for name in network.here:
+            if (bundle := folder / "bundles" / f"{name}.tar.gz").exists():
+                shutil.unpack_archive(bundle, folder)
+                bundle.unlink()
+
+    def mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
+        if self.record:
+            add_mark(self.record, Mark(time.monotonic(), kind, disks or [], alone))
+
+    def wait(self, seconds: float) -> None:
+        time.sleep(seconds)
 
     def address(self, name: str) -> str:
         return f"{self.network.hosts[name]}:{PORT}"
@@ -56,6 +70,8 @@ class Cluster:
         return status.returncode == 0
 
     def start(self, name: str) -> None:
+        if name not in self.network.here:
+            return
         command = [str(self.builds[name]), "node", "--config", str(self.folder), "--name", name]
         command += ["--threads", "2", "--marker-dir", f"{self._markers.name}/{name}"]
         slow_disk = {"LD_PRELOAD": str(self._shim), "SLOW_DISK": str(self._slow_disk_flag(name))}
@@ -67,9 +83,9 @@ class Cluster:
                 env=os.environ | slow_disk,
             )
 
-    def hand_over(self, name: str) -> bool:
+    def hand_over(self, name: str) -> None:
         command = [str(self.binary), "lead", "--config", str(self.folder), name]
-        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+        subprocess.run(command, capture_output=True, check=False)
 
     def _slow_disk_flag(self, name: str) -> Path:
         return self.folder / f"{name}.slow"
@@ -93,7 +109,8 @@ class Cluster:
     def _note_deaths(self) -> None:
         for name, process in list(self._running.items()):
             if process.poll() is not None:
-                self.deaths.append(f"{name} ended by itself, with status {process.returncode}")
+                print(f"VIOLATION {name} ended by itself, with {process.returncode}", flush=True)
+                self.deaths += 1
                 del self._running[name]
 
     def heal(self) -> None:
@@ -114,11 +131,13 @@ class Cluster:
 
     def save(self, name: str) -> None:
         """Copies a stopped node's data folder, for `roll_back`."""
-        shutil.copytree(self.folder / name, self.folder / f"{name}.old")
+        if name in self.network.here:
+            shutil.copytree(self.folder / name, self.folder / f"{name}.old")
 
     def roll_back(self, name: str) -> None:
         self.wipe(name)
-        (self.folder / f"{name}.old").rename(self.folder / name)
+        if name in self.network.here:
+            (self.folder / f"{name}.old").rename(self.folder / name)
 
     def damage(self, name: str, chance: random.Random) -> None:
         """Cuts short one of a stopped node's files of records, or overwrites some of it."""

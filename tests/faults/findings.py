@@ -32,6 +32,7 @@ class Rule(StrEnum):
     CATCH_UP = "catch-up"
     AVAILABLE = "available"
     BYSTANDER = "bystander"
+    QUEUE = "queue"
     READ_LOG = "read-log"
 
 

@@ -1,20 +1,19 @@
-"""The faults of a local run. Each leaves the cluster broken; the runner heals it."""
+"""The faults. Each leaves the cluster broken, for its caller to heal."""
 
 import random
 import signal
 import threading
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
 from cluster import Cluster
-from record import DAMAGE, MAINTENANCE, Mark, add_mark
+from record import DAMAGE, MAINTENANCE
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, record: Path, seed: int, durations: list[float]) -> None:
-        self.cluster, self.record, self.durations = cluster, record, durations
+    def __init__(self, cluster: Cluster, seed: int, durations: list[float]) -> None:
+        self.cluster, self.durations = cluster, durations
         self.random = random.Random(seed)
         self.faults: list[Callable[[], None]] = [
             self.kill_leader,
@@ -43,17 +42,21 @@ class Nemesis:
             self.wipe_six,
         ]
 
-    def _mark(self, kind: str, disks: list[str] | None = None, alone: str = "") -> None:
-        add_mark(self.record, Mark(time.monotonic(), kind, disks or [], alone))
+    def plan(self, names: list[str] | None) -> Iterator[Callable[[], None]]:
+        """Every fault once, or those named; then more in shuffled rounds, without end."""
+        faults = [getattr(self, name) for name in names] if names else self.faults
+        yield from faults
+        while True:
+            yield from self.random.sample(faults, len(faults))
 
     def _one(self, kind: str) -> str:
         """Marks a fault of one node, which is the leader half of the time."""
         name = self.random.choice((self.cluster.leader(), self.random.choice(self.cluster.names)))
-        self._mark(kind, alone=name)
+        self.cluster.mark(kind, alone=name)
         return name
 
     def _hold(self) -> None:
-        time.sleep(self.random.choice(self.durations))
+        self.cluster.wait(self.random.choice(self.durations))
 
     def _some(self, names: list[str], most: int) -> list[str]:
         return self.random.sample(names, self.random.randint(1, max(1, min(most, len(names)))))
@@ -77,69 +80,69 @@ class Nemesis:
 
     def kill_leader(self) -> None:
         leader = self.cluster.leader()
-        self._mark("kill-leader", alone=leader)
+        self.cluster.mark("kill-leader", alone=leader)
         self.cluster.stop([leader])
         self._hold()
 
     def kill_several(self) -> None:
-        self._mark("kill-several")
+        self.cluster.mark("kill-several")
         self.cluster.stop(self._some(self.cluster.logs, 4) + self._projections())
         self._hold()
 
     def kill_all(self) -> None:
-        self._mark("kill-all")
+        self.cluster.mark("kill-all")
         self.cluster.stop(self.cluster.names)
 
     def kill_repeatedly(self) -> None:
         """Kills nodes again while they recover."""
-        self._mark("kill-repeatedly")
+        self.cluster.mark("kill-repeatedly")
         for _ in range(6):
             self.cluster.stop(self._minority() + self._projections())
             self.cluster.heal()
-            time.sleep(self.random.uniform(0.02, 0.5))
+            self.cluster.wait(self.random.uniform(0.02, 0.5))
 
     def reboot_logs(self) -> None:
-        self._mark("reboot-logs")
+        self.cluster.mark("reboot-logs")
         names = self.random.choice([self.cluster.logs, self._some(self.cluster.logs, 4)])
         self.cluster.stop(names)
         for name in names:
             self.cluster.forget_marker(name)
 
     def pause(self) -> None:
-        self._mark("pause")
+        self.cluster.mark("pause")
         for name in self._minority() + self._projections():
             self.cluster.send(name, signal.SIGSTOP)
         self._hold()
 
     def isolate_leader(self) -> None:
         """Some projections stay with it, so it holds entries that will never commit."""
-        self._mark("isolate-leader")
+        self.cluster.mark("isolate-leader")
         self._split(self._minority() + self._projections())
         self._hold()
 
     def isolate_projections(self) -> None:
-        self._mark("isolate-projections")
+        self.cluster.mark("isolate-projections")
         self._split(self._projections())
         self._hold()
 
     def cut_one_way(self) -> None:
-        self._mark("cut-one-way")
+        self.cluster.mark("cut-one-way")
         side = self._minority() + self._projections()
         sides = self.random.sample([side, self._others(side)], 2)
         self.cluster.network.cut(sides[0], sides[1])
         self._hold()
 
     def cut_at_random(self) -> None:
-        self._mark("cut-at-random")
+        self.cluster.mark("cut-at-random")
         for _ in range(3):
             self.cluster.network.heal()
             for name in self.cluster.names:
                 self.cluster.network.cut([name], self._some(self.cluster.logs, 2))
-            time.sleep(self.random.choice(self.durations) / 3)
+            self.cluster.wait(self.random.choice(self.durations) / 3)
 
     def wipe(self) -> None:
         names = self._minority() + self._projections()
-        self._mark("wipe", names)
+        self.cluster.mark("wipe", names)
         self.cluster.stop(names)
         for name in names:
             self.cluster.wipe(name)
@@ -149,12 +152,12 @@ class Nemesis:
     def kill_while_refilling(self) -> None:
         """An emptied log replica is killed as it refills, and so are those it may be copying."""
         emptied, *peers = self.random.sample(self.cluster.logs, len(self.cluster.logs))
-        self._mark("kill-while-refilling", [emptied])
+        self.cluster.mark("kill-while-refilling", [emptied])
         self.cluster.stop([emptied])
         self.cluster.wipe(emptied)
         for _ in range(4):
             self.cluster.heal()
-            time.sleep(self.random.uniform(0.05, 0.4))
+            self.cluster.wait(self.random.uniform(0.05, 0.4))
             self.cluster.stop([self.random.choice((emptied, self.random.choice(peers)))])
 
     def _save(self, names: list[str]) -> None:
@@ -162,7 +165,7 @@ class Nemesis:
         for name in names:
             self.cluster.save(name)
         self.cluster.heal()
-        time.sleep(1.5)
+        self.cluster.wait(1.5)
 
     def _restore(self, names: list[str]) -> None:
         self.cluster.stop(names)
@@ -173,7 +176,7 @@ class Nemesis:
 
     def roll_back(self) -> None:
         names = self._minority() + self._projections()
-        self._mark("roll-back", names)
+        self.cluster.mark("roll-back", names)
         self._save(names)
         self._hold()
         self._restore(names)
@@ -183,11 +186,11 @@ class Nemesis:
         logs = self.random.sample(self.cluster.logs, len(self.cluster.logs))
         half = len(logs) // 2
         ignorant, forgetful, witness = logs[:half], logs[half:-1], logs[-1:]
-        self._mark("forget-behind-partition", forgetful)
+        self.cluster.mark("forget-behind-partition", forgetful)
         self._save(forgetful)
         self.cluster.wait_until_serving(60)
         self._split(ignorant)
-        time.sleep(2.5)
+        self.cluster.wait(2.5)
         self._restore(forgetful)
         self.cluster.network.heal()
         self._split(witness)
@@ -198,7 +201,7 @@ class Nemesis:
     def damage(self) -> None:
         """Log replicas repair themselves, and projections copy a peer while cleanup runs."""
         names = self._minority() + self._projections()
-        self._mark(DAMAGE, names)
+        self.cluster.mark(DAMAGE, names)
         self.cluster.stop(names)
         for name in names:
             self.cluster.damage(name, self.random)
@@ -209,14 +212,14 @@ class Nemesis:
         self.cluster.wait_until_serving(60)
 
     def restart_in_good_order(self) -> None:
-        self._mark(MAINTENANCE)
+        self.cluster.mark(MAINTENANCE)
         for name in [self.cluster.leader(), self.random.choice(self.cluster.projections)]:
             self._restart(name)
 
     def upgrade_one(self, build: Path) -> None:
         """Restarts one more node with the next release, unless all have it."""
         if old := [name for name, runs in self.cluster.builds.items() if runs != build]:
-            self._mark(MAINTENANCE)
+            self.cluster.mark(MAINTENANCE)
             name = self.random.choice(old)
             self.cluster.builds[name] = self.cluster.binary = build
             self._restart(name)
@@ -235,29 +238,29 @@ class Nemesis:
 
     def starve(self) -> None:
         """Stops a node for 40 ms in every 50."""
-        name, end = self._one("starve"), time.monotonic() + self.random.choice(self.durations)
-        while time.monotonic() < end:
+        name = self._one("starve")
+        for _ in range(round(self.random.choice(self.durations) / 0.05)):
             self.cluster.send(name, signal.SIGSTOP)
-            time.sleep(0.04)
+            self.cluster.wait(0.04)
             self.cluster.send(name, signal.SIGCONT)
-            time.sleep(0.01)
+            self.cluster.wait(0.01)
 
     def hand_over(self) -> None:
-        self._mark(MAINTENANCE)
+        self.cluster.mark(MAINTENANCE)
         for name in self.random.sample(self.cluster.logs, 3):
             self.cluster.hand_over(name)
-            time.sleep(self.random.uniform(0, 0.5))
+            self.cluster.wait(self.random.uniform(0, 0.5))
 
     def hand_over_under_fire(self) -> None:
         """The old leader or the new one is killed, paused or cut off during a handover."""
-        self._mark("hand-over-under-fire")
+        self.cluster.mark("hand-over-under-fire")
         for _ in range(3):
             pair = [self.cluster.leader(), self.random.choice(self.cluster.logs)]
             victim = self.random.choice(pair)
             self.cluster.network.delay(self.random.choice(pair))
             asking = threading.Thread(target=self.cluster.hand_over, args=(pair[1],))
             asking.start()
-            time.sleep(self.random.uniform(0.01, 0.15))
+            self.cluster.wait(self.random.uniform(0.01, 0.15))
             self.random.choice(
                 (
                     partial(self.cluster.stop, [victim]),
@@ -265,22 +268,22 @@ class Nemesis:
                     partial(self._split, [victim]),
                 )
             )()
-            time.sleep(self.random.uniform(0.1, 0.8))
+            self.cluster.wait(self.random.uniform(0.1, 0.8))
             self.cluster.heal()
             asking.join()
 
     def strand_projections(self) -> None:
         """In the long form, for longer than a change of password waits for them, and a login too."""
-        self._mark("strand-projections")
+        self.cluster.mark("strand-projections")
         self._split(self._projections())
-        time.sleep(1.4 * max(self.durations))
+        self.cluster.wait(1.4 * max(self.durations))
 
     def wipe_six(self) -> None:
         """As many log replicas as may forget at once, and a third of the projections."""
         logs, projections = self.cluster.logs, self.cluster.projections
         names = self.random.sample(logs, len(logs) // 2)
         names += self.random.sample(projections, max(1, len(projections) // 3))
-        self._mark("wipe-six", names)
+        self.cluster.mark("wipe-six", names)
         self.cluster.stop(names)
         for name in names:
             self.cluster.wipe(name)

@@ -1,18 +1,20 @@
-"""A private network on one machine: a namespace for each node, and this one as their router.
+"""Faults of the network, among namespaces on one machine or at one of several machines.
 
-Cut links drop packets silently, as a real partition does. Clients run on the router, so they still
-reach nodes that are cut off from each other.
+Cut links drop packets silently, as a real partition does. Clients still reach nodes that are cut
+off from each other.
 """
 
 import os
 import subprocess
 import sys
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from pathlib import Path
 
-import delay
+import relay
 
+DELAY_SECONDS = 0.03
 _INSIDE = "DAYBOOK_FAULTS_INSIDE"
 #: With its own process ids, everything that the run starts ends when the run does.
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
@@ -33,20 +35,59 @@ def _ip(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
-class Network:
-    def __init__(self, names: list[str]) -> None:
-        self.hosts = {name: f"10.1.{number}.2" for number, name in enumerate(names)}
-        self._holders = {
-            name: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]) for name in names
-        }
+class Network(ABC):
+    def __init__(self, hosts: dict[str, str], here: list[str]) -> None:
+        #: Each node's IP address, and the nodes that run on this machine.
+        self.hosts, self.here = hosts, here
         self._rules: set[str] = set()
-        self._capped: set[str] = set()
+        self._capped: list[tuple[list[str], str]] = []
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         # Delayed packets come back on a device that their sender is not behind.
         for devices in ("all", "default"):
             Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
-        delay.start()
-        _ip([f"link set dev {delay.DEVICE} up", f"route add default dev {delay.DEVICE} table 1"])
+
+    def prefix(self, name: str) -> list[str]:
+        """Runs the command that follows it on the node's side."""
+        return []
+
+    @abstractmethod
+    def cut(self, senders: Iterable[str], receivers: list[str]) -> None: ...
+
+    @abstractmethod
+    def delay(self, sender: str) -> None:
+        """Holds back what the node sends to other nodes."""
+
+    @abstractmethod
+    def cap(self, name: str, megabits: float) -> None:
+        """Limits the node's link, with a tenth of a second's queue."""
+
+    def _cap(self, prefix: list[str], device: str, megabits: float) -> None:
+        self._capped.append((prefix, device))
+        command = f"tc qdisc add dev {device} root tbf rate {megabits}mbit burst 32k latency 100ms"
+        subprocess.run(prefix + command.split(), check=True)
+
+    def _add(self, rules: set[str]) -> None:
+        _ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
+        self._rules |= rules
+
+    def heal(self) -> None:
+        _ip(f"rule del {rule}" for rule in sorted(self._rules))
+        self._rules.clear()
+        while self._capped:
+            prefix, device = self._capped.pop()
+            subprocess.run([*prefix, "tc", "qdisc", "del", "dev", device, "root"], check=True)
+
+
+class Namespaces(Network):
+    """A namespace for each node. This one is their router, and has the clients."""
+
+    def __init__(self, names: list[str]) -> None:
+        super().__init__({name: f"10.1.{number}.2" for number, name in enumerate(names)}, names)
+        self._holders = {
+            name: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]) for name in names
+        }
+        relay.start("delay", DELAY_SECONDS)
+        _ip(["link set dev delay up", "route add default dev delay table 1"])
         for number, name in enumerate(names):
             self._plug_in(name, f"10.1.{number}.1")
 
@@ -65,7 +106,6 @@ class Network:
         _ip([*inside, "link set dev lo up", f"route add default via {router}"], self.prefix(name))
 
     def prefix(self, name: str) -> list[str]:
-        """Runs the command that follows it on the node's side."""
         return ["nsenter", "--net", "--target", str(self._holders[name].pid)]
 
     def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
@@ -78,25 +118,42 @@ class Network:
         self._add(rules)
 
     def delay(self, sender: str) -> None:
-        """Holds back what the node sends to other nodes."""
         self._add({f"iif {sender} table 1"})
 
     def cap(self, name: str, megabits: float) -> None:
-        """Limits the node's link each way, with a tenth of a second's queue."""
-        self._capped.add(name)
-        self._shape(name, "add", f"tbf rate {megabits}mbit burst 32k latency 100ms")
+        self._cap([], name, megabits)
+        self._cap(self.prefix(name), "eth0", megabits)
 
-    def _shape(self, name: str, verb: str, discipline: str = "") -> None:
-        for prefix, device in (([], name), (self.prefix(name), "eth0")):
-            command = ["tc", "qdisc", verb, "dev", device, "root", *discipline.split()]
-            subprocess.run(prefix + command, check=True)
 
-    def _add(self, rules: set[str]) -> None:
-        _ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
-        self._rules |= rules
+class OneMachine(Network):
+    """Acts on what this machine's node sends to the others, by routing it through a relay."""
 
-    def heal(self) -> None:
-        _ip(f"rule del {rule}" for rule in sorted(self._rules))
-        self._rules.clear()
-        while self._capped:
-            self._shape(self._capped.pop(), "del")
+    #: For each relay, its routing table and how long it holds a packet.
+    RELAYS = (("delay", 101, DELAY_SECONDS), ("narrow", 102, 0), ("sink", 103, None))
+
+    def __init__(self, hosts: dict[str, str], here: list[str]) -> None:
+        super().__init__(hosts, here)
+        self._tables = {device: table for device, table, _ in self.RELAYS}
+        for name in here:
+            for device, table, seconds in self.RELAYS:
+                relay.start(device, seconds)
+                Path(f"/proc/sys/net/ipv4/conf/{device}/accept_local").write_text("1")
+                route = f"route add default dev {device} src {hosts[name]} table {table}"
+                _ip([f"link set dev {device} up", route])
+
+    def _divert(self, senders: Iterable[str], receivers: Iterable[str], device: str) -> None:
+        if set(senders) & set(self.here):
+            peers = (self.hosts[name] for name in receivers if name not in self.here)
+            self._add({f"iif lo to {peer} table {self._tables[device]}" for peer in peers})
+
+    def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
+        self._divert(senders, receivers, "sink")
+
+    def delay(self, sender: str) -> None:
+        self._divert([sender], self.hosts, "delay")
+
+    def cap(self, name: str, megabits: float) -> None:
+        """Sending is capped, and what the node receives from the others is not."""
+        if name in self.here:
+            self._cap([], "narrow", megabits)
+        self._divert([name], self.hosts, "narrow")

@@ -85,6 +85,8 @@ class Sample:
     copying: bool = False
     #: How far a projection has come, even while it does not serve.
     replayed: int | None = None
+    term: int | None = None
+    pid: int | None = None
 
 
 @dataclass(slots=True)
@@ -162,7 +164,7 @@ class Writer:
     """One file of a record. Threads may share it."""
 
     def __init__(self, folder: Path, name: str) -> None:
-        self._file = gzip.open(folder / f"{name}.jsonl.gz", "wt", compresslevel=1)  # noqa: SIM115
+        self._file = gzip.open(folder / f"{name}.jsonl.gz", "xt", compresslevel=1)  # noqa: SIM115
         self._file.write(json.dumps({"version": VERSION}) + "\n")
         self._lock = threading.Lock()
 

@@ -17,6 +17,7 @@ from typing import Any
 
 import workload
 from administration import administrators
+from cashiers import cashiers
 from client import Connection, Failure, cells
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
@@ -61,6 +62,8 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
                 problem=page.get("problem"),
                 copying=page.get("rebuild") is not None,
                 replayed=page.get("replayed_position"),
+                term=page.get("term"),
+                pid=page.get("pid"),
             )
         )
 
@@ -72,7 +75,7 @@ def set_up(connection: Connection, url: str, out: Writer) -> int:
     for sql in SCHEMA + [f"CREATE ROLE {r} LOGIN PASSWORD '{p}'" for r, p in roles.items()]:
         connection.ask(f"SET daybook.reason = '{SETUP}'")
         connection.ask(sql)
-    seeded = ("accounts", "counters", "staff", "stock", "wards", "doses")
+    seeded = ("accounts", "counters", "staff", "stock", "tills", "wards", "doses")
     seed = Operation([Step(f"seed_{name}") for name in seeded], tag="0")
     connection.perform(seed)
     if seed.outcome != OK:
@@ -153,7 +156,8 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
     elif number == options.processes:
         workload.crowd(shared, f"w{number}", options.rate / 3, options.seed)
     elif number == options.processes + 1:
-        stocktakers(shared, f"w{number}", options.rate / 6, options.seed)
+        jobs = stocktakers(shared, f"w{number}", options.rate / 6, options.seed)
+        workload.run_all(jobs + cashiers(shared, f"w{number}.till", options.seed))
     else:
         logins = Writer(options.out, "clerk")
         administrators(shared, f"w{number}", logins, options.seed)
@@ -205,7 +209,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     url = options.url_file.read_text().strip()
-    options.out.mkdir(parents=True)
+    options.out.mkdir(parents=True, exist_ok=True)
 
     out = Writer(options.out, "operations-main")
     first = Connection(url, options.projection[0], "admin", 30)

@@ -8,41 +8,39 @@ import time
 from pathlib import Path
 
 import network
-from cluster import Cluster
+from cluster import Cluster, node_names
 from nemesis import Nemesis
-from record import HEALED, Mark, add_mark
+from record import HEALED
 
 HERE = Path(__file__).parent
 RECOVERY_SECONDS = 120
 
 
-def torment(cluster: Cluster, record: Path, options: argparse.Namespace) -> list[str]:
-    """Causes every fault once, then more in shuffled rounds until the time is up."""
-    nemesis = Nemesis(cluster, record, options.seed, options.durations)
-    if options.faults:
-        nemesis.faults = [getattr(nemesis, name) for name in options.faults]
-    end, faults = time.monotonic() + options.seconds, list(nemesis.faults)
+def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
+    """Causes every fault once, then more until the time is up."""
+    nemesis = Nemesis(cluster, options.seed, options.durations)
+    end = time.monotonic() + options.seconds
     time.sleep(2)
-    while faults:
-        fault = faults.pop(0)
+    for count, fault in enumerate(nemesis.plan(options.faults)):
+        if count >= len(options.faults or nemesis.faults) and time.monotonic() > end:
+            break
         print(time.strftime("%T"), fault.__name__, flush=True)
         fault()
         cluster.heal()
-        add_mark(record, Mark(time.monotonic(), HEALED, []))
+        cluster.mark(HEALED)
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
             return [f"not every node served {RECOVERY_SECONDS} s after {fault.__name__} healed"]
         time.sleep(options.calm)
         if options.upgrade_to:
             nemesis.upgrade_one(options.upgrade_to)
-        if not faults and time.monotonic() < end:
-            faults = nemesis.random.sample(nemesis.faults, len(nemesis.faults))
     return []
 
 
 def run(options: argparse.Namespace) -> list[str]:
     """Makes the record, and returns what went wrong outside it."""
     record = options.dir / "record"
-    cluster = Cluster(options.binary, options.dir / "cluster", options.logs, options.projections)
+    namespaces = network.Namespaces(node_names(options.logs, options.projections))
+    cluster = Cluster(options.binary, options.dir / "cluster", namespaces, record)
     try:
         cluster.heal()
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
@@ -53,35 +51,39 @@ def run(options: argparse.Namespace) -> list[str]:
             command += [f"--{name}", str(getattr(options, name))]
         recorder = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert recorder.stdout
-        problems = torment(cluster, record, options) if recorder.stdout.readline() else []
+        problems = torment(cluster, options) if recorder.stdout.readline() else []
         recorder.terminate()
         if recorder.wait():
             problems.append("the recorder failed")
     finally:
         cluster.close()
-    return problems + cluster.deaths
+    return problems + ["a node ended by itself"] * bool(cluster.deaths)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_fault_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binary", type=Path, default=os.environ.get("DAYBOOK", "daybook"))
     parser.add_argument(
         "--upgrade-to", type=Path, help="a binary; one node gets it after each fault"
     )
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder")
-    parser.add_argument("--logs", type=int, choices=(3, 5, 7), default=5)
-    parser.add_argument("--projections", type=int, default=12)
-    parser.add_argument("--seconds", type=float, default=1800, help="start no round after this")
+    parser.add_argument("--seconds", type=float, default=1800, help="start no fault after this")
     parser.add_argument(
         "--durations", type=float, nargs="+", default=[0.3, 1, 3, 7, 14], help="of a fault"
     )
     parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
+    parser.add_argument("--faults", nargs="+", metavar="NAME", help="only these of nemesis.py")
+    parser.add_argument("--seed", type=int, default=1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_fault_options(parser)
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder")
+    parser.add_argument("--logs", type=int, choices=(3, 5, 7), default=5)
+    parser.add_argument("--projections", type=int, default=12)
     parser.add_argument("--slack", default="1", help="see checker.py")
     parser.add_argument("--catch-up-slack", default="0", help="see checker.py")
-    parser.add_argument("--faults", nargs="+", metavar="NAME", help="only these of nemesis.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if not network.available():
         raise SystemExit("this needs Linux user and network namespaces, `unshare` and `ip`")

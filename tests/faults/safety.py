@@ -183,7 +183,8 @@ def monotonic(history: History, findings: Findings) -> None:
         reports[address] += [(s.began, s.ended, s.position or 0) for s in samples if s.hash]
         durable = [sample for sample in samples if sample.durable is not None]
         for before, after in pairwise(durable):
-            if not history.disk_was_hurt(after.name, before.began, after.ended):
+            mends = after in history.repairs[address]
+            if not mends and not history.disk_was_hurt(after.name, before.began, after.ended):
                 rose = (after.durable or 0) >= (before.durable or 0)
                 findings.expect(Rule.MONOTONIC, rose, "durable fell:", before, after)
     for address, seen in reports.items():

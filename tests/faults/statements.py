@@ -9,7 +9,7 @@ ACCOUNTS, COUNTERS, STAFF, NOTES, NOTES_AT_ONCE = 300, 4, 12, 40_000, 20
 DIALS, MODULUS = 2, 1_000_003
 #: With this many rows, a constraint or an index is built in several entries.
 DOSES, WARDS, FORMS = 5_000, 20, 6
-STOCK, KINDS = 1_000, 200
+STOCK, KINDS, TILLS = 1_000, 200, 3
 AUDITOR = "auditor"
 #: A role with no privileges, whose password keeps changing.
 CLERK, FIRST_PASSWORD = "clerk", "first"
@@ -37,6 +37,7 @@ SCHEMA = [
     "CREATE TABLE stock (id BIGINT PRIMARY KEY, kind BIGINT, shelf BIGINT, amount BIGINT)",
     "CREATE INDEX stock_by_shelf ON stock (shelf)",
     "CREATE TABLE tallies (id BIGINT PRIMARY KEY, x BIGINT NOT NULL)",
+    "CREATE TABLE tills (id BIGINT PRIMARY KEY, x BIGINT NOT NULL)",
     f"CREATE TABLE forms {_FORM_COLUMNS}",
     f"CREATE TABLE drafts {_FORM_COLUMNS}",
 ]
@@ -54,6 +55,7 @@ TABLES = {
     "tickets": "id, x",
     "stock": "id, kind, shelf, amount",
     "tallies": "id, x",
+    "tills": "id, x",
     "wards": "id",
     "doses": "id, mg, ward, code",
 }
@@ -155,6 +157,10 @@ def _in_key_order(sql: str) -> Statement:
     return Statement(sql, f"{sql} ORDER BY id")
 
 
+def _for_update(sql: str) -> Statement:
+    return Statement(f"{sql} FOR UPDATE", sql)
+
+
 def _balance_at(position: str) -> str:
     return (
         "(SELECT balance FROM accounts_history h WHERE h.id = a.id"
@@ -172,6 +178,7 @@ STATEMENTS = {
     "seed_counters": _seed("counters", [f"{i}, 0, 'open'" for i in range(COUNTERS)]),
     "seed_staff": _seed("staff", [f"{i}, {i // 3}, 1" for i in range(STAFF)]),
     "seed_stock": _seed("stock", [f"{i}, {i % KINDS}, {i % KINDS}, {i}" for i in range(STOCK)]),
+    "seed_tills": _seed("tills", [f"{i}, 0" for i in range(TILLS)]),
     "seed_wards": _seed("wards", [f"{i}" for i in range(WARDS)]),
     "seed_doses": _seed("doses", [f"{i}, 1, {i % WARDS}, {i}" for i in range(DOSES)]),
     "increment": Statement(_INCREMENT),
@@ -295,6 +302,9 @@ STATEMENTS = {
     "stock_of": _in_key_order("SELECT id, amount FROM stock {at} WHERE kind = $1"),
     "shelved_on": _in_key_order("SELECT id, amount FROM stock {at} WHERE shelf = $1"),
     "newest_stock": Statement("SELECT id, kind FROM stock {at} ORDER BY id DESC LIMIT 3"),
+    "lock_till": _for_update("SELECT x FROM tills WHERE id = $1"),
+    "lock_tills": _for_update("SELECT id, x FROM tills WHERE id IN ($1, $2) ORDER BY id"),
+    "ring_up": Statement(f"UPDATE tills SET x = (x * 3 + $2) % {MODULUS} WHERE id = $1"),
     "checkpoint": Statement(
         "SELECT split_part(note, chr(10), 2), split_part(note, chr(10), 3)"
         " FROM daybook.checkpoint() AS note",

@@ -5,11 +5,12 @@ result in a row, so one that missed a change spoils every later answer.
 """
 
 import time
+from collections.abc import Callable
 from functools import partial
 
 from record import Step
 from statements import KINDS, STOCK
-from workload import BURST, Client, Shared, run_all
+from workload import BURST, Client, Shared
 
 CLIENTS = 8
 
@@ -56,8 +57,8 @@ class Stocktaker(Client):
         return self.random.choices([s for _, s in shapes], [w for w, _ in shapes])[0]
 
 
-def stocktakers(shared: Shared, name: str, rate: float, seed: int) -> None:
-    """Runs them, at up to `rate` operations a second, until `shared.stop` is set."""
+def stocktakers(shared: Shared, name: str, rate: float, seed: int) -> list[Callable[[], None]]:
+    """Jobs that together send up to `rate` operations a second, until `shared.stop` is set."""
     clients = (Stocktaker(shared, f"{name}.{number}", seed) for number in range(CLIENTS))
     period = CLIENTS * BURST / rate
-    run_all(partial(client.run, partial(client.count, period), 0) for client in clients)
+    return [partial(client.run, partial(client.count, period), 0) for client in clients]

@@ -380,6 +380,16 @@ def durable_position_fell_with_the_power(record: Record) -> None:
     sample.durable, sample.durable_hash = 1, row_at(record, 1).hash
 
 
+@caught_by(Rule.MONOTONIC)
+def store_emptied_twice_for_one_damage(record: Record) -> None:
+    sample = newest_sample(record)
+    moment = last_moment(record) + 1
+    record.marks += [Mark(moment, DAMAGE, [sample.name]), Mark(moment + 1, HEALED, [])]
+    emptied = Sample(sample.address, 0, 0, "recovering", sample.name, durable=0)
+    for second, seen in enumerate((emptied, sample, emptied), 2):
+        record.samples.append(replace(seen, began=moment + second, ended=moment + second))
+
+
 @caught_by(Rule.HASH)
 def applied_hash_differs(record: Record) -> None:
     newest_sample(record).hash = row_at(record, 1).hash
@@ -482,6 +492,12 @@ def timed_out_in_a_late_repair(record: Record) -> None:
     refuse(unknown_outcome_at_end(record, damaged=True, state="recovering"), "YD003")
 
 
+@caught_by(Rule.QUEUE)
+def held_row_changed(record: Record) -> None:
+    turn = add_at_end(record, find(record, "lock_tills", style="interactive"), after=SLACK + 4)
+    turn.tag, turn.outcome = "last", "40001"
+
+
 def last_read(record: Record) -> ReadRow:
     return next(row for row in record.reads if row.trace.startswith("last."))
 
@@ -516,7 +532,7 @@ def read_that_nobody_sent(record: Record) -> None:
 def test_the_real_record_passes_and_exercises_the_rules(original: bytes) -> None:
     findings = check(pickle.loads(original), SLACK, SLACK)
     assert not findings.violations
-    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED, Rule.BYSTANDER}
+    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED, Rule.BYSTANDER, Rule.QUEUE}
 
 
 def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:

@@ -5,11 +5,13 @@ from bisect import bisect_left
 from collections.abc import Iterator
 
 from findings import Findings, Rule
-from history import History
+from history import History, Peak
 from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation
 from statements import NOTES_AT_ONCE, is_phased
 
 STALE_AFTER_SECONDS = 10
+#: The least that `FOR UPDATE` holds its rows.
+LEASE_SECONDS = 0.9
 #: A commit may wait a second longer for each this many bytes of its entry.
 BYTES_A_SECOND = 2 << 20
 #: A sample that took this long shows a node that was paused or out of the client's reach.
@@ -98,10 +100,30 @@ def bystanders(history: History, findings: Findings, slack: float) -> None:
                 findings.expect(Rule.BYSTANDER, answered or excused, "during", mark, operation)
 
 
+def queues(history: History, findings: Findings, slack: float) -> None:
+    """Rows read `FOR UPDATE` in one statement do not change, within the lease and one term."""
+    terms = Peak((s.ended, s.term) for group in history.samples.values() for s in group if s.term)
+    calm = list(calm_periods(history))
+    for operation in history.operations:
+        locks = [name.startswith("lock_") for name, _ in operation.steps]
+        if operation.style == "batch" or not locks[0] or any(locks[1:]):
+            continue
+        began, ended = operation.began - 1 - slack, operation.ended + 1
+        undisturbed = any(healed < began and ended < until for healed, until in calm)
+        brief = operation.ended - operation.began < LEASE_SECONDS
+        if undisturbed and brief and terms.before(began) == terms.before(ended):
+            findings.expect(Rule.QUEUE, operation.outcome != "40001", "lost its turn:", operation)
+
+
 def _met_a_late_repair(history: History, operation: Operation) -> bool:
     """Damage outlasts the healing, and the rebuild that mends it cuts off writes in flight."""
     repairing = any(
-        sample.state == "recovering" and (sample.copying or "damaged" in (sample.problem or ""))
+        sample.state == "recovering"
+        and (
+            sample.copying
+            or "damaged" in (sample.problem or "")
+            or sample in history.repairs[operation.address]
+        )
         for sample in history.samples_around(operation)
     )
     return operation.outcome == "40003" and repairing and history.may_be_damaged(operation)
