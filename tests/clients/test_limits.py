@@ -53,9 +53,9 @@ STATEMENTS: dict[str, Callable[[], str]] = {
     "unions": lambda: nested("", "SELECT 1", " UNION SELECT 1"),
     "joins": lambda: "SELECT 1 FROM " + numbered("t t{n}", 5000),
     "doubling WITH": lambda: (
-        "WITH w0 AS (SELECT 1 a), "
+        "SELECT (WITH w0 AS (SELECT n a), "
         + numbered("w{next} AS (SELECT x.a FROM w{n} x, w{n} y)", 60)
-        + " SELECT * FROM w60"
+        + " SELECT * FROM w60) FROM generate_series(1, 2) n"
     ),
     "result columns": lambda: "SELECT " + numbered("{n}", 1665),
     "table columns": lambda: f"CREATE TABLE wide ({numbered('c{n} INT', 1601)})",

@@ -52,8 +52,8 @@ SELECT 0 NOT IN (SELECT n FROM generate_series(1, 1000000000) n);
 SELECT * FROM {generate_series(1, 10) t#|30|, } ORDER BY t30;
 -- views that double
 SELECT * FROM v14;
--- WITH queries that double
-WITH c0 AS (SELECT {'#'::text|20| || } AS s), {c# AS (SELECT a.s FROM c@ a, c@ b)|40|, } SELECT * FROM c40;
+-- WITH queries that double, and cannot share a result
+SELECT (WITH c0 AS (SELECT {'#'::text|20| || } || n AS s), {c# AS (SELECT a.s FROM c@ a, c@ b)|40|, } SELECT * FROM c40) FROM generate_series(1, 2) n;
 -- a large tree
 SELECT 1 IN ({(SELECT 1)|150000|,});
 -- a write
