@@ -5,14 +5,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// An entry's place in the log. The first entry is at 1.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position(u64);
 
 impl Position {
-    /// The empty state, before any entry.
-    pub const ORIGIN: Self = Self(0);
+    /// The empty state, before any entry. One build of the simulator moves it, so that short runs
+    /// cross 2^32.
+    pub const ORIGIN: Self = Self(if cfg!(feature = "late-origin") { (1 << 32) - 128 } else { 0 });
 
     /// Stands for the position of a transaction's own writes until it commits.
     pub const UNCOMMITTED: Self = Self(u64::MAX);
@@ -34,7 +33,7 @@ impl Position {
 
     /// The position before this one. The origin has none and stays.
     pub fn previous(self) -> Self {
-        Self(self.0.saturating_sub(1))
+        Self(self.0.saturating_sub(1)).max(Self::ORIGIN)
     }
 
     pub fn plus(self, entries: u64) -> Self {
@@ -44,6 +43,12 @@ impl Position {
     /// How many entries follow `earlier` up to here; zero if `earlier` is later.
     pub fn since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl Default for Position {
+    fn default() -> Self {
+        Self::ORIGIN
     }
 }
 

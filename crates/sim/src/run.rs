@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use daybook_format::probe;
 
+use crate::check::count_to;
 use crate::profile::{Plot, Profile};
 use crate::world::World;
 
@@ -79,6 +80,6 @@ pub(crate) fn observe(mut world: World, story: impl FnOnce(&mut World)) -> Repor
     tally.collect_probes();
     tally.simulated = Duration::from_micros(world.now.0);
     tally.work = checker.outcomes.clone();
-    tally.work.insert("entries", checker.commit().get());
+    tally.work.insert("entries", count_to(checker.commit()) as u64);
     Report { trace: world.trace(), violation, tally }
 }

@@ -22,6 +22,8 @@ const GROW_EVERY: u32 = 8;
 const SAVE_EVERY: u32 = 100;
 const SPOIL_EVERY: u32 = 400;
 const HEALED_LIMIT: Duration = Duration::from_secs(10);
+/// A tree needs a leaf for every position from 1.
+const HAS_TREES: bool = Position::ORIGIN.get() == 0;
 
 /// One machine's tree. Its files have a disk of their own, which is never swapped, so that a tree
 /// also meets a log that is older than itself.
@@ -85,7 +87,10 @@ impl TreeNode {
 impl World {
     pub(crate) fn tick_tree(&mut self, index: usize) {
         let (log, replicas) = (&mut self.logs[index], self.profile.logs);
-        let (Some(replica), tree) = (&log.replica, &mut log.tree) else { return };
+        let (Some(replica), tree) = (log.replica.as_ref().filter(|_| HAS_TREES), &mut log.tree)
+        else {
+            return;
+        };
         let settled = replica.commit().position.min(replica.durable().position);
         if tree.rng.random_ratio(1, GROW_EVERY) {
             _ = tree.keeper(replicas).grow(&OwnLog(replica), settled);
@@ -126,6 +131,9 @@ impl World {
     }
 
     pub(crate) fn ask_for_random_evidence(&mut self, index: usize) {
+        if !HAS_TREES {
+            return;
+        }
         let commit = self.checker.borrow().commit().get().max(1);
         let size = if self.rng.random() { commit } else { self.rng.random_range(1..=commit) };
         let inner = Position::new(self.rng.random_range(1..=size));
@@ -136,6 +144,9 @@ impl World {
 
     /// Whatever has happened to the trees, a healed cluster signs again.
     pub(crate) fn check_signs(&mut self, index: usize) {
+        if !HAS_TREES {
+            return;
+        }
         let size = self.checker.borrow().commit();
         let receipt = self.ask_for_evidence(index, size, Claim::Checkpoint, HEALED_LIMIT);
         self.run_until(HEALED_LIMIT * 2, |_| receipt.outcome().is_some());

@@ -1,5 +1,6 @@
 //! The named scenarios, and some hundreds of fixed seeds.
 
+use daybook_format::Position;
 use daybook_sim::{SCENARIOS, Tally, campaign, run, run_script};
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
@@ -21,6 +22,22 @@ fn fixed_seeds_keep_every_promise() {
     );
     let never = tally.never_reached();
     assert!(never.len() <= MOST_UNREACHED, "the faults no longer reach {never:?}");
+}
+
+#[test]
+#[cfg_attr(not(feature = "late-origin"), ignore = "needs the feature late-origin")]
+fn seeds_cross_position_two_to_the_thirty_second() {
+    let (entries_below, mut crossed) = (Position::new(1 << 32).since(Position::ORIGIN), 0);
+    campaign(
+        0..100,
+        |seed| run(seed, false),
+        |seed, report| {
+            assert_eq!(report.violation, None, "seed {seed}");
+            crossed += u32::from(report.tally.work["entries"] > entries_below);
+            true
+        },
+    );
+    assert!(crossed >= 50, "only {crossed} seeds crossed it");
 }
 
 #[test]

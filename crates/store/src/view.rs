@@ -103,7 +103,8 @@ impl View {
         // Every search asks about the same few positions first, so their times stay in the cache.
         let (mut found, mut stride) = (0, tip.checked_ilog2().map_or(0, |bits| 1 << bits));
         while stride >= stamps::PACK_ENTRIES {
-            if found + stride <= tip && self.landmark(Position::new(found + stride))? <= time {
+            let next = Position::new(found + stride);
+            if next <= Position::ORIGIN || (next.get() <= tip && self.landmark(next)? <= time) {
                 found += stride;
             }
             stride /= 2;

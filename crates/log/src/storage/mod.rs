@@ -85,7 +85,8 @@ impl Storage {
         let (summary, mut rng) = (scan.summary(), ChaCha8Rng::seed_from_u64(seed));
         let base = scan.recent.values().next().map_or(scan.last, |oldest| oldest.before);
         // A replica that restarts often still scrubs all of a long log.
-        let scrub_from = Position::new(rng.random_range(0..=scan.commit.get()));
+        let scrub_from =
+            Position::new(rng.random_range(Position::ORIGIN.get()..=scan.commit.get()));
         let mut storage = Self {
             upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from, rng.random()),
             catch_up: CatchUp::new(rng.random()),

@@ -9,6 +9,8 @@ use daybook_format::{Hash, Header, LogId, Position, Timestamp, Tip};
 use daybook_log::{LogReader, Replica};
 use sha2::{Digest, Sha256};
 
+use super::{before, count_to};
+
 pub struct CommittedLog {
     logs: u8,
     /// The hash at each committed position, from the origin.
@@ -34,7 +36,7 @@ impl CommittedLog {
 
     pub fn commit(&self) -> Tip {
         let position = self.hashes.len() - 1;
-        Tip { position: Position::new(position as u64), hash: self.hashes[position] }
+        Tip { position: Position::ORIGIN.plus(position as u64), hash: self.hashes[position] }
     }
 
     /// The bytes of every committed entry, in order.
@@ -45,7 +47,7 @@ impl CommittedLog {
     /// Asserts that `tip` is a point of the committed history.
     pub fn expect(&self, tip: Tip, whose: impl Fn() -> String) {
         let Tip { position, hash } = tip;
-        let Some(committed) = self.hashes.get(position.get() as usize) else {
+        let Some(committed) = self.hashes.get(count_to(position)) else {
             panic!("{} is {position}, past commit point {}", whose(), self.commit().position)
         };
         assert!(*committed == hash, "{} differs from committed history at {position}", whose());
@@ -55,8 +57,7 @@ impl CommittedLog {
     pub fn expect_stretch(&self, stretch: &Stretch, whose: impl Fn() -> String) {
         self.expect(stretch.before, &whose);
         self.expect(stretch.after, &whose);
-        let between =
-            stretch.before.position.get() as usize + 1..=stretch.after.position.get() as usize;
+        let between = count_to(stretch.before.position) + 1..=count_to(stretch.after.position);
         let committed = self.hashes[between].iter().map(|hash| Ok(&self.held[hash].bytes[..]));
         assert!(stretch.entries.entries().eq(committed), "{} has the wrong entries", whose());
     }
@@ -86,7 +87,7 @@ impl CommittedLog {
             let held = self.held.get(&tip.hash).expect("a committed entry was held");
             let (holders, position) = (held.synced_by.count_ones(), tip.position);
             // Every disk is created holding the first entry.
-            let enough = holders > u32::from(self.logs) / 2 || position.get() == 1;
+            let enough = holders > u32::from(self.logs) / 2 || count_to(position) == 1;
             assert!(enough, "{id} committed {position} with only {holders} replicas synced");
             fresh.push((tip.hash, held.bytes.clone()));
             tip = Tip { position: position.previous(), hash: held.before };
@@ -101,7 +102,7 @@ impl CommittedLog {
         let (last, mut stride) = (replica.last(), 1);
         let mut tip = last;
         while tip.position > Position::ORIGIN && !self.held.contains_key(&tip.hash) {
-            let earlier = Position::new(tip.position.get().saturating_sub(stride));
+            let earlier = before(tip.position, stride);
             // What a damaged replica cannot read, it did not make just now.
             tip = replica.entries(earlier, earlier).ok()?.after;
             stride = if tip.position > self.commit().position { stride * 2 } else { 1 };

@@ -18,6 +18,17 @@ use crate::profile::Profile;
 pub use log::expect_on_disk;
 pub use model::{Model, Row};
 
+/// How many entries there are, up to this one.
+pub fn count_to(position: Position) -> usize {
+    position.get().checked_sub(Position::ORIGIN.get()).expect("a position below the origin")
+        as usize
+}
+
+/// So many entries earlier, or the origin.
+pub fn before(position: Position, entries: u64) -> Position {
+    Position::ORIGIN.plus(position.since(Position::ORIGIN).saturating_sub(entries))
+}
+
 pub struct Checker {
     pub log: log::CommittedLog,
     leaders: leaders::Leaders,
@@ -56,7 +67,7 @@ impl Checker {
 
     /// What the commit point was at an earlier time.
     pub fn commit_at(&self, time: Time) -> Position {
-        Position::new(self.committed_at.partition_point(|&at| at <= time) as u64)
+        Position::ORIGIN.plus(self.committed_at.partition_point(|&at| at <= time) as u64)
     }
 
     /// Call after each step of a replica, before anything that it sent arrives.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use daybook_format::{Entry, KeyRange, Op, Position, Timestamp, key};
 
+use super::count_to;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub key: Vec<u8>,
@@ -17,13 +19,13 @@ pub struct Model {
     /// Oldest first.
     versions: BTreeMap<Vec<u8>, Vec<Row>>,
     /// The time, actor and reason of each entry, from position 1.
-    pub stamps: Vec<(Timestamp, String, String)>,
+    stamps: Vec<(Timestamp, String, String)>,
 }
 
 impl Model {
     pub fn apply(&mut self, entry: &Entry<'_>) {
         let (position, time, label) = (entry.header.position, entry.header.time, entry.body.label);
-        assert_eq!(position.get(), self.stamps.len() as u64 + 1, "an entry misnames its position");
+        assert_eq!(count_to(position), self.stamps.len() + 1, "an entry misnames its position");
         assert!(self.stamps.last().is_none_or(|last| last.0 <= time), "time fell at {position}");
         self.stamps.push((time, label.actor.to_owned(), label.reason.to_owned()));
         for write in entry.body.writes() {
@@ -35,6 +37,10 @@ impl Model {
             };
             self.versions.entry(write.key.to_vec()).or_default().push(row);
         }
+    }
+
+    pub fn stamp(&self, position: Position) -> &(Timestamp, String, String) {
+        &self.stamps[count_to(position) - 1]
     }
 
     fn keys(&self, range: &KeyRange) -> impl Iterator<Item = &[Row]> {
@@ -72,7 +78,7 @@ impl Model {
 
     /// The last position whose time is not after `time`.
     pub fn position_at(&self, time: Timestamp) -> Position {
-        Position::new(self.stamps.partition_point(|stamp| stamp.0 <= time) as u64)
+        Position::ORIGIN.plus(self.stamps.partition_point(|stamp| stamp.0 <= time) as u64)
     }
 
     pub fn horizon(&self, at: Position) -> Position {

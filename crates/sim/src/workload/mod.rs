@@ -7,9 +7,9 @@ mod writes;
 
 use std::time::Duration;
 
-use daybook_format::Position;
 use rand::Rng;
 
+use crate::check::before;
 use crate::profile::up_to;
 use crate::world::{Event, World};
 pub use outcome::{Outcome, Receipt};
@@ -53,8 +53,7 @@ impl World {
                 }
                 40..42 if self.profile.moves_horizon => {
                     let kept = self.rng.random_range(0..self.profile.retained);
-                    let to =
-                        Position::new(self.checker.borrow().commit().get().saturating_sub(kept));
+                    let to = before(self.checker.borrow().commit(), kept);
                     self.transact(index, Program(vec![Statement::AdvanceHorizon(to)]));
                 }
                 _ => self.random_transaction(index),

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::program::{ROWS, note_of, row_key};
 use super::{Outcome, Receipt};
-use crate::check::{Checker, Row};
+use crate::check::{Checker, Row, before};
 use crate::profile::{pick, up_to};
 use crate::world::{EPOCH, Surroundings, World};
 
@@ -44,10 +44,10 @@ pub enum Pace {
 
 impl World {
     pub(super) fn random_read(&mut self, index: usize) -> Receipt {
-        let commit = self.checker.borrow().commit().get();
-        let reach = pick(&mut self.rng, &[8, self.profile.retained, commit]);
+        let commit = self.checker.borrow().commit();
+        let reach = pick(&mut self.rng, &[8, self.profile.retained, commit.get()]);
         let position =
-            Position::new(self.rng.random_range(commit.saturating_sub(reach)..commit + 3));
+            Position::new(self.rng.random_range(before(commit, reach).get()..commit.get() + 3));
         let at = match self.rng.random_range(0..10) {
             0..3 => ReadAt::Fresh,
             3..5 => ReadAt::AtLeast(position),
@@ -96,7 +96,8 @@ impl World {
     /// Fetches raw entries through a projection, as `daybook.log` does.
     pub(super) fn read_entries(&mut self, index: usize) {
         let (checker, limit) = (self.checker.clone(), self.profile.wait_limit);
-        let after = Position::new(self.rng.random_range(0..=checker.borrow().commit().get()));
+        let after = Position::ORIGIN
+            .plus(self.rng.random_range(0..=checker.borrow().commit().since(Position::ORIGIN)));
         let last = after.plus(self.rng.random_range(1..40));
         self.spawn(index, |projection, around| async move {
             let stopwatch = around.stopwatch();
@@ -238,7 +239,7 @@ impl Auditor {
         assert_eq!(found.as_ref(), model.get(key, at), "a wrong row at {at}");
         let Some(Row { position, value, .. }) = found else { return Ok(None) };
         let stamp = snapshot.stamp(position)?;
-        let expected = &model.stamps[position.get() as usize - 1];
+        let expected = model.stamp(position);
         assert_eq!(&(stamp.time, stamp.actor, stamp.reason), expected, "a wrong stamp");
         Ok(Some(note_of(&value)))
     }

@@ -133,7 +133,7 @@ impl Client {
                 Finish::RunAgain => {}
                 finish => {
                     if let Finish::Committed(at) = finish {
-                        let time = self.checker.borrow().model.stamps[at.get() as usize - 1].0;
+                        let time = self.checker.borrow().model.stamp(at).0;
                         assert_eq!(attempts.commit_time(), Some(time), "the time of entry {at}");
                     }
                     return Ok((finish, outputs));
