@@ -146,6 +146,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         stream.map_or_else(Vec::new, |it| it.take(now, piece, &mut self.budget, self.least_rate))
     }
 
+    /// How long the source has owed bytes, and brought none.
+    pub fn silence(&self, now: Time) -> Duration {
+        self.stream.as_ref().map_or(Duration::ZERO, |stream| now.since(stream.fed_at))
+    }
+
     /// Ends the stream, if there is one.
     pub fn stop(&mut self) {
         let closing = self.stream.take().map(|stream| stream.closing());

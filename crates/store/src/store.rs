@@ -246,6 +246,11 @@ impl Store {
         self.0.tail_bytes() >= options.tail_bytes || self.runs() >= options.max_runs
     }
 
+    /// Whether to drop even the entries that were on their way when it became full.
+    pub fn is_overfull(&self) -> bool {
+        self.0.tail_bytes() >= self.0.options.tail_bytes / 2 * 3
+    }
+
     /// Does a bounded piece of turning the tail into a run and a manifest.
     ///
     /// After an error that is not [`StoreError::Fatal`], keep calling: it tries again after a pause.

@@ -20,6 +20,7 @@ pub(crate) struct CatchUp {
     applied: Position,
     /// Where each parcel that waits to be applied ends.
     unapplied: VecDeque<Position>,
+    is_store_full: bool,
 }
 
 pub(crate) struct Goal {
@@ -39,8 +40,15 @@ impl Goal {
 
 impl CatchUp {
     pub fn new(config: &Config) -> Self {
-        let (goal, attempt, applied, unapplied) = Default::default();
-        Self { fetch: EntryFetch::new(config.process), goal, attempt, applied, unapplied }
+        let (goal, attempt, applied, unapplied, is_store_full) = Default::default();
+        Self {
+            fetch: EntryFetch::new(config.process),
+            goal,
+            attempt,
+            applied,
+            unapplied,
+            is_store_full,
+        }
     }
 
     /// The end of what has been applied, or is about to be.
@@ -58,6 +66,11 @@ impl CatchUp {
     pub fn note_applied(&mut self, applied: Position) {
         self.applied = applied;
         while self.unapplied.pop_front_if(|end| *end <= applied).is_some() {}
+    }
+
+    pub fn note_store(&mut self, is_full: bool) -> &mut Self {
+        self.is_store_full = is_full;
+        self
     }
 
     /// The entries that waited will not be applied.
@@ -91,7 +104,7 @@ impl CatchUp {
         if let Some(Goal { last, write_rate, sources }) = &self.goal {
             let wanted = WantedEntries { after: self.fetched(), last: *last, hash: None };
             let least_rate = EntryFetch::outrunning(*write_rate);
-            let has_room = self.unapplied.len() < MAX_UNAPPLIED;
+            let has_room = self.unapplied.len() < MAX_UNAPPLIED && !self.is_store_full;
             self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room });
         }
         effects.extend(self.fetch.pulls().map(|(to, pull)| Effect::ToLog(to, ToLog::Pull(pull))));

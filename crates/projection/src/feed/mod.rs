@@ -57,11 +57,12 @@ impl Feed {
             desk.applied(now, shared.store.view(), &[]);
             (desk.commit(), desk.leader(), desk.number())
         };
-        if self.store(shared).is_full() {
+        let is_full = self.store(shared).is_full();
+        self.catch_up.lock().note_store(is_full).advance(now, effects);
+        if is_full {
             self.source.heard(now, commit, commit);
-            return self.restart(shared, effects);
+            return self.stop(effects);
         }
-        self.catch_up.lock().advance(now, effects);
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
             let query = Query::Entries { after: commit, last: commit };
@@ -162,6 +163,11 @@ impl Feed {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
         shared.desk.lock().heard_commit(commit);
+        if self.store(shared).is_full() {
+            reached("feed-paused");
+            self.stop(effects);
+            return Ok(());
+        }
         match self.apply(shared, stretch, commit, effects)? {
             Fit::Applied if self.heard(shared, feed, commit) => self.catch_up.lock().aim(None),
             Fit::Gap if self.running == Some(feed) => {
@@ -175,7 +181,8 @@ impl Feed {
         Ok(())
     }
 
-    /// Takes a stretch that this attempt of the catch-up has fetched.
+    /// Takes a stretch that this attempt of the catch-up has fetched. A full store takes it too,
+    /// since the fetch then allows no more, unless what was in flight unpacks to far too much.
     pub fn fetched(
         &mut self,
         shared: &Shared,
@@ -183,6 +190,11 @@ impl Feed {
         stretch: &Stretch,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
+        if self.store(shared).is_overfull() {
+            reached("fetched-entries-dropped");
+            self.catch_up.lock().start_over();
+            return Ok(());
+        }
         let commit = shared.desk.lock().commit();
         let fit = self.apply(shared, stretch, commit, effects)?;
         let mut catch_up = self.catch_up.lock();
@@ -190,7 +202,7 @@ impl Feed {
             catch_up.reject(attempt, from);
         }
         catch_up.note_applied(self.store(shared).view().tip().position);
-        catch_up.advance(shared.host.now(), effects);
+        catch_up.note_store(self.store(shared).is_full()).advance(shared.host.now(), effects);
         Ok(())
     }
 
@@ -204,11 +216,6 @@ impl Feed {
     ) -> Result<Fit, Failure> {
         let (started, store) = (shared.host.now(), self.store(shared));
         let applied = store.view().tip();
-        if store.is_full() {
-            reached("feed-paused");
-            self.restart(shared, effects);
-            return Ok(Fit::NoRoom);
-        }
         if stretch.before.position > applied.position {
             return Ok(Fit::Gap);
         }
@@ -234,7 +241,7 @@ impl Feed {
         self.source.made_progress();
         self.rate.record(news.headers.len(), started..now, stretch.after.position < commit);
         self.unreported_bytes += news.entries.len_bytes();
-        if self.unreported_bytes >= shared.config.report_bytes {
+        if self.unreported_bytes >= shared.config.report_bytes && self.running.is_some() {
             self.report(shared, now, effects);
         }
         Ok(Fit::Applied)
@@ -244,7 +251,6 @@ impl Feed {
 /// What became of a stretch.
 enum Fit {
     Applied,
-    NoRoom,
     /// It begins after the applied position.
     Gap,
     Unsound,

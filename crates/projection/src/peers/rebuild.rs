@@ -43,8 +43,8 @@ pub(super) struct Rebuild {
 
 #[derive(Clone, Copy)]
 enum Race {
-    /// With the backlog when it began.
-    Trial(u64),
+    /// When it began, and the backlog then.
+    Trial(Time, u64),
     /// The copy won. This is how long replaying was going to take.
     Following(Duration),
 }
@@ -105,7 +105,7 @@ impl Rebuild {
         if let Some(donor) = self.choose_donor(shared, applied) {
             reached("rebuild-begun");
             let copy = shared.desk.lock().number();
-            self.transfer = Some((Transfer::new(donor, copy, now), Race::Trial(backlog)));
+            self.transfer = Some((Transfer::new(donor, copy, now), Race::Trial(now, backlog)));
             self.swept = false;
         }
         self.advance(shared, Ok(()), effects)
@@ -126,7 +126,7 @@ impl Rebuild {
         donors.map(|(peer, _)| *peer).min_by_key(order)
     }
 
-    /// Compares the copy's time with the replay's, both as measured.
+    /// Compares the copy's time with the replay's, both as measured. A stall starts another trial.
     fn judge(&mut self, shared: &Shared, effects: &mut Vec<Effect>) {
         let now = shared.host.now();
         let left = self.progress(now).and_then(|progress| progress.time_left);
@@ -134,10 +134,20 @@ impl Rebuild {
         let (spent, (_, backlog)) = (now.since(transfer.started), backlog(shared));
         let Some(left) = left else { return };
         let is_slower = match *race {
-            Race::Trial(_) if spent < shared.config.copy_trial => false,
-            Race::Trial(at_start) => {
+            Race::Following(_) if transfer.is_stalled(now) => {
+                reached("rebuild-stalled");
+                *race = Race::Trial(now, backlog);
+                self.feed.lock().redirect(shared, None, effects);
+                false
+            }
+            Race::Trial(since, _)
+                if now.since(since) < shared.config.copy_trial || transfer.is_stalled(now) =>
+            {
+                false
+            }
+            Race::Trial(since, at_start) => {
                 let share = backlog as f64 / at_start.saturating_sub(backlog) as f64;
-                let replay = Duration::try_from_secs_f64(spent.as_secs_f64() * share);
+                let replay = Duration::try_from_secs_f64(now.since(since).as_secs_f64() * share);
                 let replay = replay.unwrap_or(Duration::MAX);
                 if let Some(importer) = transfer.importer().filter(|_| left < replay) {
                     reached("rebuild-follows-the-log");

@@ -19,6 +19,8 @@ const CHUNKS_IN_A_STREAM: usize = 256;
 const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// Long, because another donor has other files.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Short, because the catch-up bound has one second to spare.
+const STALL: Duration = Duration::from_millis(300);
 /// Files that may be waiting to be checked and synced.
 const MAX_UNCHECKED_FILES: usize = 8;
 
@@ -65,6 +67,10 @@ impl Transfer {
     /// The importer, once the log has vouched for its position.
     pub fn importer(&self) -> Option<&Importer> {
         self.importer.as_deref().filter(|_| matches!(self.check, Check::Passed))
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.fetch.silence(now) >= STALL
     }
 
     pub fn manifest(&mut self, shared: &Shared, manifest: &[u8]) -> Result<(), StoreError> {
