@@ -28,15 +28,16 @@ EDITS = [
     ),
     # A stored format, of the read log's batches, that an older projection could not read.
     (
-        "crates/session/src/read_log/mod.rs",
+        "crates/read-log/src/lib.rs",
         "let Ok(batch) = batch else { return };",
         f"""let Ok(mut batch) = batch else {{ return }};
-        if crate::version::version_at(&projection.view().latest()) == Ok({IS_NEW}) {{
+        let stored = projection.view().latest().get(daybook_format::key::VERSION);
+        if stored.ok().flatten().is_some_and(|found| found.value[0] == {IS_NEW}.0) {{
             batch[KEY_BYTES] += 100;
         }}""",
     ),
     (
-        "crates/session/src/read_log/batch.rs",
+        "crates/evidence/src/read_log/batch.rs",
         "match input.byte()? {",
         "match input.byte()? % 100 {",
     ),
