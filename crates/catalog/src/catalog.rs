@@ -10,13 +10,14 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Scope;
-use crate::{Access, ForeignKey, Index, Role, RoleId, Table, View, spaces};
+use crate::{Access, ForeignKey, Index, Role, RoleId, Sequence, Table, View, spaces};
 
-/// Something that a query can name.
+/// Something in the schema `public` that has an owner.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
+    Sequence(Arc<Sequence>),
 }
 
 impl Relation {
@@ -24,6 +25,7 @@ impl Relation {
         match self {
             Self::Table(table) => table.id,
             Self::View(view) => view.id,
+            Self::Sequence(sequence) => sequence.id,
         }
     }
 
@@ -31,6 +33,7 @@ impl Relation {
         match self {
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
+            Self::Sequence(sequence) => &sequence.name,
         }
     }
 
@@ -38,6 +41,7 @@ impl Relation {
         match self {
             Self::Table(table) => Arc::make_mut(table).name = name,
             Self::View(view) => Arc::make_mut(view).name = name,
+            Self::Sequence(sequence) => Arc::make_mut(sequence).name = name,
         }
     }
 
@@ -59,6 +63,12 @@ impl From<Table> for Relation {
 impl From<View> for Relation {
     fn from(view: View) -> Self {
         Self::View(Arc::new(view))
+    }
+}
+
+impl From<Sequence> for Relation {
+    fn from(sequence: Sequence) -> Self {
+        Self::Sequence(Arc::new(sequence))
     }
 }
 

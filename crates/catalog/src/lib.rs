@@ -14,6 +14,7 @@ mod password;
 mod record;
 mod rows;
 mod secret;
+mod sequence;
 pub mod spaces;
 mod table;
 mod view;
@@ -26,7 +27,6 @@ pub use lineage::{Lineage, namesakes};
 pub use record::{CATALOG_VERSION, Change};
 pub use rows::encode_key;
 pub use secret::{ClusterKey, Verifier};
-pub use table::{
-    Action, Check, Column, Constraint, EarlierType, ForeignKey, Identity, Index, Table,
-};
+pub use sequence::{Identity, Sequence};
+pub use table::{Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, Table, Timing};
 pub use view::{Source, View, ViewColumn};

@@ -8,6 +8,8 @@ use daybook_format::Space;
 use daybook_value::Type;
 use serde::{Deserialize, Serialize};
 
+use crate::Identity;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     /// Where its rows are. It stays through renames, and names the table in grants.
@@ -26,6 +28,8 @@ pub struct Table {
     /// In order of name, which is the order of testing.
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +43,11 @@ pub struct Column {
     /// The time zone that the constants in `default` were written in.
     pub default_zone: String,
     pub identity: Option<Identity>,
+    /// The name of the identity's sequence. Releases before 0.3.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
     /// The cell of a row written before the column was added, in the column's first type.
     pub missing: Option<Vec<u8>>,
     /// The types that it had with another encoding, oldest first.
@@ -50,18 +59,6 @@ pub struct Column {
 pub struct EarlierType {
     pub width: u16,
     pub ty: Type,
-}
-
-/// How an identity or serial column counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
-    /// Names its counter. A restart takes a new one, which ends every reservation.
-    pub counter: Space,
-    /// `GENERATED ALWAYS`: statements may not give a value.
-    pub always: bool,
-    pub start: i64,
-    /// Above zero.
-    pub increment: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +112,26 @@ pub struct ForeignKey {
     pub not_valid: bool,
     pub on_delete: Action,
     pub on_update: Action,
+    #[serde(default, skip_serializing_if = "Timing::is_fixed")]
+    pub timing: Timing,
+}
+
+/// When a foreign key is tested.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    /// After each statement.
+    #[default]
+    NotDeferrable,
+    /// The same, unless the transaction asks otherwise.
+    InitiallyImmediate,
+    /// At the commit, unless the transaction asks otherwise.
+    InitiallyDeferred,
+}
+
+impl Timing {
+    pub fn is_fixed(&self) -> bool {
+        *self == Self::NotDeferrable
+    }
 }
 
 /// What happens to rows whose parent goes or changes its key.
@@ -137,6 +154,8 @@ impl Column {
             default: None,
             default_zone: String::new(),
             identity: None,
+            sequence: None,
+            comment: None,
             missing: None,
             earlier: Vec::new(),
         }
@@ -156,6 +175,7 @@ impl Table {
             indexes: Vec::new(),
             checks: Vec::new(),
             foreign_keys: Vec::new(),
+            comment: None,
         }
     }
 

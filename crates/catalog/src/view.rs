@@ -53,6 +53,7 @@ impl Source {
     pub(crate) fn disguise(&self, today: &Relation) -> Relation {
         let name = self.name.clone();
         match today {
+            Relation::Sequence(_) => today.clone(),
             Relation::View(view) => View { name, ..View::clone(view) }.into(),
             Relation::Table(table) => {
                 let mut table = Table { name, ..Table::clone(table) };

@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::common::{UrlArg, block_on, say};
 
-/// Load a CSV file into a table
+/// Load a CSV file into a table, or a plain dump of pg_dump
 ///
 /// The separator, the header, the decimal mark and the order of dates are found from the file.
 /// Where it leaves one open, the command stops and names the option that settles it. Every value
@@ -19,7 +19,7 @@ use crate::common::{UrlArg, block_on, say};
 /// loaded twice.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  daybook import --table patients --create --key id patients.csv"
+    after_help = "Examples:\n  daybook import --table patients --create --key id patients.csv\n  pg_dump old | daybook import -"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -36,19 +36,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let file = open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let name = path.file_name().unwrap_or_default().display();
     let reason = options.reason.clone().unwrap_or_else(|| format!("import of {name}"));
-    let (table, is_dry_run) = (options.table.clone(), options.dry_run);
+    let (table, is_dry_run) =
+        (options.table.clone().unwrap_or("the dump's tables".into()), options.dry_run);
     let style = ProgressStyle::with_template("{msg:8} {wide_bar} {bytes}/{total_bytes}")?;
     let bar = ProgressBar::new(file.metadata()?.len()).with_style(style);
     let watched = bar.clone();
     let watcher = Arc::new(move |event| show(&watched, event));
     let loaded = block_on(async { Ok(import(&target, file, options, &reason, watcher).await?) });
     bar.finish_and_clear();
-    let Loaded { rows, earlier_rows, position, .. } = loaded?;
+    let Loaded { rows, earlier_rows, position, is_created, .. } = loaded?;
     let at = position.map_or(String::new(), |position| format!(", position {position}"));
     match rows - earlier_rows {
         _ if is_dry_run => say!("checked {rows} rows for {table}; nothing was written"),
         new if earlier_rows == 0 => say!("loaded {new} rows into {table}{at}"),
-        0 => say!(
+        0 if !is_created => say!(
             "all {rows} rows were already loaded into {table}{at}; nothing was written. To load \
              them a second time, add --again with a new label"
         ),

@@ -1,6 +1,6 @@
 //! Indexes and constraints as SQL, in the spelling that tools parse.
 
-use daybook_catalog::{Action, Constraint as KeyKind, Index, Table};
+use daybook_catalog::{Action, Constraint as KeyKind, Index, Table, Timing};
 use daybook_value::quote_identifier;
 
 use crate::Schema;
@@ -60,5 +60,10 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
             )
         }
     };
-    Some(if constraint.is_valid() { text } else { text + " NOT VALID" })
+    let timing = match constraint.timing() {
+        Timing::NotDeferrable => "",
+        Timing::InitiallyImmediate => " DEFERRABLE",
+        Timing::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+    };
+    Some(text + timing + if constraint.is_valid() { "" } else { " NOT VALID" })
 }

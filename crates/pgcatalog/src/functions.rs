@@ -8,7 +8,7 @@ use daybook_value::Type::{
 use daybook_value::{Result, SqlError, Type, Value, quote_identifier};
 
 use crate::names::namespace_named;
-use crate::objects::sequences;
+use crate::objects::{comments, sequences};
 use crate::{Schema, definitions};
 
 type Call = fn(Schema<'_>, &[Value]) -> Result<Value>;
@@ -38,7 +38,7 @@ impl Function {
     }
 }
 
-/// For questions about what Daybook never has: comments, triggers, rules, partitions and so on.
+/// For questions about what Daybook never has: triggers, rules, partitions and so on.
 const NULL: Call = |_, _| Ok(Value::Null);
 
 pub static FUNCTIONS: &[Function] = &[
@@ -99,8 +99,15 @@ pub static FUNCTIONS: &[Function] = &[
         let role = schema.today.role_named(text(&args[0]));
         Ok(role.is_some_and(|role| schema.acts_as(role.id)).into())
     }),
-    function("obj_description shobj_description", &[Oid, Name], Text, NULL).last_optional(),
-    function("col_description", &[Oid, Int4], Text, NULL),
+    function("obj_description", &[Oid, Name], Text, |schema, args| {
+        let is_class = args.get(1).is_none_or(|catalog| text(catalog) == "pg_class");
+        Ok(comment(schema, int(&args[0]), 0).filter(|_| is_class).into())
+    })
+    .last_optional(),
+    function("col_description", &[Oid, Int4], Text, |schema, args| {
+        Ok(comment(schema, int(&args[0]), int(&args[1])).into())
+    }),
+    function("shobj_description", &[Oid, Name], Text, NULL),
     function("pg_get_triggerdef pg_get_ruledef", &[Oid, Bool], Text, NULL).last_optional(),
     function("pg_get_statisticsobjdef_columns pg_get_partkeydef", &[Oid], Text, NULL),
     function("pg_get_function_result pg_get_function_arguments", &[Oid], Text, NULL),
@@ -116,6 +123,11 @@ fn int(value: &Value) -> i64 {
 
 fn text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
+}
+
+fn comment(schema: Schema<'_>, oid: i64, column: i64) -> Option<&str> {
+    let table = schema.relation(oid)?.as_table()?;
+    comments(table).find(|(number, _)| *number == column).map(|(_, text)| text)
 }
 
 /// The whole statement, or with a number above zero, that column's name.

@@ -60,6 +60,9 @@ fn split(text: &str) -> Option<(Option<String>, String)> {
     match parser.parse_multipart_identifier().ok()?.as_slice() {
         [name] => Some((None, identifier(name))),
         [schema, name] => Some((Some(identifier(schema)), identifier(name))),
+        [database, schema, name] if identifier(database) == "daybook" => {
+            Some((Some(identifier(schema)), identifier(name)))
+        }
         _ => None,
     }
 }
@@ -74,7 +77,7 @@ impl Schema<'_> {
     fn parts(self) -> impl Iterator<Item = (Oid, String)> {
         self.tables().flat_map(|table| {
             let indexes = indexes(table).map(|i| (index_oid(table.id, i.space), i.name.clone()));
-            indexes.chain(sequences(table).map(|s| (oid_of(s.identity.counter), s.name())))
+            indexes.chain(sequences(table).map(|s| (s.oid(), s.name())))
         })
     }
 

@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{
     Check, Column, Constraint as KeyKind, ForeignKey, Identity, Index, Privileges, Relation, Role,
-    RoleId, Table,
+    RoleId, Table, Timing,
 };
 use daybook_format::Space;
+use daybook_value::quote_identifier;
 
 use crate::Schema;
 
@@ -78,6 +79,10 @@ pub enum Constraint<'a> {
 }
 
 impl Constraint<'_> {
+    pub fn timing(&self) -> Timing {
+        if let Self::Foreign(foreign) = self { foreign.timing } else { Timing::NotDeferrable }
+    }
+
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Key(_) => true,
@@ -103,13 +108,33 @@ pub struct Sequence<'a> {
 
 impl Sequence<'_> {
     pub fn name(&self) -> String {
-        format!("{}_{}_seq", self.table.name, self.column.name)
+        self.table.sequence_name(self.column).unwrap_or_default().into_owned()
+    }
+
+    /// It changes with a restart.
+    pub fn oid(&self) -> Oid {
+        oid_of(self.identity.counter)
     }
 }
 
 pub fn sequences(table: &Table) -> impl Iterator<Item = Sequence<'_>> {
     let sequence = move |column| Some(Sequence { table, column, identity: column.identity? });
     table.columns.iter().filter_map(sequence)
+}
+
+/// A table's comments, each with the [`attnum`] of its column, or 0 for the table's own.
+pub fn comments(table: &Table) -> impl Iterator<Item = (i64, &str)> {
+    let columns = table.columns.iter().map(|column| (attnum(column), &column.comment));
+    let all = [(0, &table.comment)].into_iter().chain(columns);
+    all.filter_map(|(number, text)| Some((number, text.as_deref()?)))
+}
+
+/// A column's default as tools expect it, which for a serial column is a call of `nextval`.
+pub fn default_of(table: &Table, column: &Column) -> Option<String> {
+    let serial = column.identity.filter(|identity| identity.is_serial);
+    let name = serial.and_then(|_| table.sequence_name(column));
+    let literal = name.map(|name| quote_identifier(&name).replace('\'', "''"));
+    literal.map(|name| format!("nextval('{name}'::regclass)")).or_else(|| column.default.clone())
 }
 
 impl<'a> Schema<'a> {

@@ -16,6 +16,9 @@ SELECT 'public'::name AS schemaname, t.relname AS tablename, i.relname AS indexn
        NULL::name AS tablespace, pg_get_indexdef(i.oid) AS indexdef
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+SELECT oid AS relid, 'public'::name AS schemaname, relname FROM pg_class WHERE relkind = 'r';
+
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
        rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
@@ -79,7 +82,8 @@ SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schem
        CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'c' THEN 'CHECK'
                     ELSE 'FOREIGN KEY'
        END AS constraint_type,
-       'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+       CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END AS is_deferrable,
+       CASE WHEN condeferred THEN 'YES' ELSE 'NO' END AS initially_deferred, 'YES' AS enforced
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
 CREATE VIEW information_schema.check_constraints AS

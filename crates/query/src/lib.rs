@@ -35,8 +35,8 @@ pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{
-    Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query, parse_tokens,
-    tokenize,
+    Carried, Parsed, ReadClause, ReadPoint, identifier, parse, parse_expr, parse_query,
+    parse_tokens, tokenize,
 };
 pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
 
 use daybook_catalog::RoleId;
 use daybook_lock::Mutex;
@@ -15,6 +16,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
 
+use crate::activity::Activity;
 use crate::holdings::SessionHoldings;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
@@ -41,6 +43,12 @@ pub(crate) struct Caller {
     /// Set by a cancel request, and cleared when the next statement begins.
     pub is_canceled: AtomicBool,
     canceled: Notify,
+    is_terminated: AtomicBool,
+    /// The task of its connection.
+    task: OnceLock<Waker>,
+    pub activity: Mutex<Activity>,
+    /// For its statements' random values.
+    pub seed: [u8; 32],
     pub unsent: Unsent,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
@@ -55,6 +63,16 @@ impl Interrupter {
         Arc::strong_count(&self.0.long_work) > 1
     }
 
+    /// Whether another session has asked for the end of this one.
+    pub fn is_terminated(&self) -> bool {
+        self.0.is_terminated.load(SeqCst)
+    }
+
+    /// Names the task to wake when that happens.
+    pub fn set_task(&self, task: Waker) {
+        self.0.task.get_or_init(|| task);
+    }
+
     /// As a cancel request.
     pub fn cancel(&self) {
         self.0.cancel();
@@ -65,6 +83,20 @@ impl Caller {
     pub fn cancel(&self) {
         self.is_canceled.store(true, SeqCst);
         self.canceled.notify_waiters();
+    }
+
+    pub fn terminate(&self) {
+        self.is_terminated.store(true, SeqCst);
+        self.cancel();
+        self.task.get().into_iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// A cancel request that came between statements is not for the next one.
+    pub fn forget_cancel(&self) {
+        if self.is_canceled.load(Relaxed) {
+            self.is_canceled.store(false, SeqCst);
+            self.is_canceled.fetch_or(self.is_terminated.load(SeqCst), SeqCst);
+        }
     }
 
     /// Waits for a snapshot, within the statement's wait limit.
@@ -111,6 +143,17 @@ impl Callers {
         self.0.lock().len()
     }
 
+    pub fn get(&self, session: u32) -> Option<Arc<Caller>> {
+        self.0.lock().get(&session).cloned()
+    }
+
+    /// In order of number.
+    pub fn all(&self) -> Vec<Arc<Caller>> {
+        let mut all: Vec<_> = self.0.lock().values().cloned().collect();
+        all.sort_by_key(|caller| caller.key.session);
+        all
+    }
+
     pub fn cancel(&self, key: CancelKey) {
         if let Some(caller) = self.0.lock().get(&key.session).filter(|caller| caller.key == key) {
             caller.cancel();
@@ -139,6 +182,10 @@ impl Engine {
                     holdings: SessionHoldings::default(),
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
+                    is_terminated: AtomicBool::new(false),
+                    task: OnceLock::new(),
+                    activity: Mutex::new(Activity::new()),
+                    seed: rand::random(),
                     unsent: Unsent::default(),
                     long_work: Arc::default(),
                 })))));

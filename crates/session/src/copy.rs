@@ -94,6 +94,14 @@ impl CopyFrom {
     }
 }
 
+/// Names the way round, if a `COPY` has passed a limit.
+pub(crate) fn advise_parts(error: SqlError) -> SqlError {
+    if error.code != daybook_value::SqlState::PROGRAM_LIMIT_EXCEEDED {
+        return error;
+    }
+    error.with_hint("Nothing was loaded. `daybook import` loads a CSV file or a dump in parts.")
+}
+
 /// A `COPY ... FROM` that waits for its data.
 pub struct CopyIn {
     copy: Arc<CopyFrom>,
@@ -123,8 +131,7 @@ impl CopyIn {
     pub fn push(&mut self, bytes: &[u8]) -> Result<()> {
         if self.data.len() + bytes.len() > MAX_COPY_BYTES {
             let message = format!("one COPY takes at most {} MiB", MAX_COPY_BYTES >> 20);
-            return Err(SqlError::limit(message)
-                .with_hint("Nothing was loaded. Split the file, or use `daybook import`."));
+            return Err(advise_parts(SqlError::limit(message)));
         }
         self.memory.0.cover(self.data.len() + bytes.len(), self.memory.1)?;
         self.data.extend_from_slice(bytes);

@@ -27,6 +27,8 @@ pub struct Job {
     pub call: Call,
     pub settings: Arc<Settings>,
     pub now: Timestamp,
+    /// No other job of the session has it.
+    pub number: u64,
 }
 
 /// Where a job is running.
@@ -150,7 +152,7 @@ impl Job {
             limits: self.shared().options.limits,
             cancel: &self.caller.is_canceled,
             deadline,
-            host: &System { job: self, snapshot, today, catalog, deadline },
+            host: &System { job: self, snapshot, today, catalog, deadline, draws: 0.into() },
         })
     }
 

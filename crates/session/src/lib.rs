@@ -12,6 +12,7 @@
 //!
 //! `docs/transactions.md` says what clients see.
 
+mod activity;
 mod caller;
 mod copy;
 mod counts;

@@ -72,6 +72,8 @@ impl Server {
         let Some((stream, input, session)) = admitted else { return };
         let registered = Registered(&self.0, self.0.next_session.fetch_add(1, Relaxed));
         let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
+        session.interrupter().set_task(waker.clone());
+        session.rest();
         let attendee = Arc::new(Attendee::new(attendance.clone()));
         self.0.sessions.lock().insert(registered.1, (waker, attendee.clone()));
         Box::pin(Connection::new(stream, session, attendee).run(input)).await;

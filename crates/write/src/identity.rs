@@ -17,7 +17,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 
-use crate::{Run, keys};
+use crate::{Deferred, Run, keys};
 
 /// A block that lasts less than this is followed by one of twice its size.
 const QUICK: Duration = Duration::from_millis(100);
@@ -36,7 +36,11 @@ struct Block {
 
 /// The values that one client transaction has drawn, so that running it again draws the same.
 #[derive(Debug, Default)]
-pub struct Drawn(Mutex<BTreeMap<Space, Draws>>);
+pub struct Drawn {
+    draws: Mutex<BTreeMap<Space, Draws>>,
+    /// What its current run has left for the commit.
+    pub deferred: Deferred,
+}
 
 #[derive(Debug, Default)]
 struct Draws {
@@ -47,7 +51,8 @@ struct Draws {
 impl Drawn {
     /// Call before each new run of the transaction.
     pub fn rewind(&self) {
-        self.0.lock().values_mut().for_each(|draws| draws.used = 0);
+        self.draws.lock().values_mut().for_each(|draws| draws.used = 0);
+        self.deferred.reset();
     }
 }
 
@@ -70,7 +75,7 @@ impl OwnCounters {
         column: &Column,
         identity: Identity,
     ) -> Result<Value> {
-        let greatest = column.ty.integer_range().map_or(i64::MAX, |(_, greatest)| greatest);
+        let (least, greatest) = column.ty.integer_range().unwrap_or((i64::MIN, i64::MAX));
         let ordinal = match self.count(run.txn, catalog, identity.counter)? {
             Some(count) => std::mem::replace(count, *count + 1),
             None => {
@@ -79,9 +84,9 @@ impl OwnCounters {
                 shared(run, catalog, identity.counter, largest.clamp(1, LARGEST_BLOCK))?
             }
         };
-        let value =
-            i128::from(identity.start) + i128::from(ordinal) * i128::from(identity.increment);
-        let value = i64::try_from(value).ok().filter(|&value| value <= greatest);
+        let first = identity.restart.unwrap_or(identity.start);
+        let value = i128::from(first) + i128::from(ordinal) * i128::from(identity.increment);
+        let value = i64::try_from(value).ok().filter(|value| (least..=greatest).contains(value));
         value.map(Value::Int).ok_or_else(|| {
             let message = format!("column \"{}\" reached its maximum, {greatest}", column.name);
             SqlError::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
@@ -110,7 +115,7 @@ impl OwnCounters {
 }
 
 fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
-    let mut drawn = run.drawn.0.lock();
+    let mut drawn = run.drawn.draws.lock();
     let draws = drawn.entry(counter).or_default();
     if draws.used == draws.ordinals.len() {
         let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());

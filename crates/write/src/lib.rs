@@ -21,11 +21,12 @@ mod names;
 mod plan;
 mod retention;
 mod run;
+mod setval;
 mod sweep;
 mod wait_budget;
 mod writer;
 
-pub use dml::{LateRow, Loader, Stamp};
+pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, check_deferred};
 pub use errors::{commit_error, read_error, write_error};
 pub use identity::Drawn;
 pub use plan::{Plan, is_write};

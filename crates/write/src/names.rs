@@ -107,6 +107,10 @@ pub(crate) fn invent(
     is_taken: impl Fn(&str) -> bool,
 ) -> String {
     let stem = [vec![table.name.as_str()], column_names(table, places)].concat().join("_");
+    numbered(&stem, suffix, is_taken)
+}
+
+pub(crate) fn numbered(stem: &str, suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
     (0..)
         .map(|number| {
             let suffix = if number == 0 { suffix.to_owned() } else { format!("{suffix}{number}") };

@@ -9,6 +9,7 @@ use sqlparser::ast::{self, Statement};
 
 use crate::dml::{Dml, Stamp, has_only_with};
 use crate::retention::Procedure;
+use crate::setval::{self, Setval};
 use crate::{Outcome, Run, ddl};
 
 /// Whether [`Plan::new`] is the place for a statement.
@@ -16,6 +17,7 @@ pub fn is_write(statement: &Statement) -> bool {
     use Statement::{Call, Delete, Insert, Update};
     matches!(without_with(statement).1, Insert(_) | Update(_) | Delete(_) | Call(_))
         || ddl::command(statement).is_some()
+        || setval::of(statement).is_some()
 }
 
 /// The parser reads `WITH ... INSERT` and its like as a query.
@@ -43,6 +45,7 @@ pub struct Plan {
 enum Work {
     Rows(Box<Dml>),
     Call(Procedure),
+    Setval(Box<Setval>),
     /// Bound as it runs, since its steps change the catalog under each other.
     Schema {
         statement: Box<Statement>,
@@ -64,6 +67,9 @@ impl Plan {
         let work = match (statement, ddl::command(statement)) {
             (_, Some(command)) => Work::Schema { statement: Box::new(statement.clone()), command },
             (Statement::Call(call), _) => Work::Call(Procedure::bind(call, &mut binder)?),
+            _ if let Some((query, given)) = setval::of(statement) => {
+                Work::Setval(Box::new(Setval::bind(query, &given, &mut binder)?))
+            }
             _ => Work::Rows(Box::new(Dml::bind(statement, catalog, extensions, &mut binder)?)),
         };
         let bound = binder.finish()?;
@@ -84,7 +90,11 @@ impl Plan {
 
     /// The columns of `RETURNING`. Empty if there is none.
     pub fn columns(&self) -> &[OutputColumn] {
-        if let Work::Rows(dml) = &self.work { &dml.returning().columns } else { &[] }
+        match &self.work {
+            Work::Rows(dml) => &dml.returning().columns,
+            Work::Setval(setval) => &setval.columns,
+            _ => &[],
+        }
     }
 
     /// The columns that come back NULL, for the caller to fill in once the entry has committed.
@@ -103,6 +113,7 @@ impl Plan {
         self.bound.check(&self.catalog, run.role)?;
         match &self.work {
             Work::Rows(dml) => dml.execute(&self.catalog, run),
+            Work::Setval(setval) => setval.execute(&self.catalog, run),
             Work::Call(procedure) => procedure.execute(&self.catalog, run),
             Work::Schema { statement, command } => {
                 ddl::execute(statement, command, &self.catalog, run)

@@ -4,7 +4,7 @@ use std::fmt;
 use std::io;
 
 use daybook_client::ClientError;
-use daybook_value::SqlError;
+use daybook_value::{SqlError, SqlState};
 
 use super::Loaded;
 use crate::shown;
@@ -48,9 +48,42 @@ pub enum ImportError {
     #[error("{0}\nA lower --part-rows makes smaller transactions.")]
     TooLarge(ClientError),
     #[error(transparent)]
+    Dump(#[from] DumpProblem),
+    #[error(transparent)]
     Server(#[from] ClientError),
     #[error(transparent)]
     Sql(#[from] SqlError),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DumpProblem {
+    #[error(
+        "the file is not a plain dump of pg_dump. For a CSV file, add --table. For an archive, \
+         first run pg_restore --file dump.sql"
+    )]
+    NotPlain,
+    #[error("the dump has been cut short")]
+    CutShort,
+    #[error("line {0} is a command for psql; make the dump without --create")]
+    Command(u64),
+    #[error("line {0} is not UTF-8; make the dump with --encoding UTF8")]
+    Encoding(u64),
+    #[error("line {0}: a row or a statement is over the limit of {1} MiB")]
+    TooLong(u64, u64),
+}
+
+impl ImportError {
+    /// Whether the server refused with this code, and nothing is in doubt.
+    pub(super) fn is(&self, state: SqlState) -> bool {
+        match self {
+            Self::TooLarge(cause)
+            | Self::Server(cause)
+            | Self::Line { problem: LineProblem::Refused(cause), .. } => {
+                cause.code() == Some(state.as_str())
+            }
+            _ => false,
+        }
+    }
 }
 
 impl From<daybook_client::postgres::Error> for ImportError {
@@ -215,7 +248,7 @@ impl fmt::Display for Stopped {
             )?,
         }
         if is_created {
-            write!(f, " The table was created.")?;
+            write!(f, " The schema was created.")?;
         }
         if rows > 0 || is_in_doubt {
             write!(f, " Run the same command again to go on: no row is loaded twice.")?;

@@ -1,4 +1,4 @@
-//! Loads a CSV file into a table.
+//! Loads a CSV file into a table. `dump` loads a whole database.
 //!
 //! The file is read up to three times: to survey its columns, to check every value, and, if it is
 //! more than one transaction holds, to load it in parts. So a file that cannot be read loads
@@ -7,6 +7,7 @@
 mod cells;
 mod codes;
 mod dates;
+mod dump;
 mod error;
 mod layout;
 mod mapping;
@@ -25,13 +26,14 @@ use std::fs::File;
 use std::sync::Arc;
 
 use daybook_client::Target;
+use daybook_value::quote_identifier;
 use tokio::sync::mpsc;
 
-pub use self::error::{ImportError, LineProblem, Stopped, ValueProblem};
+pub use self::error::{DumpProblem, ImportError, LineProblem, Stopped, ValueProblem};
 pub use self::options::{Dates, Decimal, Options};
 use self::parts::{Converter, Part};
 use self::plan::Plan;
-use self::server::{Server, Shipment};
+use self::server::{Piece, Server, Shipment};
 use crate::Column;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,7 @@ pub struct Loaded {
     pub last_line: u64,
     /// Where the last of them landed.
     pub position: Option<u64>,
+    /// This run changed the schema.
     pub is_created: bool,
 }
 
@@ -75,13 +78,16 @@ pub async fn import(
 ) -> Result<Loaded, Box<Stopped>> {
     let mut loaded = Loaded::default();
     let work = async {
-        let server = Server::connect(target, &options.table).await?;
-        let table = server.columns().await?;
+        let Some(name) = options.table.clone() else {
+            return dump::import(target, &file, &options, reason, &watcher, &mut loaded).await;
+        };
+        let server = Server::connect(target).await?;
+        let table = server.columns(&name).await?;
         if table.is_none() && !options.create {
-            return Err(ImportError::NoTable(options.table));
+            return Err(ImportError::NoTable(name));
         }
         let (is_dry_run, table) = (options.dry_run, table.unwrap_or_default());
-        let required = if table.is_empty() { Vec::new() } else { server.required().await? };
+        let required = if table.is_empty() { Vec::new() } else { server.required(&name).await? };
         let plan = Plan::make(file, options, (&table, &required), Arc::clone(&watcher))?;
         if table.is_empty() {
             watcher(Event::Note(plan.create_statement()));
@@ -97,7 +103,9 @@ pub async fn import(
             loaded.is_created = true;
         }
         let columns = plan.columns();
-        Loader { server, columns, reason, watcher, loaded: &mut loaded }.run(plan).await
+        Loader { server, table: name, columns, reason, watcher, loaded: &mut loaded }
+            .run(plan)
+            .await
     };
     match work.await {
         Ok(()) => Ok(loaded),
@@ -107,6 +115,7 @@ pub async fn import(
 
 struct Loader<'a> {
     server: Server,
+    table: String,
     columns: Vec<Column>,
     reason: &'a str,
     watcher: Watcher,
@@ -135,7 +144,7 @@ impl Loader<'_> {
     async fn series(&mut self, plan: &Plan) -> Result<String, ImportError> {
         let Plan { converter, checked } = plan;
         let options = &converter.source.options;
-        let table = self.server.identity(&options.table).await?;
+        let table = self.server.identity(&self.table).await?;
         let label = options.again.as_deref().unwrap_or_default();
         let name = |file: &str| parts::digest([table.as_str(), label, file].map(str::as_bytes));
         let mut series = name(&checked.opening);
@@ -148,15 +157,15 @@ impl Loader<'_> {
         }
         let needs_empty = options.create && !self.loaded.is_created;
         let Some(mut receipt) = receipt else {
-            let is_taken = needs_empty && !self.server.is_empty().await?;
+            let is_taken = needs_empty && !self.server.is_empty(&self.table).await?;
             return if is_taken {
-                Err(ImportError::TableExists(options.table.clone()))
+                Err(ImportError::TableExists(self.table.clone()))
             } else {
                 Ok(series)
             };
         };
         if !is_single {
-            return if self.server.is_empty().await? {
+            return if self.server.is_empty(&self.table).await? {
                 Err(ImportError::Emptied)
             } else {
                 Ok(series)
@@ -168,7 +177,13 @@ impl Loader<'_> {
             let next = name(&format!("{series} {}", receipt.position));
             match self.server.receipt(&request_id(&next, 0)).await? {
                 Some(later) => (series, receipt) = (next, later),
-                None => return Ok(if self.server.is_empty().await? { next } else { series }),
+                None => {
+                    return Ok(if self.server.is_empty(&self.table).await? {
+                        next
+                    } else {
+                        series
+                    });
+                }
             }
         }
     }
@@ -187,7 +202,13 @@ impl Loader<'_> {
                 });
             }
             None => {
-                let shipment = Shipment { id, part, columns: &self.columns, reason: self.reason };
+                let names: Vec<_> =
+                    self.columns.iter().map(|c| quote_identifier(&c.name)).collect();
+                let (table, names) = (quote_identifier(&self.table), names.join(", "));
+                let sql = format!("COPY {table} ({names}) FROM STDIN (FORMAT binary)");
+                let pieces = vec![Piece { sql, data: Some(part.data.clone()), line: None }];
+                let (digest, lines, reason) = (&part.digest, &part.lines, self.reason);
+                let shipment = Shipment { id, digest, settings: "", reason, pieces, lines };
                 self.server.load(&shipment).await?
             }
         };

@@ -7,10 +7,15 @@ use encoding_rs::Encoding;
 
 #[derive(Clone, Debug, clap::Parser)]
 #[group(id = "import")]
+#[command(group(clap::ArgGroup::new("csv").multiple(true).requires("table").args([
+    "create", "encoding", "separator", "quotes", "empty_rows", "header_line", "columns", "skip_lines",
+    "keep_last_row", "rename", "ignore", "decimal", "dates", "years_from", "time_zone", "nulls",
+    "round", "drop_zeros", "keep_apostrophes",
+])))]
 pub struct Options {
-    /// The table to load into
+    /// The table to load a CSV file into. Without it, the file is a plain dump of pg_dump
     #[arg(long, value_parser = crate::table_name)]
-    pub table: String,
+    pub table: Option<String>,
     /// Create the table, with types inferred from the whole file
     #[arg(long)]
     pub create: bool,

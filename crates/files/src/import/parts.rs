@@ -14,7 +14,7 @@ use super::error::{ImportError, LineProblem, ValueProblem};
 use super::rows::{Row, Source};
 
 /// A part ends with the row that takes it past this.
-const PART_BYTES: usize = 24 << 20;
+pub const PART_BYTES: usize = 24 << 20;
 /// Past this many keys, finding a repeat is left to the server.
 const MAX_REMEMBERED_KEYS: usize = 7_000_000;
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";

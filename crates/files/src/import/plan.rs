@@ -68,7 +68,7 @@ impl Plan {
         }
         format!(
             "CREATE TABLE {} (\n  {}\n)",
-            quote_identifier(&source.options.table),
+            quote_identifier(source.options.table.as_deref().unwrap_or_default()),
             lines.join(",\n  ")
         )
     }

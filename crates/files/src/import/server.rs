@@ -8,13 +8,13 @@
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use daybook_client::{Client, ClientError, Target, run};
 use daybook_value::{SqlState, quote_identifier, quote_literal};
 use futures_util::SinkExt;
 
 use super::error::{ImportError, LineProblem};
-use super::parts::Part;
-use crate::{Column, columns_of};
+use crate::{Column, columns_of, select_all};
 
 /// How long to go on trying while the cluster cannot answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -24,8 +24,6 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub struct Server {
     target: Target,
     client: Client,
-    /// Quoted.
-    table: String,
 }
 
 /// An earlier load of a part.
@@ -37,28 +35,32 @@ pub struct Receipt {
 /// One part, and what to send with it.
 pub struct Shipment<'a> {
     pub id: &'a str,
-    pub part: &'a Part,
-    pub columns: &'a [Column],
+    pub digest: &'a str,
+    /// Statements for the session, before the transaction.
+    pub settings: &'a str,
     pub reason: &'a str,
+    pub pieces: Vec<Piece>,
+    /// The line of each row or statement. Invariant: not empty.
+    pub lines: &'a [u64],
+}
+
+/// One statement of a part.
+pub struct Piece {
+    pub sql: String,
+    /// For a `COPY`.
+    pub data: Option<Bytes>,
+    /// Where it is in the file, if it is there.
+    pub line: Option<u64>,
 }
 
 impl Server {
-    pub async fn connect(target: &Target, table: &str) -> Result<Self, ClientError> {
-        Ok(Self {
-            target: target.clone(),
-            client: target.connect().await?,
-            table: quote_identifier(table),
-        })
+    pub async fn connect(target: &Target) -> Result<Self, ClientError> {
+        Ok(Self { target: target.clone(), client: target.connect().await? })
     }
 
     /// The table's columns, if it exists.
-    pub async fn columns(&self) -> Result<Option<Vec<Column>>, ImportError> {
-        match self
-            .client
-            .prepare(&format!("SELECT * FROM {}", self.table))
-            .await
-            .map_err(ClientError::from)
-        {
+    pub async fn columns(&self, table: &str) -> Result<Option<Vec<Column>>, ImportError> {
+        match self.client.prepare(&select_all(table)).await.map_err(ClientError::from) {
             Ok(statement) => Ok(Some(columns_of(&statement)?)),
             Err(error) if is(&error, SqlState::UNDEFINED_TABLE) => Ok(None),
             Err(error) => Err(error.into()),
@@ -66,10 +68,10 @@ impl Server {
     }
 
     /// The names of the columns that refuse NULL.
-    pub async fn required(&self) -> Result<Vec<String>, ImportError> {
+    pub async fn required(&self, table: &str) -> Result<Vec<String>, ImportError> {
         let sql = "SELECT attname::text FROM pg_catalog.pg_attribute \
                    WHERE attrelid = $1::text::regclass AND attnum > 0 AND attnotnull";
-        let rows = self.client.query(sql, &[&self.table]).await?;
+        let rows = self.client.query(sql, &[&quote_identifier(table)]).await?;
         Ok(rows.iter().map(|row| row.get(0)).collect())
     }
 
@@ -80,8 +82,10 @@ impl Server {
     }
 
     /// False, too, for a role that may not read it.
-    pub async fn is_empty(&self) -> Result<bool, ClientError> {
-        match value(&self.client, &format!("SELECT 1 FROM {} LIMIT 1", self.table)).await {
+    pub async fn is_empty(&self, table: &str) -> Result<bool, ClientError> {
+        match value(&self.client, &format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(table)))
+            .await
+        {
             Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(false),
             found => Ok(found?.is_none()),
         }
@@ -109,24 +113,45 @@ impl Server {
 
     /// Loads a part, unless it has been, and gives its position.
     pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<u64, ImportError> {
-        let names: Vec<_> = shipment.columns.iter().map(|c| quote_identifier(&c.name)).collect();
-        let copy = format!("COPY {} ({}) FROM STDIN (FORMAT binary)", self.table, names.join(", "));
-        let mut may_commit = false;
+        let (mut may_commit, mut line) = (false, None);
         let loaded = self.persist(async |client| {
-            stage(client, shipment, &copy).await?;
+            let Shipment { id, digest, settings, reason, .. } = shipment;
+            // An error under a savepoint is not kept as the request's outcome, so the id stays
+            // free for when its cause has been put right.
+            let (opening, reason) = (opening(id, digest), quote_literal(reason));
+            let label = format!("SET LOCAL daybook.reason = {reason}");
+            run(client, &format!("{settings}{opening}; {label}; SAVEPOINT part")).await?;
+            if let Err(error) = stage(client, &shipment.pieces, &mut line).await {
+                _ = run(client, "ROLLBACK TO part; ROLLBACK").await;
+                return Err(error);
+            }
             let was_open = std::mem::replace(&mut may_commit, true);
             run(client, "COMMIT")
                 .await
                 .inspect_err(|error| may_commit = was_open || leaves_doubt(error))?;
             Ok(daybook_client::position(client).await?.unwrap_or_default())
         });
-        let (loaded, part) = (loaded.await, shipment.part);
-        loaded.map_err(|cause| match refused_line(&cause, part) {
+        let (loaded, lines) = (loaded.await, shipment.lines);
+        loaded.map_err(|cause| match line.or_else(|| refused_line(&cause, lines)) {
             _ if may_commit => {
-                ImportError::InDoubt { first: part.first_line(), last: part.last_line(), cause }
+                ImportError::InDoubt { first: lines[0], last: lines[lines.len() - 1], cause }
             }
             Some(line) => LineProblem::Refused(cause).at(line),
             None if is(&cause, SqlState::PROGRAM_LIMIT_EXCEEDED) => ImportError::TooLarge(cause),
+            None => cause.into(),
+        })
+    }
+
+    /// Runs statements, and takes them back.
+    pub async fn rehearse(&mut self, settings: &str, pieces: &[Piece]) -> Result<(), ImportError> {
+        let mut line = None;
+        let rehearsed = self.persist(async |client| {
+            run(client, &format!("{settings}BEGIN")).await?;
+            stage(client, pieces, &mut line).await?;
+            run(client, "ROLLBACK").await.map(drop)
+        });
+        rehearsed.await.map_err(|cause| match line {
+            Some(line) => LineProblem::Refused(cause).at(line),
             None => cause.into(),
         })
     }
@@ -159,21 +184,26 @@ fn opening(id: &str, digest: &str) -> String {
     )
 }
 
-/// Sends everything but the COMMIT.
-async fn stage(client: &Client, shipment: &Shipment<'_>, copy: &str) -> Result<(), ClientError> {
-    let Shipment { id, part, reason, .. } = shipment;
-    // An error under a savepoint is not kept as the request's outcome, so the id stays free for
-    // when its cause has been put right.
-    let (opening, reason) = (opening(id, &part.digest), quote_literal(reason));
-    run(client, &format!("{opening}; SET LOCAL daybook.reason = {reason}; SAVEPOINT part")).await?;
-    let send = async {
-        let mut sink = pin!(client.copy_in(copy).await?);
-        for chunk in part.data.chunks(MESSAGE_BYTES) {
-            sink.send(part.data.slice_ref(chunk)).await?;
+/// Leaves in `line` that of the piece which failed.
+async fn stage(
+    client: &Client,
+    pieces: &[Piece],
+    line: &mut Option<u64>,
+) -> Result<(), ClientError> {
+    for piece in pieces {
+        *line = piece.line;
+        let Some(data) = &piece.data else {
+            run(client, &piece.sql).await?;
+            continue;
+        };
+        let mut sink = pin!(client.copy_in(&piece.sql).await?);
+        for chunk in data.chunks(MESSAGE_BYTES) {
+            sink.send(data.slice_ref(chunk)).await?;
         }
-        sink.finish().await
-    };
-    Ok(send.await.map(drop)?)
+        sink.finish().await?;
+    }
+    *line = None;
+    Ok(())
 }
 
 /// The first value of the last result.
@@ -201,9 +231,9 @@ fn leaves_doubt(error: &ClientError) -> bool {
 }
 
 /// The file's line for the row that an error's context names, as in `COPY t, line 3`.
-fn refused_line(error: &ClientError, part: &Part) -> Option<u64> {
+fn refused_line(error: &ClientError, lines: &[u64]) -> Option<u64> {
     let ClientError::Postgres(error) = error else { return None };
     let (_, after) = error.as_db_error()?.where_()?.rsplit_once(", line ")?;
     let row: usize = after.split(',').next()?.parse().ok()?;
-    part.lines.get(row.checked_sub(1)?).copied()
+    lines.get(row.checked_sub(1)?).copied()
 }

@@ -8,14 +8,7 @@ const fn empty(name: &'static str, oid: Oid, columns: &'static str) -> Declarati
 }
 
 pub(super) const TABLES: &[Declaration] = &[
-    empty("pg_description", 2609, "objoid oid, classoid oid, objsubid int4, description text"),
     empty("pg_shdescription", 2396, "objoid oid, classoid oid, description text"),
-    empty(
-        "pg_depend",
-        2608,
-        "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
-         deptype char",
-    ),
     empty("pg_enum", 3501, "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
     empty(
         "pg_range",

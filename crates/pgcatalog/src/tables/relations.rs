@@ -1,6 +1,6 @@
 //! Tables, views and indexes, with their columns and constraints.
 
-use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table};
+use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing};
 use daybook_value::Value;
 
 use super::roles::acl;
@@ -9,7 +9,8 @@ use super::{Declaration, Row, Rows, array, row};
 use crate::Schema;
 use crate::definitions::action;
 use crate::objects::{
-    Constraint, Oid, Sequence, attnum, index_oid, indexes, oid_of, role_oid, sequences,
+    Constraint, Oid, Sequence, attnum, comments, default_of, index_oid, indexes, oid_of, role_oid,
+    sequences,
 };
 
 pub(super) const TABLES: &[Declaration] = &[
@@ -58,8 +59,8 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_constraint",
         oid: 2606,
-        columns: "oid oid, conrelid oid, convalidated bool, conname name, connamespace oid = 2200, contype char,
-            condeferrable bool = f, condeferred bool = f, contypid oid = 0,
+        columns: "oid oid, conrelid oid, convalidated bool, condeferrable bool, condeferred bool,
+            conname name, connamespace oid = 2200, contype char, contypid oid = 0,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
@@ -76,6 +77,29 @@ pub(super) const TABLES: &[Declaration] = &[
             seqmin int8, seqcache int8 = 1, seqcycle bool = f",
         rows: |schema| Box::new(schema.tables().flat_map(sequences).map(sequence_row)),
     },
+    // Only of sequences on their columns.
+    Declaration {
+        name: "pg_depend",
+        oid: 2608,
+        columns: "classid oid = 1259, objid oid, objsubid int4 = 0, refclassid oid = 1259,
+            refobjid oid, refobjsubid int4, deptype char",
+        rows: |schema| {
+            Box::new(schema.tables().flat_map(sequences).map(|it| {
+                let kind = if it.identity.is_serial { "a" } else { "i" };
+                row![it.oid(), oid_of(it.table.id), attnum(it.column), kind]
+            }))
+        },
+    },
+    Declaration {
+        name: "pg_description",
+        oid: 2609,
+        columns: "objoid oid, classoid oid = 1259, objsubid int4, description text",
+        rows: |schema| {
+            Box::new(schema.tables().flat_map(|table| {
+                comments(table).map(|(number, text)| row![oid_of(table.id), number, text])
+            }))
+        },
+    },
 ];
 
 const BTREE: Oid = 403;
@@ -85,12 +109,15 @@ const DESCENDING: i64 = 3;
 fn classes(schema: Schema, relation: &Relation) -> Vec<Row> {
     let (id, name) = (relation.id(), relation.name());
     let (owner, acl) = (role_oid(schema.catalog.owner(id)), acl(schema, id));
+    let sequence =
+        |oid, name: &str| row![oid, name, owner, 0, false, "S", 3, 0, false, Value::Null];
     let table = match relation {
         Relation::Table(table) => table,
         Relation::View(view) => {
             let width = view.columns.len() as i64;
             return vec![row![oid_of(id), name, owner, 0, false, "v", width, 0, false, acl]];
         }
+        Relation::Sequence(_) => return vec![sequence(oid_of(id), name)],
     };
     let (width, checks) = (i64::from(table.width), table.checks.len() as i64);
     let is_indexed = indexes(table).next().is_some();
@@ -100,7 +127,8 @@ fn classes(schema: Schema, relation: &Relation) -> Vec<Row> {
         let (oid, width) = (index_oid(id, index.space), index.columns.len() as i64);
         row![oid, &*index.name, owner, BTREE, false, "i", width, 0, false, Value::Null]
     });
-    [own].into_iter().chain(indexes).collect()
+    let sequences = sequences(table).map(|it| sequence(it.oid(), &it.name()));
+    [own].into_iter().chain(indexes).chain(sequences).collect()
 }
 
 fn attributes(relation: &Relation) -> Vec<Row> {
@@ -109,6 +137,7 @@ fn attributes(relation: &Relation) -> Vec<Row> {
         attribute_row(oid, &Column { cell, ..Column::new(name.clone(), ty) })
     };
     match relation {
+        Relation::Sequence(_) => Vec::new(),
         Relation::View(view) => {
             (0..).zip(&view.columns).map(|(cell, c)| bare(oid, (cell, &c.name, c.ty))).collect()
         }
@@ -125,7 +154,8 @@ fn attributes(relation: &Relation) -> Vec<Row> {
 }
 
 fn attribute_row(relation: Oid, column: &Column) -> Row {
-    let ty = column.ty;
+    let (ty, is_serial) = (column.ty, column.identity.is_some_and(|identity| identity.is_serial));
+    let identity = column.identity.filter(|_| !is_serial);
     row![
         relation,
         &*column.name,
@@ -135,15 +165,15 @@ fn attribute_row(relation: Oid, column: &Column) -> Row {
         ty.typmod(),
         storage(ty),
         column.not_null,
-        column.default.is_some(),
-        column.identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
+        column.default.is_some() || is_serial,
+        identity.map_or("", |identity| if identity.always { "a" } else { "d" }),
         collation(ty),
     ]
 }
 
 fn defaults(schema: Schema<'_>) -> Rows<'_> {
     Box::new(schema.tables().flat_map(|table| {
-        let row = |c: &Column| Some(row![oid_of(table.id), attnum(c), c.default.as_deref()?]);
+        let row = |c: &Column| Some(row![oid_of(table.id), attnum(c), default_of(table, c)?]);
         table.columns.iter().filter_map(row)
     }))
 }
@@ -170,7 +200,8 @@ fn index_row(table: &Table, index: &Index) -> Row {
 }
 
 fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
-    let is_valid = constraint.is_valid();
+    let (is_valid, timing) = (constraint.is_valid(), constraint.timing());
+    let is_deferred = timing == Timing::InitiallyDeferred;
     let not_foreign = row![0, " ", " ", " ", Value::Null];
     let (own, foreign) = match constraint {
         Constraint::Key(index) => {
@@ -191,7 +222,7 @@ fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constr
             )
         }
     };
-    [row![oid, oid_of(table.id), is_valid], own, foreign].concat()
+    [row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred], own, foreign].concat()
 }
 
 fn sequence_row(Sequence { column, identity, .. }: Sequence) -> Row {

@@ -134,6 +134,12 @@ impl Binder<'_> {
             _ => {}
         }
         let args = arguments.plain(&name)?;
+        if builtin && matches!(name.as_str(), "nextval" | "currval" | "lastval" | "setval") {
+            return Err(SqlError::unsupported(format_args!("{name} here")).with_hint(
+                "Make nextval a column's whole default, and read its values with RETURNING. \
+                 Send setval as the only output of a SELECT.",
+            ));
+        }
         if let (Some("information_schema"), "_pg_expandarray", [array]) =
             (schema.as_deref(), name.as_str(), args.as_slice())
         {

@@ -75,6 +75,7 @@ impl Binder<'_> {
                 }
                 query
             }
+            Some(Relation::Sequence(_)) => return Err(SqlError::unsupported("reading a sequence")),
             None => match (
                 self.extensions.view(schema, &name),
                 self.extensions.table(schema, &name, None),
@@ -229,9 +230,9 @@ impl Binder<'_> {
         };
         match self.relation(schema.as_deref(), &name) {
             Some(Relation::Table(table)) => Ok((table, versions)),
-            Some(Relation::View(_)) => Err(SqlError::new(
+            Some(_) => Err(SqlError::new(
                 SqlState::WRONG_OBJECT_TYPE,
-                format!("\"{name}\" is a view, and has no history of its own"),
+                format!("\"{name}\" is not a table, and has no history of its own"),
             )),
             None => Err(no_relation(schema.as_deref(), &name)),
         }

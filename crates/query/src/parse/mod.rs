@@ -4,6 +4,7 @@
 //! the token stream first, and the limits on size and nesting are checked there too, before any
 //! tree exists that would be too deep to walk or to drop.
 
+mod carried;
 mod read_clause;
 mod respell;
 mod shape;
@@ -15,6 +16,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+pub use carried::Carried;
 pub use read_clause::{ReadClause, ReadPoint};
 
 use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES};
@@ -87,7 +89,13 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::select_before_conflict(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
-    Ok(Parsed { statement: parse_whole(tokens, Parser::parse_statement)?, at })
+    carried::wrap(&mut tokens);
+    let sequence_name = carried::take_sequence_name(&mut tokens);
+    let mut statement = parse_whole(tokens, Parser::parse_statement)?;
+    if let Some(name) = sequence_name {
+        carried::give_sequence_name(&mut statement, name)?;
+    }
+    Ok(Parsed { statement, at })
 }
 
 /// Parses a stored expression, such as a default or a check.

@@ -6,6 +6,7 @@ use sqlparser::ast;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::respell::is_word;
 use super::{parameter_index, parse_whole};
 use crate::type_from;
 
@@ -255,11 +256,6 @@ fn operand_length(tokens: &[TokenWithSpan]) -> usize {
         length += if zoned { 5 } else { 2 };
     }
     length
-}
-
-fn is_word(token: &TokenWithSpan, expected: &str) -> bool {
-    matches!(&token.token, Token::Word(word)
-        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
 }
 
 fn computed() -> SqlError {

@@ -15,6 +15,9 @@ use crate::syntax;
 pub struct Fingerprint([u8; 12]);
 
 impl Fingerprint {
+    /// Stands for the commit, in the record of one that failed.
+    pub const COMMIT: Self = Self([0; 12]);
+
     pub fn of(job: &Job) -> Self {
         let (call, mut hash) = (&job.call, Hasher::new(job));
         match call.action() {

@@ -125,6 +125,11 @@ impl Record {
         (*first == fingerprint || self.is_version_1 && first.fits_version_1(job)).then_some(result)
     }
 
+    /// The error that the first attempt's commit got, if it came at this place.
+    pub fn error_of_commit(&self, place: usize) -> Option<&SqlError> {
+        self.steps.get(place).filter(|step| step.0 == Fingerprint::COMMIT)?.1.as_ref().err()
+    }
+
     /// The record under `key` and its position, unless there is none or it has expired.
     pub fn find(
         reader: &dyn Reader,

@@ -74,7 +74,9 @@ impl Session {
                 Outcome::of("DEALLOCATE ALL")
             }
             Command::DiscardAll => self.discard_all()?,
-            Command::Declare { name, sql } => self.declare(name, sql, call).await?,
+            Command::Declare { name, sql, with_hold } => {
+                self.declare(name, sql, *with_hold, call).await?
+            }
             Command::Fetch { name, count, is_move } => self.fetch(name, *count, *is_move).await?,
             Command::Close(name) => self.close(name.as_deref())?,
             Command::CopyFrom(copy) => {
@@ -161,7 +163,7 @@ impl Session {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.forget_named_statements();
-        self.close_portals_from(0);
+        self.close(None)?;
         self.position = None;
         self.reset_all("DISCARD ALL")
     }

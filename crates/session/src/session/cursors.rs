@@ -17,6 +17,15 @@ const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
 pub(super) struct Cursor {
     pub rows: RowStream,
     number: u64,
+    life: Life,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Transaction,
+    /// `WITH HOLD`, in a transaction that may yet roll back.
+    SessionIfCommitted,
+    Session,
 }
 
 impl Session {
@@ -47,21 +56,42 @@ impl Session {
     }
 
     pub(super) fn close_portals_from(&mut self, first: u64) {
-        self.cursors.retain(|_, cursor| cursor.number < first);
+        self.cursors.retain(|_, cursor| cursor.number < first || cursor.life == Life::Session);
         self.closed_from = Some(self.closed_from.map_or(first, |earlier| earlier.min(first)));
     }
 
-    pub(super) async fn declare(&mut self, name: &str, sql: &str, call: &Call) -> Result<Outcome> {
-        if self.status == TransactionStatus::Idle && !self.is_in_script {
+    /// Call when the transaction has committed.
+    pub(super) fn keep_held_cursors(&mut self) {
+        let held = self.cursors.values_mut().filter(|cursor| cursor.life != Life::Transaction);
+        held.for_each(|cursor| cursor.life = Life::Session);
+    }
+
+    pub(super) async fn declare(
+        &mut self,
+        name: &str,
+        sql: &str,
+        with_hold: bool,
+        call: &Call,
+    ) -> Result<Outcome> {
+        let is_outside = self.status == TransactionStatus::Idle && !self.is_in_script;
+        if is_outside && !with_hold {
             return Err(needs_block("DECLARE CURSOR"));
         }
         let number = self.open_portal(name)?;
         if self.cursors.len() >= MAX_CURSORS {
             return Err(SqlError::limit(format!("at most {MAX_CURSORS} cursors may be open")));
         }
-        let mut rows = self.open_query(sql, call, None, Then::More).await?;
+        // Alone, the query reads a snapshot that it can keep. Rows that are read in a transaction
+        // are part of what its commit vouches for, so all must be read before it.
+        let is_alone = is_outside && self.work.is_none();
+        let then = if is_alone { Then::Sync } else { Then::More };
+        let mut rows = self.open_query(sql, call, None, then).await?;
+        if with_hold && !is_alone {
+            rows = rows.collect(u64::MAX).await?.into();
+        }
+        let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
-        self.cursors.insert(name.into(), Cursor { rows, number });
+        self.cursors.insert(name.into(), Cursor { rows, number, life });
         Ok(Outcome::of("DECLARE CURSOR"))
     }
 
@@ -92,6 +122,7 @@ impl Session {
 
     pub(super) fn close(&mut self, name: Option<&str>) -> Result<Outcome> {
         let Some(name) = name else {
+            self.cursors.clear();
             self.close_portals_from(0);
             return Ok(Outcome::of("CLOSE CURSOR ALL"));
         };

@@ -14,7 +14,6 @@ mod set_show;
 mod simple;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_format::Position;
@@ -85,6 +84,7 @@ pub struct Session {
     cursors: HashMap<String, Cursor>,
     /// Cursors and portals are numbered in the order of opening.
     next_portal: u64,
+    jobs: u64,
     /// The portals from this number on have ended, and their holder has not been told.
     closed_from: Option<u64>,
     /// The transaction has run a statement, so it can no longer stop being read-only.
@@ -116,6 +116,7 @@ impl Session {
             statement_bytes: 0,
             cursors: HashMap::default(),
             next_portal: 0,
+            jobs: 0,
             closed_from: None,
             has_queried: false,
             is_in_script: false,
@@ -152,6 +153,11 @@ impl Session {
         is_holding.then(|| if asked.is_zero() { most } else { asked.min(most) })
     }
 
+    /// Call when the client is told that it may send its next request.
+    pub fn rest(&self) {
+        self.caller().activity.lock().rest(self.status, &self.scopes.current);
+    }
+
     /// Gives `report` each parameter that has changed since the last call.
     pub fn report_parameters(&mut self, mut report: impl FnMut(&str, &str)) {
         let current = &self.scopes.current;
@@ -169,6 +175,7 @@ impl Session {
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.forget_cancel();
+        self.caller().activity.lock().begin(&call);
         self.at_fault = None;
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
@@ -273,7 +280,7 @@ impl Session {
         (self.at_fault, self.is_in_script) = (None, false);
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
-            (TransactionStatus::Idle, None) => self.end(Scopes::commit),
+            (TransactionStatus::Idle, None) => self.end_committed(),
             _ => {}
         }
         if self.work.is_none() || !self.is_last_held {
@@ -343,8 +350,13 @@ impl Session {
             work.commit(&self.scopes.current, &mut self.released).await?;
             self.last_write = work.as_last_write();
         }
-        self.end(Scopes::commit);
+        self.end_committed();
         Ok(())
+    }
+
+    fn end_committed(&mut self) {
+        self.keep_held_cursors();
+        self.end(Scopes::commit);
     }
 
     fn end(&mut self, end_scopes: fn(&mut Scopes)) {
@@ -358,9 +370,8 @@ impl Session {
         self.close_portals_from(0);
     }
 
-    /// A cancel request that came between statements is not for the next one.
     fn forget_cancel(&self) {
-        self.caller().is_canceled.store(false, Relaxed);
+        self.caller().forget_cancel();
     }
 
     fn take_position(&mut self) {
@@ -374,8 +385,9 @@ impl Session {
     }
 
     fn job(&mut self, call: Call) -> Job {
-        let now = self.now();
-        Job { caller: Arc::clone(&self.seat.0), call, settings: self.scopes.current.clone(), now }
+        self.jobs += 1;
+        let (now, settings) = (self.now(), self.scopes.current.clone());
+        Job { caller: Arc::clone(&self.seat.0), call, settings, now, number: self.jobs }
     }
 
     fn now(&mut self) -> Timestamp {

@@ -38,12 +38,13 @@ impl Session {
     }
 
     async fn request(&mut self, calls: Result<Vec<Call>>) -> Result<Vec<Outcome>> {
-        let error = match async { self.run_all(calls?).await }.await {
-            Ok(outcomes) => return Ok(outcomes),
-            Err(error) => self.abort(error).await,
+        let outcomes = match async { self.run_all(calls?).await }.await {
+            Ok(outcomes) => Ok(outcomes),
+            Err(error) => Err(self.abort(error).await),
         };
         self.released.clear();
-        Err(error)
+        self.rest();
+        outcomes
     }
 
     async fn run_all(&mut self, calls: Vec<Call>) -> Result<Vec<Outcome>> {

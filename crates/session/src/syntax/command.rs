@@ -58,6 +58,7 @@ pub enum Command {
     Declare {
         name: String,
         sql: String,
+        with_hold: bool,
     },
     Fetch {
         name: String,
@@ -120,6 +121,7 @@ impl Command {
             b"rollback" | b"abort" => rollback(words)?,
             b"savepoint" => Self::Savepoint(words.name()?),
             b"release" => Self::Release(savepoint_name(words)?),
+            b"set" if words.eat("constraints") => return Ok(None),
             b"set" => set(words)?,
             b"reset" if words.eat("all") => Self::ResetAll,
             b"reset" => {
@@ -244,9 +246,6 @@ fn set(words: &mut Words<'_>) -> Result<Command> {
     if words.eat("session characteristics as transaction") {
         return Ok(Command::SetMode { is_read_only: transaction_modes(words)?, is_local: false });
     }
-    if words.eat("constraints") {
-        return Err(SqlError::unsupported("SET CONSTRAINTS"));
-    }
     let is_local = words.eat("local");
     if !is_local && !words.clone().eat("session authorization") {
         words.eat("session");
@@ -360,13 +359,13 @@ fn discard(words: &mut Words<'_>) -> Result<Command> {
 fn declare(words: &mut Words<'_>) -> Result<Command> {
     let name = words.name()?;
     while words.eat_any(&["no scroll", "insensitive", "asensitive"]) {}
-    if words.eat_any(&["binary", "scroll", "cursor with hold"]) {
-        return Err(SqlError::unsupported("a cursor that is BINARY, SCROLL or WITH HOLD"));
+    if words.eat_any(&["binary", "scroll"]) {
+        return Err(SqlError::unsupported("a cursor that is BINARY or SCROLL"));
     }
     words.expect("cursor")?;
-    words.eat("without hold");
+    let with_hold = !words.eat("without hold") && words.eat("with hold");
     words.expect("for")?;
-    Ok(Command::Declare { name, sql: query_text(words)? })
+    Ok(Command::Declare { name, sql: query_text(words)?, with_hold })
 }
 
 fn fetch(words: &mut Words<'_>, is_move: bool) -> Result<Command> {

@@ -1,10 +1,12 @@
 //! Functions that ask about the session or the server.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{System, SystemFunction, SystemTable, evidence};
+use super::{System, SystemFunction, SystemTable, evidence, sessions};
+use crate::job::Job;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
 /// How often a sleeping statement looks for a cancel request.
@@ -48,6 +50,9 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
             Ok(Value::Int(crate::version::version_at(system.snapshot)?.0.into()))
         })
     },
+    SystemFunction { may_block: true, ..function("gen_random_uuid", &[], Type::Uuid, random_uuid) },
+    sessions::CANCEL,
+    sessions::TERMINATE,
     evidence::CHECKPOINT,
     evidence::CHECKPOINT_OF_SIZE,
     evidence::RECEIPT,
@@ -96,6 +101,23 @@ fn current_setting(system: &System<'_>, args: &[Value]) -> Result<Value> {
 fn set_config(_: &System<'_>, _: &[Value]) -> Result<Value> {
     Err(SqlError::unsupported("set_config within a larger statement")
         .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
+}
+
+/// Unpredictable, but the same if the statement runs again: the client may have seen it.
+fn random_uuid(system: &System<'_>, _: &[Value]) -> Result<Value> {
+    let Job { caller, call, number, .. } = system.job;
+    if !call.is_write() {
+        return Err(SqlError::unsupported("gen_random_uuid() in a query")
+            .with_detail("A query gives the same answer each time that it reads one position.")
+            .with_hint("Use it in a default, an INSERT or an UPDATE, with RETURNING."));
+    }
+    let draw = system.draws.fetch_add(1, Relaxed);
+    let input = [&caller.seed[..], &number.to_be_bytes(), &draw.to_be_bytes()].concat();
+    let hash = ring::digest::digest(&ring::digest::SHA256, &input);
+    let mut bytes = *hash.as_ref().first_chunk::<16>().expect("SHA-256 gives 32 bytes");
+    // Version 4, variant 1 (RFC 9562).
+    (bytes[6], bytes[8]) = (bytes[6] & 0x0f | 0x40, bytes[8] & 0x3f | 0x80);
+    Ok(Value::Uuid(bytes))
 }
 
 fn sleep(system: &System<'_>, args: &[Value]) -> Result<Value> {

@@ -6,8 +6,10 @@ mod evidence;
 mod functions;
 mod log;
 mod schema_changes;
+mod sessions;
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -38,6 +40,7 @@ struct SystemTable {
 
 static TABLES: &[SystemTable] = &[
     functions::SETTINGS,
+    sessions::ACTIVITY,
     log::LOG,
     log::APPLIED,
     changes::OF_ALL,
@@ -149,6 +152,8 @@ pub struct System<'a> {
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
     pub deadline: Option<Instant>,
+    /// How many random values this run of the statement has drawn.
+    pub draws: AtomicU64,
 }
 
 impl System<'_> {

@@ -40,7 +40,8 @@ impl Work {
             let effects =
                 self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
             let effects: Option<Vec<Effect>> = effects.collect();
-            let Some(effects) = effects.filter(|_| run.repeat().is_none()) else {
+            let is_plain = run.repeat().is_none() && !self.drawn.deferred.is_pending();
+            let Some(effects) = effects.filter(|_| is_plain) else {
                 self.attempts.leave_chain(&run.txn);
                 break;
             };

@@ -13,7 +13,7 @@ use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Step, Work};
 use crate::errors::{conflict, is_transient};
-use crate::request::{self, Record, StoredEffect};
+use crate::request::{self, Fingerprint, Record, StoredEffect};
 use crate::settings::Settings;
 use crate::witness::Event;
 use crate::{Call, Outcome};
@@ -45,13 +45,22 @@ impl Work {
 
     /// Writes the request's record and nothing else. Returns false if the run has gone stale.
     async fn record_failure(&mut self, place: usize) -> Result<bool> {
+        let settings = self.steps[place].order.job.settings.clone();
+        self.record_only(place + 1, &settings).await
+    }
+
+    /// The same, for the first `steps` and any error of the commit.
+    pub(super) async fn record_only(
+        &mut self,
+        steps: usize,
+        settings: &Arc<Settings>,
+    ) -> Result<bool> {
         let is_repeat = self.run.as_ref().is_some_and(|run| run.repeat().is_some());
         if self.request_id.is_empty() || !self.tried_to_write || self.is_recorded || is_repeat {
             return Ok(true);
         }
         self.current().txn.discard_writes();
-        let settings = self.steps[place].order.job.settings.clone();
-        let finish = self.propose(place + 1, &settings).await;
+        let finish = self.propose(steps, settings).await;
         // Without its writes, the run no longer matches the steps.
         self.run = None;
         if let Finish::Committed(position) = finish? {
@@ -73,7 +82,9 @@ impl Work {
         let run = self.run.as_mut().expect("a run has begun");
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);
-            run.txn.put(key, record(&self.steps[..steps]).encode()).map_err(write_error)?;
+            let mut record = record(&self.steps[..steps]);
+            record.steps.extend(self.commit_error.take().map(|it| (Fingerprint::COMMIT, Err(it))));
+            run.txn.put(key, record.encode()).map_err(write_error)?;
         }
         *self.attempts.wait_left() = self.caller.waits.left();
         let finish = if run.txn.written_bytes() > LARGE_BYTES {
@@ -155,6 +166,9 @@ impl Work {
     async fn try_commit(&mut self, settings: &Arc<Settings>) -> Result<Option<Position>> {
         let Some(run) = &self.run else { return Ok(None) };
         if let Some(repeat) = run.repeat() {
+            if let Some(error) = repeat.record.error_of_commit(repeat.answered).cloned() {
+                return Err(self.fail_commit(error));
+            }
             if repeat.answered < repeat.record.steps.len() {
                 return Err(request::reused(&self.request_id, repeat.position));
             }
@@ -162,6 +176,9 @@ impl Work {
                 Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
             }
             return Ok(Some(repeat.position));
+        }
+        if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred(settings)).await? {
+            return Ok(None);
         }
         Ok(match self.propose(self.steps.len(), settings).await? {
             Finish::Committed(at) => {

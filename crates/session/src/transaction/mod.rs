@@ -9,6 +9,7 @@
 mod budget;
 mod chain;
 mod commit;
+mod deferred;
 mod row_locks;
 mod run;
 mod streaming;
@@ -61,6 +62,8 @@ pub struct Work {
     seen: usize,
     /// The step, not yet seen, at which the run stopped with an error.
     failure: Option<usize>,
+    /// The broken constraint that the next record must end with.
+    commit_error: Option<SqlError>,
     is_fresh: bool,
     /// A statement has needed a thread of its own.
     is_long: bool,
@@ -99,6 +102,7 @@ impl Work {
             steps: Vec::new(),
             seen: 0,
             failure: None,
+            commit_error: None,
             is_fresh: false,
             is_long: false,
             floor: Position::ORIGIN,

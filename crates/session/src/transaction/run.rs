@@ -8,7 +8,7 @@ use daybook_projection::{Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
-use daybook_write::{Drawn, FollowUp, LateRow, Stamp};
+use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
@@ -91,6 +91,7 @@ pub struct Repeat {
 pub struct Mark {
     name: String,
     writes: Savepoint,
+    modes: DeferredModes,
     catalog: Arc<Catalog>,
     pub scopes: Arc<Scopes>,
 }
@@ -158,8 +159,8 @@ impl Run {
             Action::Load { .. } if pace == Pace::Brief => Ok(None),
             Action::Load { copy, data } => {
                 let loader = copy.loader(&self.catalog)?;
-                let count =
-                    job.write(self.target(order), &[], |run| copy.load(data, &loader, run))?;
+                let count = job.write(self.target(order), &[], |run| copy.load(data, &loader, run));
+                let count = count.map_err(crate::copy::advise_parts)?;
                 Ok(Some(
                     Outcome { tag: Some(Tag::counted("COPY", count)), ..Outcome::default() }.into(),
                 ))
@@ -211,7 +212,7 @@ impl Run {
         }
     }
 
-    fn target(&mut self, order: &Order) -> Target<'_> {
+    pub(super) fn target(&mut self, order: &Order) -> Target<'_> {
         let Self { txn, catalog, drawn, .. } = self;
         Target { txn, catalog, drawn, is_alone: order.is_alone }
     }
@@ -259,6 +260,7 @@ impl Run {
             Command::Savepoint(name) => self.savepoints.push(Mark {
                 name: name.clone(),
                 writes: self.txn.savepoint(),
+                modes: self.drawn.deferred.modes(),
                 catalog: Arc::clone(&self.catalog),
                 scopes: order.scopes.clone().expect("a savepoint comes with the settings"),
             }),
@@ -271,7 +273,8 @@ impl Run {
             Command::RollbackTo(name) => {
                 let place = self.find_savepoint(name)?;
                 self.savepoints.truncate(place + 1);
-                let Mark { writes, catalog, .. } = &self.savepoints[place];
+                let Mark { writes, modes, catalog, .. } = &self.savepoints[place];
+                self.drawn.deferred.set_modes(modes.clone());
                 self.txn.roll_back_to(writes);
                 self.catalog = Arc::clone(catalog);
             }

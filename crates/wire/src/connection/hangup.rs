@@ -1,14 +1,16 @@
-//! Stopping a long statement whose client has gone.
+//! Stopping work whose client has gone, or is being sent away.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 
 use daybook_session::Interrupter;
+use daybook_value::{SqlError, SqlState};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
+use crate::Fault;
 use crate::login::Stream;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -32,6 +34,24 @@ pub fn watch<T>(
         }
         polled
     })
+}
+
+/// `None` if the session is terminated while this waits for its client.
+pub async fn unless_terminated<T>(
+    session: &Interrupter,
+    wait: impl Future<Output = T>,
+) -> Option<T> {
+    let mut wait = pin!(wait);
+    poll_fn(|task| match wait.as_mut().poll(task) {
+        Poll::Pending if session.is_terminated() => Poll::Ready(None),
+        polled => polled.map(Some),
+    })
+    .await
+}
+
+pub fn terminated() -> Fault {
+    let message = "terminating connection due to administrator command";
+    Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, message))
 }
 
 /// Completes once the client has closed its end. It reads nothing.

@@ -18,6 +18,7 @@ use tokio::io::AsyncWriteExt;
 
 use self::copy::Copying;
 use self::extended::Portals;
+use self::hangup::{terminated, unless_terminated};
 use self::held::Held;
 use crate::Fault;
 use crate::attendance::Attendee;
@@ -81,13 +82,24 @@ impl Connection {
 
     pub async fn run(mut self, mut input: Input) {
         loop {
-            match self.converse(&mut input).await {
+            let fault = match self.converse(&mut input).await {
+                Fault::Statement(error)
+                    if error.code == SqlState::QUERY_CANCELED
+                        && self.interrupter.is_terminated() =>
+                {
+                    self.session.abort(error).await;
+                    terminated()
+                }
+                fault => fault,
+            };
+            match fault {
                 Fault::Statement(error) => Box::pin(self.recover(error, &mut input)).await,
                 Fault::Fatal(error) => {
                     self.held.discard(&mut self.out);
                     let error = self.wait_for_records().await.err().unwrap_or(error);
                     // The connection ends whether or not the client hears why.
-                    _ = self.out.error(Severity::Fatal, &error).send(&mut self.stream).await;
+                    let said = self.out.error(Severity::Fatal, &error).send(&mut self.stream);
+                    unless_terminated(&self.interrupter, said).await;
                     _ = self.stream.shutdown().await;
                     return;
                 }
@@ -108,6 +120,9 @@ impl Connection {
         if self.should_send(input) {
             self.send().await?;
             self.out.shrink();
+        }
+        if self.interrupter.is_terminated() {
+            return Err(terminated());
         }
         match input.next_within(MAX_MESSAGE_BYTES)? {
             Some(frame) => self.handle(frame.tag, input.fields(&frame), input).await,
@@ -152,7 +167,10 @@ impl Connection {
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         self.attendee.end_wait();
-        Ok(self.out.send(&mut self.stream).await?)
+        let sent = unless_terminated(&self.interrupter, self.out.send(&mut self.stream)).await;
+        // A client that is not reading cannot be told why.
+        sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))
+            .map_err(Fault::Disconnected)
     }
 
     /// Drops the output if the records of the reads in it cannot be saved.
@@ -161,7 +179,10 @@ impl Connection {
     }
 
     async fn receive(&mut self, input: &mut Input) -> Result<(), Fault> {
-        let mut filled = pin!(input.fill(&mut self.stream, self.held.first_offset()));
+        let filled = input.fill(&mut self.stream, self.held.first_offset());
+        let mut filled = pin!(async {
+            Ok(unless_terminated(&self.interrupter, filled).await.ok_or_else(terminated)??)
+        });
         let Some(limit) = self.session.idle_limit() else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
                 Poll::Pending if self.is_ready => {
@@ -169,12 +190,12 @@ impl Connection {
                         Poll::Ready(Err(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, why))))
                     })
                 }
-                polled => polled.map_err(Fault::from),
+                polled => polled,
             })
             .await;
         };
         match tokio::time::timeout(limit, filled).await {
-            Ok(filled) => Ok(filled?),
+            Ok(filled) => filled,
             Err(_) => Err(Fault::Fatal(SqlError::new(
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 format!(
@@ -230,6 +251,7 @@ impl Connection {
     fn ready(&mut self) {
         self.report_parameters();
         self.close_ended_portals();
+        self.session.rest();
         self.out.ready(self.session.status());
         (self.is_ready, self.is_flush_due) = (true, true);
     }

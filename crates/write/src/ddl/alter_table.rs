@@ -10,6 +10,7 @@ use sqlparser::ast::{self, AlterTableOperation as Op};
 
 use super::columns::check_column_name;
 use super::constraints::given_name;
+use super::sequences::Change;
 use super::{Editor, stored_text};
 use crate::errors::refuse_if;
 use crate::names;
@@ -32,6 +33,11 @@ impl Editor<'_, '_> {
         };
         let name = names::in_public(name)?;
         let Some(id) = self.catalog.relation(&name).map(Relation::id) else {
+            if let ([Op::OwnerTo { new_owner }], Some(_)) =
+                (&operations[..], self.sequence_in_use(&name))
+            {
+                return self.change_sequence(&name, Change::Owner(new_owner.clone()));
+            }
             return self.skip_if(*if_exists, names::no_relation(&name));
         };
         self.require_owner(id, &name)?;

@@ -3,22 +3,39 @@
 //! No change rewrites a row: old rows are read through [`Column::missing`] and
 //! [`Column::earlier`], so they keep their position, time and actor.
 
-use daybook_catalog::{Column, EarlierType, Identity, Table};
+use std::fmt::Display;
+
+use daybook_catalog::{Check, Column, EarlierType, Identity, Table};
 use daybook_format::{Space, row};
 use daybook_query::{Expr, identifier, parse_expr, type_from};
 use daybook_store::Reader;
-use daybook_value::{Precision, Result, SqlError, SqlState, Type, Value, cell, key};
+use daybook_value::{
+    Precision, Result, SqlError, SqlState, Type, Value, cell, key, quote_identifier,
+};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::validate::{self, Rule};
-use super::{Editor, stored_text};
-use crate::dml::bind_default;
+use super::{Editor, sequences, stored_text};
+use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_COLUMNS};
 use crate::{identity, names};
 
 /// The hidden columns, and those that `history()` and `diff()` add.
 const RESERVED: [&str; 6] = ["_position", "_until", "_time", "_actor", "_reason", "_op"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Numbering {
+    Serial,
+    ByDefault,
+    Always,
+}
+
+impl From<ast::GeneratedAs> for Numbering {
+    fn from(written: ast::GeneratedAs) -> Self {
+        if written == ast::GeneratedAs::Always { Self::Always } else { Self::ByDefault }
+    }
+}
 
 impl Editor<'_, '_> {
     /// Adds a column, and returns the constraints written on it for the caller to add.
@@ -35,7 +52,7 @@ impl Editor<'_, '_> {
         let ty = serial.map_or_else(|| storable_type(&definition.data_type), Ok)?;
         let mut column = Column::new(name, ty);
         if serial.is_some() {
-            self.make_identity(&mut column, false, &[])?;
+            self.make_identity(&table.name, &mut column, Numbering::Serial, &[])?;
         }
         let (mut constraints, mut nullable) = (Vec::new(), false);
         for ast::ColumnOptionDef { name, option } in &definition.options {
@@ -52,9 +69,8 @@ impl Editor<'_, '_> {
                     generation_expr: None,
                     ..
                 } => {
-                    let always = *generated_as == ast::GeneratedAs::Always;
                     let options = sequence_options.as_deref().unwrap_or_default();
-                    self.make_identity(&mut column, always, options)?;
+                    self.make_identity(&table.name, &mut column, (*generated_as).into(), options)?;
                 }
                 other => constraints.push(as_table_constraint(&definition.name, name, other)?),
             }
@@ -103,25 +119,25 @@ impl Editor<'_, '_> {
         let place = names::place(&table, &identifier(name))?;
         let is_primary = table.primary_key().is_some_and(|(_, _, key)| key.contains(&place));
         let column = &mut table.columns[place];
+        let is_identity = column.identity.is_some_and(|identity| !identity.is_serial);
         match operation {
             Op::SetNotNull => self.set_not_null(&mut table, place)?,
-            Op::DropNotNull if is_primary || column.identity.is_some() => {
+            Op::DropNotNull if is_primary || is_identity => {
                 let message = format!("column \"{}\" is a primary key or an identity", column.name);
                 return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
             }
             Op::DropNotNull => column.not_null = false,
-            Op::SetDefault { .. } | Op::DropDefault if column.identity.is_some() => {
+            Op::SetDefault { .. } | Op::DropDefault if is_identity => {
                 return Err(SqlError::unsupported("changing the default of an identity column"));
             }
             Op::SetDefault { value } => self.set_default(column, value)?,
-            Op::DropDefault => column.default = None,
+            Op::DropDefault => {
+                (column.default, column.identity, column.sequence) = (None, None, None)
+            }
             Op::AddGenerated { generated_as, sequence_options } => {
-                let always = *generated_as == Some(ast::GeneratedAs::Always);
-                self.make_identity(
-                    column,
-                    always,
-                    sequence_options.as_deref().unwrap_or_default(),
-                )?;
+                let kind = generated_as.map_or(Numbering::ByDefault, Numbering::from);
+                let options = sequence_options.as_deref().unwrap_or_default();
+                self.make_identity(&table.name, column, kind, options)?;
                 column.not_null = false;
                 self.set_not_null(&mut table, place)?;
             }
@@ -145,7 +161,11 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn set_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
+    fn set_default(&mut self, column: &mut Column, default: &ast::Expr) -> Result<()> {
+        if let Some(name) = sequences::named_by_default(default) {
+            return self.take_sequence(column, name);
+        }
+        (column.identity, column.sequence) = (None, None);
         column.default = Some(stored_text(default, parse_expr)?);
         column.default_zone = self.zone();
         bind_default(&self.catalog, self.run.extensions, column).map(drop)
@@ -153,8 +173,9 @@ impl Editor<'_, '_> {
 
     fn make_identity(
         &mut self,
+        table: &str,
         column: &mut Column,
-        always: bool,
+        kind: Numbering,
         options: &[ast::SequenceOptions],
     ) -> Result<()> {
         check_no_default(column)?;
@@ -162,26 +183,18 @@ impl Editor<'_, '_> {
             let message = "identity column type must be smallint, integer, or bigint";
             return Err(SqlError::invalid_parameter(message));
         };
-        let mut new = Identity { counter: self.new_counter()?, always, start: 1, increment: 1 };
-        let number = |written: &ast::Expr| {
-            let refusal = |_| SqlError::syntax(format!("{written} is not a whole number"));
-            written.to_string().parse::<i64>().map_err(refusal)
-        };
-        for option in options {
-            match option {
-                ast::SequenceOptions::StartWith(start, _) => new.start = number(start)?,
-                ast::SequenceOptions::IncrementBy(step, _) => new.increment = number(step)?,
-                ast::SequenceOptions::MinValue(None)
-                | ast::SequenceOptions::MaxValue(None)
-                | ast::SequenceOptions::Cycle(true) => {}
-                other => return Err(SqlError::unsupported(format_args!("the option{other}"))),
-            }
+        let (start, increment, name) = sequences::read_options(options)?;
+        if !(least..=greatest).contains(&start) {
+            return Err(SqlError::invalid_parameter("START is out of range"));
         }
-        refuse_if(new.increment < 0, "an identity that counts down")?;
-        if new.increment == 0 || !(least..=greatest).contains(&new.start) {
-            return Err(SqlError::invalid_parameter("INCREMENT is zero, or START is out of range"));
-        }
-        (column.identity, column.not_null) = (Some(new), true);
+        let stem = format!("{table}_{}", column.name);
+        let invented = || Ok(names::numbered(&stem, "seq", |name| self.is_taken(name)));
+        let name = name.map_or_else(invented, names::in_public)?;
+        self.check_free(&name)?;
+        let (always, is_serial) = (kind == Numbering::Always, kind == Numbering::Serial);
+        let counter = self.new_counter()?;
+        let identity = Identity { counter, always, is_serial, start, increment, restart: None };
+        (column.identity, column.sequence, column.not_null) = (Some(identity), Some(name), true);
         Ok(())
     }
 
@@ -191,11 +204,28 @@ impl Editor<'_, '_> {
         Ok(counter)
     }
 
+    /// Only live rows must fit a shorter `varchar`. Earlier versions read as they were written.
+    fn require_length(&self, table: &Table, column: &str, most: impl Display) -> Result<()> {
+        let expression = format!("char_length({}) <= {most}", quote_identifier(column));
+        let check = Check { name: String::new(), expression, zone: self.zone(), not_valid: false };
+        let bound = bind_check(&self.catalog, self.run.extensions, table, &check)?;
+        validate::all_rows(self.run, table, Rule::Check(bound.test, bound.places), |_| {
+            let message = format!("value too long for type character varying({most})");
+            SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message)
+        })
+    }
+
     fn change_type(&mut self, mut table: Table, place: usize, to: Type) -> Result<()> {
         let (from, id) = (table.columns[place].ty, table.id);
         let name = table.columns[place].name.clone();
         let change = format!("changing column \"{name}\" from {from} to {to}");
-        let in_place = from == to || cell::widens_in_place(from, to);
+        let mut in_place = from == to || cell::widens_in_place(from, to);
+        if let (false, Type::Text | Type::Varchar(_), Type::Varchar(Some(most))) =
+            (in_place, from, to)
+        {
+            self.require_length(&table, &name, most)?;
+            in_place = true;
+        }
         if !in_place && !loses_nothing(from, to) {
             return Err(SqlError::unsupported(change)
                 .with_detail("Every past version must stay readable, so a type can only widen.")

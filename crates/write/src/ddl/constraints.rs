@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Action, Check, Constraint, ForeignKey, Privileges, Table};
+use daybook_catalog::{Action, Check, Constraint, ForeignKey, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::{identifier, parse_expr};
 use daybook_value::{Result, SqlError, SqlState, Type};
@@ -202,7 +202,7 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported(format_args!("the constraint {written}")));
         };
-        check_immediate(characteristics.as_ref())?;
+        let timing = timing(characteristics.as_ref())?;
         let mut table = self.table(id);
         limits::check(table.foreign_keys.len() + 1, MAX_INDEXES, "a table", "foreign keys")?;
         let parent = names::table(&self.catalog, foreign_table)?;
@@ -218,6 +218,7 @@ impl Editor<'_, '_> {
             not_valid,
             on_delete: action(*on_delete)?,
             on_update: action(*on_update)?,
+            timing,
         };
         if !self.is_new(id) && !not_valid {
             self.validate_foreign_key(&table, &foreign)?;
@@ -293,16 +294,28 @@ fn action(written: Option<ast::ReferentialAction>) -> Result<Action> {
     })
 }
 
-fn check_immediate(characteristics: Option<&ast::ConstraintCharacteristics>) -> Result<()> {
-    let is_lax = characteristics.is_some_and(|given| {
-        given.deferrable == Some(true)
-            || given.initially == Some(ast::DeferrableInitial::Deferred)
-            || given.enforced == Some(false)
-    });
-    refuse_if(is_lax, "a deferrable or unenforced constraint")
+fn timing(characteristics: Option<&ast::ConstraintCharacteristics>) -> Result<Timing> {
+    let Some(given) = characteristics else { return Ok(Timing::NotDeferrable) };
+    refuse_if(given.enforced == Some(false), "an unenforced constraint")?;
+    match (given.deferrable, given.initially == Some(ast::DeferrableInitial::Deferred)) {
+        (Some(false), true) => {
+            Err(SqlError::syntax("constraint declared INITIALLY DEFERRED must be DEFERRABLE"))
+        }
+        (_, true) => Ok(Timing::InitiallyDeferred),
+        (Some(true), false) => Ok(Timing::InitiallyImmediate),
+        (_, false) => Ok(Timing::NotDeferrable),
+    }
 }
 
-fn has_constraint(table: &Table, name: &str) -> bool {
+fn check_immediate(characteristics: Option<&ast::ConstraintCharacteristics>) -> Result<()> {
+    if timing(characteristics)?.is_fixed() {
+        return Ok(());
+    }
+    Err(SqlError::unsupported("a deferrable key")
+        .with_hint("Uniqueness is tested after each statement, so swap values in one UPDATE."))
+}
+
+pub(crate) fn has_constraint(table: &Table, name: &str) -> bool {
     table.key_name == name
         || table.indexes.iter().any(|index| index.constraint.is_some() && index.name == name)
         || table.checks.iter().any(|check| check.name == name)

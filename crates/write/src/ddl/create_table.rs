@@ -43,9 +43,8 @@ fn check_clauses(create: &ast::CreateTable) -> Result<()> {
         .constraints(create.constraints.clone())
         .build();
     // Rows are always packed with no room between them, so this one option is met.
-    let is_packed =
-        create.table_options.to_string().eq_ignore_ascii_case("WITH (fillfactor = 100)");
-    if is_packed {
+    let options = create.table_options.to_string().replace('\'', "");
+    if options.eq_ignore_ascii_case("WITH (fillfactor = 100)") {
         plain.table_options.clone_from(&create.table_options);
     }
     refuse_if(plain != *create, "a clause of CREATE TABLE besides columns and constraints")?;

@@ -22,6 +22,9 @@ impl Editor<'_, '_> {
             ObjectType::Table | ObjectType::View => {
                 self.drop_relations(kind, written, if_exists, cascade)
             }
+            ObjectType::Sequence => {
+                written.iter().try_for_each(|name| self.drop_sequence(name, if_exists, cascade))
+            }
             ObjectType::Index => {
                 written.iter().try_for_each(|name| self.drop_index(name, if_exists, cascade))
             }
@@ -46,7 +49,10 @@ impl Editor<'_, '_> {
                 self.skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message))?;
                 continue;
             };
-            if matches!(relation, Relation::Table(_)) != (kind == ObjectType::Table) {
+            if !matches!(
+                (relation, kind),
+                (Relation::Table(_), ObjectType::Table) | (Relation::View(_), ObjectType::View)
+            ) {
                 return Err(names::wrong_kind(&name, &format!("a {noun}")));
             }
             self.require_owner(relation.id(), &name)?;

@@ -49,11 +49,21 @@ impl Editor<'_, '_> {
         grantees: &[ast::Grantee],
     ) -> Result<()> {
         let grantees: Vec<_> = grantees.iter().map(|g| self.grantee(g)).collect::<Result<_>>()?;
+        match (direction, objects) {
+            (Direction::Grant, Some(ast::GrantObjects::Sequences(written))) => {
+                return self.grant_on_sequences(privileges, written);
+            }
+            (Direction::Grant, Some(ast::GrantObjects::AllSequencesInSchema { schemas })) => {
+                schemas.iter().try_for_each(require_public)?;
+                return self.grant_on_sequences(privileges, &[]);
+            }
+            _ => {}
+        }
         for (relation, name) in self.objects(direction, objects)? {
             if !self.catalog.owns(self.run.role, relation) {
                 return Err(denied(format!("must be owner of {name}")));
             }
-            let changed = privileges_on(relation, privileges)?;
+            let changed = privileges_on(relation, privileges, direction)?;
             let access = self.catalog.access_mut(relation);
             for &grantee in &grantees {
                 let is_revoke = direction == Direction::Revoke;
@@ -172,7 +182,11 @@ fn require_public(schema: &ast::ObjectName) -> Result<()> {
     }
 }
 
-fn privileges_on(relation: Space, privileges: &ast::Privileges) -> Result<Privileges> {
+fn privileges_on(
+    relation: Space,
+    privileges: &ast::Privileges,
+    direction: Direction,
+) -> Result<Privileges> {
     let possible = match relation {
         spaces::PUBLIC_SCHEMA => Privileges::CREATE,
         system if system < spaces::FIRST_USER => Privileges::SELECT,
@@ -188,6 +202,12 @@ fn privileges_on(relation: Space, privileges: &ast::Privileges) -> Result<Privil
             ast::Action::Truncate => Privileges::TRUNCATE,
             ast::Action::References { columns: None } => Privileges::REFERENCES,
             ast::Action::Create { obj_type: None } => Privileges::CREATE,
+            // Every role has it, and none can lose it.
+            ast::Action::Usage
+                if (relation, direction) == (spaces::PUBLIC_SCHEMA, Direction::Grant) =>
+            {
+                Privileges::empty()
+            }
             other => return Err(SqlError::unsupported(format_args!("the privilege {other}"))),
         };
         if !possible.contains(privilege) {

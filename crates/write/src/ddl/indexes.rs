@@ -4,7 +4,7 @@ use daybook_catalog::{Constraint, Index, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast;
 
 use super::backfill::{self, Build};
@@ -46,12 +46,15 @@ impl Wanted {
                             },
                         with_fill: None,
                     },
-                operator_class: None,
+                operator_class,
             } = column
             else {
                 return Err(SqlError::unsupported(format_args!("indexing {column}"))
-                    .with_hint("Only plain columns can be indexed."));
+                    .with_hint("Keep the value in a column of its own, and index that."));
             };
+            if let Some(class) = operator_class {
+                check_class(class, table.columns[names::place(table, &identifier(name))?].ty)?;
+            }
             if *sort == Some(ast::OrderBySort::Desc) {
                 descending.push(names::place(table, &identifier(name))?);
             }
@@ -62,6 +65,14 @@ impl Wanted {
 
     fn is_unfinished(&self, index: &Index) -> bool {
         !index.valid && index.columns == self.columns && index.unique == self.unique
+    }
+}
+
+/// Text is always ordered by its bytes, which is what the classes for patterns ask for.
+fn check_class(class: &ast::ObjectName, ty: Type) -> Result<()> {
+    match (names::split(class)?.1.as_str(), ty) {
+        ("text_pattern_ops" | "varchar_pattern_ops", Type::Text | Type::Varchar(_)) => Ok(()),
+        _ => Err(SqlError::unsupported(format_args!("the operator class {class} for {ty}"))),
     }
 }
 
@@ -85,7 +96,9 @@ impl Editor<'_, '_> {
         } = create
         else {
             let kinds = "a partial index, NULLS NOT DISTINCT, or a method other than btree";
-            return Err(SqlError::unsupported(kinds));
+            return Err(SqlError::unsupported(kinds).with_hint(
+                "Index all the rows. For uniqueness among some, index a column that is NULL in the rest.",
+            ));
         };
         let is_plain = with.is_empty() && index_options.is_empty() && alter_options.is_empty();
         refuse_if(!is_plain || !include.is_empty(), "INCLUDE or an index option")?;

@@ -7,6 +7,7 @@
 mod alter_table;
 pub(crate) mod backfill;
 mod columns;
+mod comments;
 mod constraints;
 mod create_table;
 mod drop;
@@ -14,6 +15,7 @@ mod grants;
 mod indexes;
 mod past_entries;
 mod roles;
+mod sequences;
 mod truncate;
 mod validate;
 mod views;
@@ -22,12 +24,14 @@ use std::fmt::Display;
 
 use daybook_catalog::{Catalog, Privileges, Relation, Table, spaces};
 use daybook_format::Space;
+use daybook_query::Carried;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, Statement};
 
+pub(crate) use self::constraints::has_constraint;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
-use crate::{FollowUp, Outcome, Run, keys, names};
+use crate::{FollowUp, Outcome, Run, dml, keys, names};
 
 /// The command tag of a statement that this module runs.
 pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
@@ -45,12 +49,15 @@ pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
         Statement::Drop { object_type: Kind::Index, .. } => "DROP INDEX",
         Statement::Drop { object_type: Kind::View, .. } => "DROP VIEW",
         Statement::Drop { object_type: Kind::Role | Kind::User | Kind::Group, .. } => "DROP ROLE",
+        Statement::CreateSequence { .. } => "CREATE SEQUENCE",
+        Statement::Drop { object_type: Kind::Sequence, .. } => "DROP SEQUENCE",
+        Statement::Comment { .. } => "COMMENT",
         Statement::Truncate(_) => "TRUNCATE TABLE",
         Statement::Grant(_) => "GRANT",
         Statement::Revoke(_) => "REVOKE",
         Statement::GrantRole(_) => "GRANT ROLE",
         Statement::RevokeRole(_) => "REVOKE ROLE",
-        _ => return None,
+        _ => Carried::of(statement)?.tag,
     })
 }
 
@@ -60,8 +67,27 @@ pub(crate) fn execute(
     before: &Catalog,
     run: &mut Run<'_>,
 ) -> Result<Outcome> {
+    with_editor(command, before, run, |editor| editor.edit(statement))
+}
+
+pub(crate) fn set_sequence(
+    before: &Catalog,
+    run: &mut Run<'_>,
+    name: &str,
+    value: i64,
+    is_called: bool,
+) -> Result<Outcome> {
+    with_editor("SELECT", before, run, |editor| editor.set_sequence(name, value, is_called))
+}
+
+fn with_editor(
+    command: &'static str,
+    before: &Catalog,
+    run: &mut Run<'_>,
+    edit: impl FnOnce(&mut Editor<'_, '_>) -> Result<()>,
+) -> Result<Outcome> {
     let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
-    editor.edit(statement)?;
+    edit(&mut editor)?;
     let has_changed = keys::write_catalog(editor.run.txn, before, &editor.catalog)?;
     let catalog = has_changed.then(|| editor.catalog.uncommitted().into());
     Ok(Outcome { catalog, ..editor.outcome })
@@ -96,6 +122,19 @@ impl Editor<'_, '_> {
                 temporary: false,
                 table: None,
             } => self.drop_objects(*object_type, names, *if_exists, *cascade),
+            Statement::CreateSequence {
+                temporary: false,
+                if_not_exists,
+                name,
+                sequence_options,
+            } => self.create_sequence(name, *if_not_exists, sequence_options),
+            Statement::Comment { object_type, object_name, comment, if_exists: false } => {
+                self.comment(*object_type, object_name, comment.as_deref())
+            }
+            Statement::Call(_) if let Some(carried) = Carried::of(statement) => match carried.tag {
+                "ALTER SEQUENCE" => self.alter_sequence(&carried),
+                _ => dml::set_constraints(self.run, self.before, &carried),
+            },
             Statement::Truncate(truncate) => self.truncate(truncate),
             Statement::Grant(grant) => self.grant(grant),
             Statement::Revoke(revoke) => self.revoke(revoke),
@@ -136,12 +175,14 @@ impl Editor<'_, '_> {
         Err(denied("permission denied for schema public"))
     }
 
-    /// Tables, views and indexes share their names.
+    /// Tables, views, indexes and sequences share their names.
     fn is_taken(&self, name: &str) -> bool {
-        let has_index = |table: &Table| {
-            table.key_name == name || table.indexes.iter().any(|index| index.name == name)
+        let has_part = |table: &Table| {
+            table.key_name == name
+                || table.indexes.iter().any(|index| index.name == name)
+                || table.columns.iter().any(|column| column.sequence.as_deref() == Some(name))
         };
-        self.catalog.relation(name).is_some() || self.catalog.tables().any(|t| has_index(t))
+        self.catalog.relation(name).is_some() || self.catalog.tables().any(|t| has_part(t))
     }
 
     fn check_free(&self, name: &str) -> Result<()> {

@@ -37,7 +37,7 @@ impl Editor<'_, '_> {
             if *identity == Some(ast::TruncateIdentityOption::Restart) {
                 for identity in table.columns.iter_mut().filter_map(|c| c.identity.as_mut()) {
                     self.require_owner(id, &table.name)?;
-                    identity.counter = self.new_counter()?;
+                    (identity.counter, identity.restart) = (self.new_counter()?, None);
                 }
                 self.catalog.put_relation(table);
             }

@@ -72,17 +72,23 @@ pub(super) fn key_over(space: Space, places: &[usize], row: &[Value]) -> Option<
     })
 }
 
-pub(crate) fn require_parent(
+/// Refuses if one of these keys is missing while a row points at it.
+pub(super) fn require_parents_of_children<'k>(
     run: &Run<'_>,
     catalog: &Catalog,
-    child: &Table,
+    child: &Arc<Table>,
     foreign: &ForeignKey,
-    key: &[u8],
+    keys: impl Iterator<Item = &'k Vec<u8>>,
 ) -> Result<()> {
-    if run.txn.exists(key)? {
-        return Ok(());
+    let mut missing = Departures::new();
+    for key in keys {
+        if !run.txn.exists(key)? {
+            missing.insert(key.clone(), None);
+        }
     }
-    Err(no_parent(run, catalog, child, foreign, key))
+    let referrer = Referrer { child: Arc::clone(child), foreign: foreign.clone() };
+    let refuse = |_: &_, _: &_, key: &_| Err(no_parent(run, catalog, child, foreign, key));
+    referrer.for_each_child(run, &missing, refuse)
 }
 
 pub(crate) fn no_parent(
@@ -139,7 +145,10 @@ pub(super) fn settle(
     }
     for (child, keys) in required {
         for (number, key) in keys {
-            require_parent(run, catalog, &child, &child.foreign_keys[number], &key)?;
+            let foreign = &child.foreign_keys[number];
+            if !run.txn.exists(&key)? && !run.drawn.deferred.accepts(child.id, foreign, &key) {
+                return Err(no_parent(run, catalog, &child, foreign, &key));
+            }
         }
     }
     Ok(())
@@ -193,15 +202,19 @@ fn require_no_children(
     }
     let parent = catalog.table_by_id(referrer.foreign.parent).expect("a foreign key has a parent");
     referrer.for_each_child(run, &gone, |_, _, key| {
+        let is_restricted = referrer.action(&gone[key]) == Action::Restrict;
+        if !is_restricted && run.drawn.deferred.accepts(referrer.child.id, &referrer.foreign, key) {
+            return Ok(());
+        }
         let (name, child) = (&referrer.foreign.name, &referrer.child.name);
         let message = format!(
             "update or delete on table \"{}\" violates foreign key constraint \"{name}\" on table \
              \"{child}\"",
             parent.name
         );
-        let code = match referrer.action(&gone[key]) {
-            Action::Restrict => SqlState::RESTRICT_VIOLATION,
-            _ => SqlState::FOREIGN_KEY_VIOLATION,
+        let code = match is_restricted {
+            true => SqlState::RESTRICT_VIOLATION,
+            false => SqlState::FOREIGN_KEY_VIOLATION,
         };
         let error = SqlError::new(code, message).with_table(child).with_constraint(name);
         let predicate = format!("is still referenced from table \"{child}\"");

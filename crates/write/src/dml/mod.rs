@@ -6,6 +6,7 @@
 
 mod assignments;
 mod conflict;
+mod deferred;
 mod delete;
 mod foreign;
 mod insert;
@@ -26,6 +27,8 @@ use daybook_query::{Binder, Expr, Extensions, TableSlots, identifier};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Statement};
 
+pub(crate) use deferred::set_constraints;
+pub use deferred::{Deferred, DeferredModes, check_deferred};
 pub(crate) use foreign::{no_parent, parent_key};
 pub use late::LateRow;
 pub use loader::Loader;

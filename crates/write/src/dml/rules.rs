@@ -88,9 +88,12 @@ fn in_zone(mut expr: Expr, zone: &str) -> Result<Expr> {
 
 fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()> {
     let is_dependent = expr.has_subquery() || !binder.finish()?.parameters.is_empty();
-    // It would run the owner's query with the privileges of whoever writes the row.
-    let is_receipt = |term: &Expr| matches!(term, Expr::Host { name, .. } if &**name == "receipt");
-    refuse_if(expr.terms().any(is_receipt), &format!("daybook.receipt in {what}"))?;
+    // They would act for the owner with the privileges of whoever writes the row.
+    for function in ["receipt", "pg_cancel_backend", "pg_terminate_backend"] {
+        let is_call = |term: &Expr| matches!(term, Expr::Host { name, .. } if &**name == function);
+        let schema = if function == "receipt" { "daybook." } else { "" };
+        refuse_if(expr.terms().any(is_call), &format!("{schema}{function} in {what}"))?;
+    }
     refuse_if(is_dependent, &format!("a subquery or a parameter in {what}"))
 }
 

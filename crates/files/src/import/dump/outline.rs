@@ -1,0 +1,61 @@
+//! A dump's statements, in the order that suits Daybook.
+//!
+//! A dump makes keys and indexes after the rows. Here they come first: a primary key that is part
+//! of `CREATE TABLE` names each row's history, and no index has to be built in one transaction.
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::reader::{Item, Kind};
+
+#[derive(Default)]
+pub struct Outline {
+    pub settings: String,
+    /// The first transaction.
+    pub schema: Vec<Item>,
+    /// What follows the rows, or stands among them.
+    pub later: Vec<Item>,
+    /// The lines of the statements that `schema` stands for.
+    pub early_lines: BTreeSet<u64>,
+    pub rows: u64,
+    /// Each new table's place in `schema`.
+    tables: HashMap<String, usize>,
+}
+
+impl Outline {
+    pub fn add(&mut self, item: Item) {
+        match item.kind {
+            Kind::Setting => self.settings += &item.text,
+            Kind::Row(_) | Kind::Insert => self.rows += 1,
+            _ if self.rows > 0 && !is_index(&item.text) => self.later.push(item),
+            _ => self.add_to_schema(item),
+        }
+    }
+
+    fn add_to_schema(&mut self, item: Item) {
+        self.early_lines.insert(item.line);
+        if let Some((table, key)) = added_constraint(&item.text)
+            && key.contains(" PRIMARY KEY (")
+            && let Some(&place) = self.tables.get(table)
+        {
+            let create = &mut self.schema[place].text;
+            *create = create.replacen(" (\n", &format!(" (\n    CONSTRAINT {key},\n"), 1);
+            return;
+        }
+        let created = item.text.strip_prefix("CREATE TABLE ").and_then(|it| it.split_once(" (\n"));
+        self.tables.extend(created.map(|(table, _)| (table.to_owned(), self.schema.len())));
+        self.schema.push(Item { kind: Kind::Schema, ..item });
+    }
+}
+
+/// The table, and the constraint from its name on.
+fn added_constraint(statement: &str) -> Option<(&str, &str)> {
+    let rest = statement.strip_prefix("ALTER TABLE ONLY ")?.strip_suffix(";\n")?;
+    rest.split_once("\n    ADD CONSTRAINT ")
+}
+
+fn is_index(statement: &str) -> bool {
+    let is_key = |(_, it): (_, &str)| it.contains(" PRIMARY KEY (") || it.contains(" UNIQUE (");
+    statement.starts_with("CREATE INDEX ")
+        || statement.starts_with("CREATE UNIQUE INDEX ")
+        || added_constraint(statement).is_some_and(is_key)
+}

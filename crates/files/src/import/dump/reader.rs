@@ -1,0 +1,159 @@
+//! Cuts a plain dump into statements and rows.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek};
+use std::sync::Arc;
+
+use crate::END_MARK;
+use crate::import::error::{DumpProblem, ImportError};
+
+const OPENING: &[u8] = b"-- PostgreSQL database dump\n";
+const CLOSING: &[u8] = b"-- PostgreSQL database dump complete\n";
+/// Twice the most that a row can store, since a `bytea` is written in hex.
+const MAX_ITEM_BYTES: u64 = 33 << 20;
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum Kind {
+    /// It goes into the first transaction.
+    Schema,
+    /// It changes the session, and so goes before every transaction.
+    Setting,
+    Insert,
+    /// A row for this `COPY`.
+    Row(Arc<str>),
+    Other,
+}
+
+#[derive(Clone)]
+pub struct Item {
+    pub kind: Kind,
+    /// Where it starts.
+    pub line: u64,
+    /// With its line break.
+    pub text: String,
+}
+
+pub struct Reader {
+    file: BufReader<File>,
+    line: u64,
+    pub offset: u64,
+    copy: Option<Arc<str>>,
+    has_closed: bool,
+}
+
+impl Reader {
+    pub fn new(file: &File) -> Result<Self, ImportError> {
+        let mut file = BufReader::with_capacity(1 << 20, file.try_clone()?);
+        file.rewind()?;
+        let start = file.fill_buf()?;
+        let has_opened = start.strip_prefix(b"--\n").is_some_and(|rest| rest.starts_with(OPENING));
+        if !has_opened {
+            return Err(DumpProblem::NotPlain.into());
+        }
+        Ok(Self { file, line: 0, offset: 0, copy: None, has_closed: false })
+    }
+
+    pub fn next(&mut self) -> Result<Option<Item>, ImportError> {
+        loop {
+            let mut text = String::new();
+            if !self.read_line(&mut text)? {
+                return if self.has_closed { Ok(None) } else { Err(DumpProblem::CutShort.into()) };
+            }
+            let line = self.line;
+            if let Some(copy) = &self.copy {
+                if text.strip_suffix('\n') != Some(END_MARK) {
+                    return Ok(Some(Item { kind: Kind::Row(Arc::clone(copy)), line, text }));
+                }
+                self.copy = None;
+            } else if text.starts_with("--") || text.trim().is_empty() {
+                self.has_closed |= text.as_bytes() == CLOSING;
+            } else if let Some(command) = text.strip_prefix('\\') {
+                // These two only stop psql from obeying others.
+                if !command.starts_with("restrict ") && !command.starts_with("unrestrict ") {
+                    return Err(DumpProblem::Command(line).into());
+                }
+            } else {
+                self.has_closed = false;
+                self.read_statement(&mut text)?;
+                let starts = |words| text.starts_with(words);
+                let kind = match () {
+                    () if starts("COPY ") && text.ends_with(" FROM stdin;\n") => {
+                        self.copy = Some(text.trim_end_matches([';', '\n']).into());
+                        continue;
+                    }
+                    () if starts("SET ") || starts("SELECT pg_catalog.set_config(") => {
+                        Kind::Setting
+                    }
+                    () if starts("INSERT ") => Kind::Insert,
+                    () => Kind::Other,
+                };
+                return Ok(Some(Item { kind, line, text }));
+            }
+        }
+    }
+
+    /// Reads on until a line ends in a semicolon that is outside all quotes.
+    fn read_statement(&mut self, text: &mut String) -> Result<(), ImportError> {
+        let (mut closer, mut scanned) = (None, 0);
+        loop {
+            closer = quote_left_open(&text[scanned..], closer);
+            if closer.is_none() && text.ends_with(";\n") {
+                return Ok(());
+            }
+            scanned = text.len();
+            if !self.read_line(text)? {
+                return Err(DumpProblem::CutShort.into());
+            }
+        }
+    }
+
+    fn read_line(&mut self, text: &mut String) -> Result<bool, ImportError> {
+        let (mut bytes, room) = (Vec::new(), MAX_ITEM_BYTES.saturating_sub(text.len() as u64));
+        let count = std::io::Read::take(&mut self.file, room).read_until(b'\n', &mut bytes)?;
+        (self.line, self.offset) = (self.line + 1, self.offset + count as u64);
+        if count as u64 == room {
+            return Err(DumpProblem::TooLong(self.line, MAX_ITEM_BYTES >> 20).into());
+        }
+        text.push_str(str::from_utf8(&bytes).map_err(|_| DumpProblem::Encoding(self.line))?);
+        Ok(count > 0)
+    }
+}
+
+/// What would close the quotation that is open at the end of `line`, given that for its start.
+/// A dump doubles quotes and never escapes them, so a doubled one closes and opens again.
+fn quote_left_open(mut line: &str, mut closer: Option<String>) -> Option<String> {
+    loop {
+        if let Some(mark) = closer.take() {
+            let Some((_, rest)) = line.split_once(&mark) else { return Some(mark) };
+            line = rest;
+        }
+        line = &line[line.find(['\'', '"', '$'])?..];
+        let is_in_tag = |c: char| c.is_alphabetic() || c == '_';
+        let length = match line.strip_prefix('$').map(|rest| rest.trim_start_matches(is_in_tag)) {
+            None => 1,
+            Some(rest) if rest.starts_with('$') => line.len() - rest.len() + 1,
+            Some(_) => {
+                line = &line[1..];
+                continue;
+            }
+        };
+        (closer, line) = (Some(line[..length].to_owned()), &line[length..]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::quote_left_open;
+
+    #[test]
+    fn quotations_run_on_over_lines() {
+        for (line, before, after) in [
+            ("a 'it''s' \"b'\" $1;", None, None),
+            ("a 'it''s;", None, Some("'")),
+            ("AS $_$ 'x $$;", None, Some("$_$")),
+            ("$$ $_$ \"", Some("$_$"), Some("\"")),
+        ] {
+            assert_eq!(quote_left_open(line, before.map(Into::into)).as_deref(), after, "{line}");
+        }
+    }
+}

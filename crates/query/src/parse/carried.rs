@@ -1,0 +1,90 @@
+//! Statements that `sqlparser` lacks. Each travels as a `CALL` whose procedure is named for the
+//! statement, and whose argument is the rest of its text.
+
+use daybook_value::Result;
+use sqlparser::ast;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::respell::is_word;
+
+const TAGS: [&str; 2] = ["ALTER SEQUENCE", "SET CONSTRAINTS"];
+
+/// One such statement.
+pub struct Carried<'a> {
+    pub tag: &'static str,
+    rest: &'a str,
+}
+
+pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
+    let opens = |tag: &&str| {
+        tokens.len() > 2 && tag.split(' ').zip(&*tokens).all(|(word, token)| is_word(token, word))
+    };
+    let Some(tag) = TAGS.into_iter().find(opens) else { return };
+    let spelt = |token: &TokenWithSpan| match &token.token {
+        Token::Word(word) if word.quote_style.is_some() => {
+            format!("\"{}\"", word.value.replace('"', "\"\""))
+        }
+        other => other.to_string(),
+    };
+    let rest =
+        Token::SingleQuotedString(tokens[2..].iter().map(spelt).collect::<Vec<_>>().join(" "));
+    let name = Token::make_word(tag, Some('"'));
+    let call = [Token::make_keyword("CALL"), name, Token::LParen, rest, Token::RParen];
+    *tokens = call.map(TokenWithSpan::wrap).into();
+}
+
+impl<'a> Carried<'a> {
+    pub fn of(statement: &'a ast::Statement) -> Option<Self> {
+        use ast::{FunctionArg::Unnamed, FunctionArgExpr::Expr, FunctionArguments::List};
+        let ast::Statement::Call(ast::Function { name, args: List(list), .. }) = statement else {
+            return None;
+        };
+        let ([name], [Unnamed(Expr(ast::Expr::Value(rest)))]) = (&name.0[..], &list.args[..])
+        else {
+            return None;
+        };
+        let ast::Value::SingleQuotedString(rest) = &rest.value else { return None };
+        let name = &name.as_ident()?.value;
+        Some(Self { tag: TAGS.into_iter().find(|tag| tag == name)?, rest })
+    }
+
+    /// Reads all that follows the statement's first two words.
+    pub fn parse<T>(
+        &self,
+        rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+    ) -> Result<T> {
+        super::parse_whole(super::only_statement(self.rest)?, rule)
+    }
+}
+
+/// Takes out an identity's `SEQUENCE NAME s`, which the parser lacks, and returns the name.
+pub(super) fn take_sequence_name(tokens: &mut Vec<TokenWithSpan>) -> Option<Vec<TokenWithSpan>> {
+    let opens = |words: &[TokenWithSpan]| {
+        is_word(&words[0], "identity")
+            && words[1].token == Token::LParen
+            && is_word(&words[2], "sequence")
+            && is_word(&words[3], "name")
+    };
+    let at = tokens.windows(5).position(opens)? + 2;
+    let is_qualified = tokens.get(at + 3).is_some_and(|next| next.token == Token::Period);
+    let end = tokens.len().min(at + if is_qualified { 5 } else { 3 });
+    Some(tokens.drain(at..end).skip(2).collect())
+}
+
+/// Puts that name back, as the option `OWNED BY`, which an identity cannot otherwise have.
+pub(super) fn give_sequence_name(
+    statement: &mut ast::Statement,
+    name: Vec<TokenWithSpan>,
+) -> Result<()> {
+    use ast::{AlterColumnOperation::AddGenerated, AlterTableOperation::AlterColumn};
+    let name = super::parse_whole(name, |parser| parser.parse_object_name(false))?;
+    if let ast::Statement::AlterTable(alter) = statement
+        && let [AlterColumn { op: AddGenerated { sequence_options, .. }, .. }] =
+            &mut alter.operations[..]
+    {
+        sequence_options.get_or_insert_default().push(ast::SequenceOptions::OwnedBy(Some(name)));
+        return Ok(());
+    }
+    Err(daybook_value::SqlError::unsupported("SEQUENCE NAME, except in ADD GENERATED alone"))
+}

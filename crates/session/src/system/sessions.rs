@@ -1,0 +1,105 @@
+//! `pg_stat_activity`, and the functions that stop what it shows. They know only this projection.
+
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
+
+use super::{System, SystemFunction, SystemTable};
+use crate::caller::Caller;
+use crate::statement::Action;
+use crate::{TransactionStatus, syntax};
+
+/// As PostgreSQL's `track_activity_query_size`.
+const MAX_QUERY_BYTES: usize = 1024;
+
+pub(super) const ACTIVITY: SystemTable = SystemTable {
+    schema: "pg_catalog",
+    name: "pg_stat_activity",
+    parameters: None,
+    columns: &[
+        ("datname", Type::Name),
+        ("pid", Type::Int4),
+        ("usename", Type::Name),
+        ("application_name", Type::Text),
+        ("client_addr", Type::Text),
+        ("client_port", Type::Int4),
+        ("backend_start", Type::TIMESTAMPTZ),
+        ("xact_start", Type::TIMESTAMPTZ),
+        ("query_start", Type::TIMESTAMPTZ),
+        ("state_change", Type::TIMESTAMPTZ),
+        ("state", Type::Text),
+        ("query", Type::Text),
+        ("backend_type", Type::Text),
+        ("projection", Type::Text),
+    ],
+    rows: |system, _, _, emit| {
+        let callers = system.job.shared().callers.all();
+        for caller in callers.iter().filter(|caller| governs(system, caller)) {
+            if !emit(&row(caller))? {
+                break;
+            }
+        }
+        Ok(())
+    },
+};
+
+pub(super) const CANCEL: SystemFunction = SystemFunction {
+    schema: "pg_catalog",
+    name: "pg_cancel_backend",
+    parameters: &[Type::Int4],
+    result: Type::Bool,
+    may_block: true,
+    call: |system, args| signal(system, &args[0], Caller::cancel),
+};
+
+pub(super) const TERMINATE: SystemFunction = SystemFunction {
+    name: "pg_terminate_backend",
+    call: |system, args| signal(system, &args[0], Caller::terminate),
+    ..CANCEL
+};
+
+fn governs(system: &System<'_>, other: &Caller) -> bool {
+    let role = system.job.caller.role;
+    role == other.role || system.today.is_superuser(role)
+}
+
+fn signal(system: &System<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {
+    let Some(pid) = pid.as_int() else { return Ok(Value::Null) };
+    let Some(caller) = system.job.shared().callers.get(pid as u32) else { return Ok(false.into()) };
+    if !governs(system, &caller) {
+        let message = "only a superuser may stop another role's session";
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    }
+    send(&caller);
+    Ok(true.into())
+}
+
+fn row(caller: &Caller) -> [Value; 14] {
+    let activity = caller.activity.lock().clone();
+    let state = match activity.idle_in {
+        None => "active",
+        Some(TransactionStatus::Idle) => "idle",
+        Some(TransactionStatus::Open) => "idle in transaction",
+        Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
+    };
+    let query = match activity.statement.as_ref().map(|(statement, _)| &statement.0.action) {
+        Some(Action::Planned(source)) => syntax::without_secrets(&source.sql),
+        _ => "".into(),
+    };
+    let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());
+    let time = |time: Option<_>| time.map_or(Value::Null, Value::TimestampTz);
+    [
+        "daybook".into(),
+        caller.key.session.into(),
+        Value::text(&caller.name),
+        Value::text(application.map_or("", |(_, name)| name)),
+        caller.peer.map(|_| Value::text(&caller.address)).unwrap_or_default(),
+        caller.peer.map(|peer| i64::from(peer.port())).into(),
+        time(Some(activity.connected)),
+        time(activity.transaction_began),
+        time(activity.statement.as_ref().map(|(_, began)| *began)),
+        time(Some(activity.changed)),
+        state.into(),
+        Value::text(&query[..query.floor_char_boundary(MAX_QUERY_BYTES)]),
+        "client backend".into(),
+        Value::text(&caller.engine.0.options.name),
+    ]
+}

@@ -1,0 +1,42 @@
+//! The test of deferred foreign keys, which each run that broke one must pass before it commits.
+
+use std::sync::Arc;
+
+use daybook_value::{Result, SqlError};
+
+use super::run::Run;
+use super::{Effect, Order, Work};
+use crate::errors::is_transient;
+use crate::settings::Settings;
+
+impl Work {
+    /// Returns false if the transaction must run again. An error is final, or transient.
+    pub(super) async fn check_deferred(&mut self, settings: &Arc<Settings>) -> Result<bool> {
+        let Some(last) = self.steps.last() else { return Ok(true) };
+        let check = |run: &mut Run, order: &Order| {
+            let catalog = Arc::clone(&run.catalog);
+            let check =
+                |run: &mut daybook_write::Run<'_>| daybook_write::check_deferred(run, &catalog);
+            order.job.write(run.target(order), &[], check).map(|()| Effect::default())
+        };
+        let error = match self.lend(last.order.clone(), check).await {
+            Ok(_) => return Ok(true),
+            Err(error) if is_transient(&error) => return Err(error),
+            Err(_) if !self.is_fresh => return Ok(false),
+            Err(error) => error,
+        };
+        self.commit_error = Some(error.clone());
+        match self.record_only(self.steps.len(), settings).await? {
+            true => Err(self.fail_commit(error)),
+            false => Ok(false),
+        }
+    }
+
+    /// Without a `COMMIT` to carry the error, no result may say that its statement succeeded.
+    pub(super) fn fail_commit(&mut self, error: SqlError) -> SqlError {
+        if !self.steps.last().is_some_and(|last| last.order.is_in_block) {
+            self.steps.truncate(self.seen);
+        }
+        error
+    }
+}

@@ -1,0 +1,292 @@
+//! Sequences, as far as they number a column.
+//!
+//! One made by `CREATE SEQUENCE` gives no values until a column takes it as its default. It then
+//! becomes that column's identity, under the same name.
+
+use daybook_catalog::{Column, Identity, Relation, Sequence, Table};
+use daybook_query::{Carried, identifier};
+use daybook_value::{Result, SqlError, SqlState};
+use sqlparser::ast::{self, SequenceOptions};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+use super::{Editor, already_exists};
+use crate::errors::refuse_if;
+use crate::names;
+
+/// What the name of a sequence stands for.
+enum Found {
+    Unused(Sequence),
+    /// The place of the column that it numbers.
+    InUse(Box<Table>, usize),
+}
+
+pub(super) enum Change {
+    Restart(Option<ast::Expr>),
+    Owner(ast::Owner),
+    Rename(ast::Ident),
+    /// The table, and then the column.
+    OwnedBy(ast::ObjectName),
+    /// A column's type bounds its values, so `AS type` has nothing left to do.
+    Type,
+    Other,
+}
+
+/// The first value and the step that these options ask for, and the name among them, if any.
+pub(super) fn read_options(
+    options: &[SequenceOptions],
+) -> Result<(i64, i64, Option<&ast::ObjectName>)> {
+    let (mut start, mut increment, mut name) = (1, 1, None);
+    for option in options {
+        match option {
+            SequenceOptions::StartWith(written, _) => start = number(written)?,
+            SequenceOptions::IncrementBy(written, _) => increment = number(written)?,
+            SequenceOptions::OwnedBy(written) => name = written.as_ref(),
+            // Values may have gaps whatever the cache, and the column's type bounds them.
+            SequenceOptions::MinValue(None)
+            | SequenceOptions::MaxValue(None)
+            | SequenceOptions::Cycle(true)
+            | SequenceOptions::Cache(_)
+            | SequenceOptions::DataType(_) => {}
+            other => return Err(SqlError::unsupported(format_args!("the option{other}"))),
+        }
+    }
+    refuse_if(increment < 0, "a sequence that counts down")?;
+    if increment == 0 {
+        return Err(SqlError::invalid_parameter("INCREMENT must not be zero"));
+    }
+    Ok((start, increment, name))
+}
+
+fn number(written: &ast::Expr) -> Result<i64> {
+    let refusal = |_| SqlError::syntax(format!("{written} is not a whole number"));
+    written.to_string().parse().map_err(refusal)
+}
+
+/// The text in `nextval('s')` or `nextval('s'::regclass)`.
+pub(super) fn named_by_default(default: &ast::Expr) -> Option<&str> {
+    let [argument] = crate::setval::arguments_of(default, "nextval")?[..] else { return None };
+    let argument = if let ast::Expr::Cast { expr, .. } = argument { expr } else { argument };
+    let ast::Expr::Value(ast::ValueWithSpan {
+        value: ast::Value::SingleQuotedString(name), ..
+    }) = argument
+    else {
+        return None;
+    };
+    Some(name)
+}
+
+/// Reads a name that was given as text.
+fn name_in(text: &str) -> Result<String> {
+    let parts = match daybook_query::parse_expr(text)? {
+        ast::Expr::Identifier(name) => vec![name],
+        ast::Expr::CompoundIdentifier(parts) => parts,
+        _ => return Err(names::no_relation(text)),
+    };
+    names::in_public(&parts.into())
+}
+
+fn change(parser: &mut Parser<'_>) -> Result<Change, ParserError> {
+    Ok(if parser.parse_keyword(Keyword::RESTART) {
+        let has_value = parser.parse_keyword(Keyword::WITH) || parser.peek_token() != Token::EOF;
+        Change::Restart(has_value.then(|| parser.parse_number()).transpose()?)
+    } else if parser.parse_keywords(&[Keyword::OWNER, Keyword::TO]) {
+        Change::Owner(parser.parse_owner()?)
+    } else if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
+        Change::Rename(parser.parse_identifier()?)
+    } else if parser.parse_keywords(&[Keyword::OWNED, Keyword::BY]) {
+        Change::OwnedBy(parser.parse_object_name(false)?)
+    } else if parser.parse_keyword(Keyword::AS) {
+        parser.parse_data_type().map(|_| Change::Type)?
+    } else {
+        while parser.next_token() != Token::EOF {}
+        Change::Other
+    })
+}
+
+impl Editor<'_, '_> {
+    pub(super) fn create_sequence(
+        &mut self,
+        name: &ast::ObjectName,
+        if_not_exists: bool,
+        options: &[SequenceOptions],
+    ) -> Result<()> {
+        self.require_create()?;
+        let name = names::in_public(name)?;
+        if self.is_taken(&name) || self.sequence_in_use(&name).is_some() {
+            return self.skip_if(if_not_exists, already_exists(&name));
+        }
+        let (start, increment, owner) = read_options(options)?;
+        owner.into_iter().try_for_each(|owner| self.column_named(owner).map(drop))?;
+        let id = self.new_relation(&name)?;
+        self.catalog.put_relation(Sequence { id, name, start, increment, restart: None });
+        Ok(())
+    }
+
+    pub(super) fn alter_sequence(&mut self, statement: &Carried) -> Result<()> {
+        let (if_exists, name, change) = statement.parse(|parser| {
+            let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+            Ok((if_exists, parser.parse_object_name(false)?, change(parser)?))
+        })?;
+        let name = names::in_public(&name)?;
+        if self.catalog.relation(&name).is_none() && self.sequence_in_use(&name).is_none() {
+            return self.skip_if(if_exists, names::no_relation(&name));
+        }
+        self.change_sequence(&name, change)
+    }
+
+    pub(super) fn change_sequence(&mut self, name: &str, change: Change) -> Result<()> {
+        match (change, self.own_sequence(name)?) {
+            (Change::Type, _) => Ok(()),
+            (Change::Restart(value), found) => {
+                self.restart(found, value.as_ref().map(number).transpose()?)
+            }
+            (Change::Owner(owner), Found::Unused(sequence)) => {
+                self.change_owner(&sequence.into(), &owner)
+            }
+            (Change::Rename(new), Found::Unused(sequence)) => {
+                self.rename_relation(&sequence.into(), &vec![new].into())
+            }
+            (Change::Rename(new), Found::InUse(mut table, place)) => {
+                self.check_free(&identifier(&new))?;
+                table.columns[place].sequence = Some(identifier(&new));
+                self.catalog.put_relation(*table);
+                Ok(())
+            }
+            // It goes with the column that takes it as a default.
+            (Change::OwnedBy(column), Found::Unused(_)) => self.column_named(&column).map(drop),
+            (Change::OwnedBy(column), Found::InUse(table, place)) => {
+                let (other, other_place) = self.column_named(&column)?;
+                refuse_if((other.id, other_place) != (table.id, place), "moving a sequence")
+            }
+            (Change::Owner(ast::Owner::Ident(owner)), Found::InUse(table, _))
+                if self.role(&owner)?.id == self.catalog.owner(table.id) =>
+            {
+                Ok(())
+            }
+            (Change::Owner(_) | Change::Other, _) => {
+                Err(SqlError::unsupported("this form of ALTER SEQUENCE")
+                    .with_hint("A column's sequence follows its table. Use RESTART or setval."))
+            }
+        }
+    }
+
+    pub(super) fn drop_sequence(
+        &mut self,
+        name: &ast::ObjectName,
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
+        let name = names::in_public(name)?;
+        match self.own_sequence(&name) {
+            Ok(Found::Unused(sequence)) => self.catalog.remove_relation(sequence.id),
+            Ok(Found::InUse(mut table, place)) => {
+                let column = &mut table.columns[place];
+                let dependent =
+                    format!("default value for column {} of table {}", column.name, table.name);
+                let cascade = cascade && column.identity.is_some_and(|identity| identity.is_serial);
+                self.cascade_to(&dependent, &format!("drop sequence {name}"), cascade)?;
+                (column.identity, column.sequence) = (None, None);
+                self.catalog.put_relation(*table);
+            }
+            Err(error) => {
+                self.skip_if(if_exists && error.code == SqlState::UNDEFINED_TABLE, error)?
+            }
+        }
+        Ok(())
+    }
+
+    /// Whoever may insert may draw a column's values, so `USAGE` and `SELECT` are met already.
+    pub(super) fn grant_on_sequences(
+        &self,
+        privileges: &ast::Privileges,
+        written: &[ast::ObjectName],
+    ) -> Result<()> {
+        use ast::Action::{Select, Usage};
+        let is_met = |action: &_| matches!(action, Usage | Select { columns: None });
+        if matches!(privileges, ast::Privileges::Actions(actions) if !actions.iter().all(is_met)) {
+            return Err(SqlError::unsupported("this privilege on a sequence")
+                .with_hint("Only the owner of its table may call setval."));
+        }
+        written.iter().try_for_each(|name| self.own_sequence(&names::in_public(name)?).map(drop))
+    }
+
+    /// Makes the sequence that a default names this column's identity.
+    pub(super) fn take_sequence(&mut self, column: &mut Column, name: &str) -> Result<()> {
+        let name = name_in(name)?;
+        if column.sequence.as_ref() == Some(&name) {
+            return Ok(());
+        }
+        let Found::Unused(sequence) = self.own_sequence(&name)? else {
+            return Err(SqlError::unsupported("a sequence that two columns share")
+                .with_hint("Give each column an identity, with its own START WITH."));
+        };
+        refuse_if(
+            !column.ty.is_integer(),
+            "nextval as the default of a column that is no integer",
+        )?;
+        let Sequence { id, name, start, increment, restart } = sequence;
+        self.catalog.remove_relation(id);
+        let counter = self.new_counter()?;
+        let identity =
+            Identity { counter, always: false, is_serial: true, start, increment, restart };
+        (column.identity, column.sequence, column.default) = (Some(identity), Some(name), None);
+        Ok(())
+    }
+
+    /// As `setval`. Unless `is_called`, the next value is `value` itself.
+    pub(super) fn set_sequence(&mut self, name: &str, value: i64, is_called: bool) -> Result<()> {
+        let found = self.own_sequence(&name_in(name)?)?;
+        let increment = match &found {
+            Found::Unused(sequence) => sequence.increment,
+            Found::InUse(table, place) => {
+                table.columns[*place].identity.map_or(1, |it| it.increment)
+            }
+        };
+        let next = value.checked_add(if is_called { increment } else { 0 });
+        self.restart(
+            found,
+            Some(next.ok_or_else(|| SqlError::invalid_parameter("no value is left"))?),
+        )
+    }
+
+    fn restart(&mut self, found: Found, next: Option<i64>) -> Result<()> {
+        match found {
+            Found::Unused(sequence) => {
+                self.catalog.put_relation(Sequence { restart: next, ..sequence })
+            }
+            Found::InUse(mut table, place) => {
+                let identity = table.columns[place].identity.as_mut().expect("it is in use");
+                (identity.counter, identity.restart) = (self.new_counter()?, next);
+                self.catalog.put_relation(*table);
+            }
+        }
+        Ok(())
+    }
+
+    fn own_sequence(&self, name: &str) -> Result<Found> {
+        let (id, found) = match (self.catalog.relation(name), self.sequence_in_use(name)) {
+            (Some(Relation::Sequence(it)), _) => (it.id, Found::Unused(Sequence::clone(it))),
+            (_, Some((table, place))) => (table.id, Found::InUse(Box::new(table.clone()), place)),
+            (Some(_), None) => return Err(names::wrong_kind(name, "a sequence")),
+            (None, None) => return Err(names::no_relation(name)),
+        };
+        self.require_owner(id, name).map(|()| found)
+    }
+
+    pub(super) fn sequence_in_use(&self, name: &str) -> Option<(&Table, usize)> {
+        self.catalog.tables().find_map(|table| {
+            let has_it = |column| table.sequence_name(column).is_some_and(|own| own == name);
+            Some((&**table, table.columns.iter().position(has_it)?))
+        })
+    }
+
+    /// The table and place of `table.column`.
+    pub(super) fn column_named(&self, name: &ast::ObjectName) -> Result<(Table, usize)> {
+        let mut table = name.clone();
+        let column = table.0.pop().and_then(|last| last.as_ident().map(identifier));
+        let table = names::table(&self.catalog, &table)?;
+        Ok((Table::clone(table), names::place(table, &column.unwrap_or_default())?))
+    }
+}

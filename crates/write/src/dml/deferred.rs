@@ -1,0 +1,122 @@
+//! Foreign keys that are tested at the commit.
+//!
+//! Every statement tests its foreign keys as usual. Where a deferred one fails, the parent's key is
+//! noted instead. Before the commit, each noted key must exist or have no children. That holds
+//! whatever was rolled back meanwhile, and a transaction that broke nothing has nothing to test.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use daybook_catalog::{Catalog, ForeignKey, Timing};
+use daybook_format::Space;
+use daybook_query::Carried;
+use daybook_value::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+
+use super::foreign;
+use crate::ddl::has_constraint;
+use crate::{Run, names};
+
+#[derive(Debug, Default)]
+pub struct Deferred(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    modes: DeferredModes,
+    /// Keys that were missing while rows pointed at them, by the table of those rows.
+    missing: BTreeMap<Space, BTreeSet<Vec<u8>>>,
+}
+
+/// What `SET CONSTRAINTS` has said: whether to defer.
+#[derive(Clone, Debug, Default)]
+pub struct DeferredModes {
+    all: Option<bool>,
+    named: BTreeMap<String, bool>,
+}
+
+impl DeferredModes {
+    fn defers(&self, foreign: &ForeignKey) -> bool {
+        let said = self.named.get(&foreign.name).copied().or(self.all);
+        !foreign.timing.is_fixed() && said.unwrap_or(foreign.timing == Timing::InitiallyDeferred)
+    }
+}
+
+impl Deferred {
+    pub(crate) fn reset(&self) {
+        *self.0.lock() = State::default();
+    }
+
+    /// For a savepoint, which restores them.
+    pub fn modes(&self) -> DeferredModes {
+        self.0.lock().modes.clone()
+    }
+
+    pub fn set_modes(&self, modes: DeferredModes) {
+        self.0.lock().modes = modes;
+    }
+
+    /// Whether [`check_deferred`] has work to do.
+    pub fn is_pending(&self) -> bool {
+        !self.0.lock().missing.is_empty()
+    }
+
+    /// Takes a violation for later, if its constraint is deferred.
+    pub(super) fn accepts(&self, child: Space, foreign: &ForeignKey, parent_key: &[u8]) -> bool {
+        let mut state = self.0.lock();
+        let defers = state.modes.defers(foreign);
+        if defers {
+            state.missing.entry(child).or_default().insert(parent_key.to_vec());
+        }
+        defers
+    }
+}
+
+/// Tests all that was deferred. Call it before the commit.
+pub fn check_deferred(run: &Run<'_>, catalog: &Catalog) -> Result<()> {
+    check(run, catalog, |_| true)
+}
+
+fn check(run: &Run<'_>, catalog: &Catalog, is_due: impl Fn(&ForeignKey) -> bool) -> Result<()> {
+    let missing = run.drawn.deferred.0.lock().missing.clone();
+    for (child, keys) in missing {
+        run.env().check()?;
+        let Some(child) = catalog.table_by_id(child) else { continue };
+        for foreign in child.foreign_keys.iter().filter(|foreign| is_due(foreign)) {
+            let own = keys.iter().filter(|key| Space::of(key) == Some(foreign.parent_key));
+            foreign::require_parents_of_children(run, catalog, child, foreign, own)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn set_constraints(run: &Run<'_>, catalog: &Catalog, statement: &Carried) -> Result<()> {
+    let (written, defers) = statement.parse(|parser| {
+        let names = match parser.parse_keyword(Keyword::ALL) {
+            true => Vec::new(),
+            false => parser.parse_comma_separated(|it: &mut Parser| it.parse_object_name(false))?,
+        };
+        let mode = parser.expect_one_of_keywords(&[Keyword::DEFERRED, Keyword::IMMEDIATE])?;
+        Ok((names, mode == Keyword::DEFERRED))
+    })?;
+    let mut modes = run.drawn.deferred.modes();
+    if written.is_empty() {
+        modes = DeferredModes { all: Some(defers), ..DeferredModes::default() };
+    }
+    for name in &written {
+        let name = names::in_public(name)?;
+        if !catalog.tables().any(|table| has_constraint(table, &name)) {
+            let message = format!("constraint \"{name}\" does not exist");
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        let mut keys = catalog.tables().flat_map(|table| &table.foreign_keys);
+        if defers && !keys.any(|key| key.name == name && !key.timing.is_fixed()) {
+            let message = format!("constraint \"{name}\" is not deferrable");
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        modes.named.insert(name, defers);
+    }
+    check(run, catalog, |foreign| !modes.defers(foreign))?;
+    run.drawn.deferred.set_modes(modes);
+    Ok(())
+}
