@@ -53,11 +53,7 @@ impl Setval {
             select.projection = arguments.zip(types).map(cast).collect::<Result<_>>()?;
         }
         let arguments = binder.query(&query)?;
-        let column = OutputColumn {
-            name: "setval".into(),
-            ty: Type::Int8,
-            ..arguments.columns()[1].clone()
-        };
+        let column = OutputColumn { name: "setval".into(), ty: Type::Int8 };
         Ok(Self { arguments, columns: [column] })
     }
 

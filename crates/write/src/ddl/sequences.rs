@@ -23,7 +23,7 @@ enum Found {
 }
 
 pub(super) enum Change {
-    Restart(Option<ast::Expr>),
+    Restart(Option<i64>),
     Owner(ast::Owner),
     Rename(ast::Ident),
     /// The table, and then the column.
@@ -87,10 +87,14 @@ fn name_in(text: &str) -> Result<String> {
     names::in_public(&parts.into())
 }
 
+fn whole_number(parser: &mut Parser<'_>) -> Result<i64, ParserError> {
+    number(&parser.parse_number()?).map_err(|error| ParserError::ParserError(error.message.clone()))
+}
+
 fn change(parser: &mut Parser<'_>) -> Result<Change, ParserError> {
     Ok(if parser.parse_keyword(Keyword::RESTART) {
         let has_value = parser.parse_keyword(Keyword::WITH) || parser.peek_token() != Token::EOF;
-        Change::Restart(has_value.then(|| parser.parse_number()).transpose()?)
+        Change::Restart(has_value.then(|| whole_number(parser)).transpose()?)
     } else if parser.parse_keywords(&[Keyword::OWNER, Keyword::TO]) {
         Change::Owner(parser.parse_owner()?)
     } else if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
@@ -139,9 +143,7 @@ impl Editor<'_, '_> {
     pub(super) fn change_sequence(&mut self, name: &str, change: Change) -> Result<()> {
         match (change, self.own_sequence(name)?) {
             (Change::Type, _) => Ok(()),
-            (Change::Restart(value), found) => {
-                self.restart(found, value.as_ref().map(number).transpose()?)
-            }
+            (Change::Restart(value), found) => self.restart(found, value),
             (Change::Owner(owner), Found::Unused(sequence)) => {
                 self.change_owner(&sequence.into(), &owner)
             }
