@@ -166,6 +166,7 @@ impl World {
     /// A projection commits a write, and then holds exactly the model's state.
     fn check_works(&mut self, index: usize) {
         self.profile.wait_limit = REPAIR;
+        let mut outcome = None;
         // A damaged store may meet its damage now, and must then be mended.
         for _ in 0..if self.projections[index].machine.damaged { 3 } else { 1 } {
             let receipt = self.transact(index, Program::put(0, 0));
@@ -174,13 +175,12 @@ impl World {
             let whole = |view: daybook_store::View| {
                 check_whole_state(&view.latest(), &self.checker.borrow()).is_ok()
             };
-            if matches!(receipt.outcome(), Some(Outcome::Acknowledged(_)))
-                && view.is_some_and(whole)
-            {
+            outcome = receipt.outcome();
+            if matches!(outcome, Some(Outcome::Acknowledged(_))) && view.is_some_and(whole) {
                 return;
             }
             self.run_for(REPAIR);
         }
-        panic!("proj{} cannot commit and read after healing", index + 1);
+        panic!("proj{} cannot commit and read after healing: {outcome:?}", index + 1);
     }
 }

@@ -77,16 +77,21 @@ impl Rebuild {
             reached("store-damage-found");
             shared.desk.lock().begin_repair();
             self.end_transfer(shared, false, effects);
-            replace_store(shared, &self.feed, effects, || shared.store.reset())?;
+            let mut feed = self.feed.lock();
+            shared.store.reset()?;
+            start_from_new_store(shared, &mut feed, effects);
             (self.emptied, self.replay_until) = (Some(now), now);
+        }
+        let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
+        // Replaying has filled it. A copy would now only leave its clients' writes in doubt.
+        if self.emptied.take_if(|_| is_serving).is_some() {
+            self.end_transfer(shared, false, effects);
         }
         if self.transfer.is_some() {
             self.judge(shared, effects);
             return self.advance(shared, Ok(()), effects);
         }
         let ((applied, backlog), config) = (backlog(shared), &shared.config);
-        let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
-        self.emptied = self.emptied.filter(|_| !is_serving);
         let is_slow_to_fill =
             self.emptied.is_some_and(|since| now.since(since) >= config.copy_trial);
         if backlog < config.rebuild_backlog && !is_slow_to_fill {
@@ -237,24 +242,17 @@ fn install(
     effects: &mut Vec<Effect>,
 ) -> Result<(), StoreError> {
     importer.flush_follower()?;
-    replace_store(shared, feed, effects, || {
-        if importer.tip().position <= shared.store.view().tip().position {
-            return Ok(());
-        }
+    let mut feed = feed.lock();
+    if importer.tip().position > shared.store.view().tip().position {
         reached("rebuild-installed");
-        importer.install()
-    })
+        importer.install()?;
+        start_from_new_store(shared, &mut feed, effects);
+    }
+    Ok(())
 }
 
-fn replace_store(
-    shared: &Shared,
-    feed: &Mutex<Feed>,
-    effects: &mut Vec<Effect>,
-    replace: impl FnOnce() -> Result<(), StoreError>,
-) -> Result<(), StoreError> {
-    let mut feed = feed.lock();
-    replace()?;
+/// The caller has held `feed` since before it replaced the store.
+fn start_from_new_store(shared: &Shared, feed: &mut Feed, effects: &mut Vec<Effect>) {
     shared.desk.lock().replaced(shared.host.now(), shared.store.view());
     feed.redirect(shared, None, effects);
-    Ok(())
 }
