@@ -26,7 +26,7 @@ use std::sync::Arc;
 pub use args::{Args, Mode};
 pub use error::{Error, ServerError};
 pub use load::{Rows, Rx, Serial, Style};
-pub use pg::Cell;
+pub use pg::{Cell, Connection, Connector, Type};
 
 use bench::Bench;
 use cluster::Cluster;

@@ -148,6 +148,12 @@ impl Catalog {
         self.relation_by_id(id)?.as_table()
     }
 
+    /// The table whose rows are in `space`.
+    pub fn table_in(&self, space: Space) -> Option<&Arc<Table>> {
+        let unmoved = self.table_by_id(space).filter(|table| table.moved_to.is_none());
+        unmoved.or_else(|| self.tables().find(|table| table.moved_to == Some(space)))
+    }
+
     /// In order of creation.
     pub fn relations(&self) -> impl Iterator<Item = &Relation> {
         self.relations.values()
@@ -217,7 +223,8 @@ impl Catalog {
     /// The spaces that were given out, and are no table's or index's now. None will be again.
     pub fn unused_spaces(&self) -> impl Iterator<Item = Space> {
         let indexes = self.tables().flat_map(|table| &table.indexes).map(|index| index.space);
-        let used: BTreeSet<Space> = self.tables().map(|table| table.id).chain(indexes).collect();
+        let used: BTreeSet<Space> =
+            self.tables().map(|table| table.space()).chain(indexes).collect();
         let issued = (0..self.issued.spaces).map(|number| Space(spaces::FIRST_USER.0 + number));
         issued.filter(move |space| !used.contains(space))
     }

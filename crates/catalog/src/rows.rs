@@ -97,7 +97,7 @@ impl Table {
 
     /// Appends a row's key. For a table with a hidden key, that is only the space.
     pub fn encode_key(&self, values: &[Value], out: &mut Vec<u8>) {
-        encode_key(self.id, self.key.iter().map(|&place| &values[place]), out);
+        encode_key(self.space(), self.key.iter().map(|&place| &values[place]), out);
     }
 
     /// Appends the key of the row that an entry of one of this table's indexes points to.
@@ -115,7 +115,7 @@ impl Table {
                 key::skip(&mut rest, self.columns[place].ty)?;
             }
         }
-        out.extend_from_slice(&self.id.prefix());
+        out.extend_from_slice(&self.space().prefix());
         out.extend_from_slice(rest);
         Ok(())
     }

@@ -12,8 +12,11 @@ use crate::Identity;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
-    /// Where its rows are. It stays through renames, and names the table in grants.
+    /// It stays through renames, and names the table in grants. See also [`Table::space`].
     pub id: Space,
+    /// Where its rows are, if `TRUNCATE` has left the earlier ones behind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_to: Option<Space>,
     pub name: String,
     /// Invariant: in rising order of cell.
     pub columns: Vec<Column>,
@@ -105,7 +108,7 @@ pub struct ForeignKey {
     /// Places in this table, in the order of the columns of `parent_key`.
     pub columns: Vec<usize>,
     pub parent: Space,
-    /// `parent` itself for its key, or else one of its unique indexes.
+    /// The space of the parent's rows for its key, or else one of its unique indexes.
     pub parent_key: Space,
     /// It was added `NOT VALID`, so rows from before then may break it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -167,6 +170,7 @@ impl Table {
     pub fn new(id: Space, name: String) -> Self {
         Self {
             id,
+            moved_to: None,
             name,
             columns: Vec::new(),
             width: 0,
@@ -177,6 +181,12 @@ impl Table {
             foreign_keys: Vec::new(),
             comment: None,
         }
+    }
+
+    /// Where its rows are.
+    #[inline]
+    pub fn space(&self) -> Space {
+        self.moved_to.unwrap_or(self.id)
     }
 
     /// The place of the column with this name.
@@ -195,7 +205,7 @@ impl Table {
 
     /// The places that order the keys in `space`: the table's own, or one of its indexes.
     pub fn places_of(&self, space: Space) -> Option<&[usize]> {
-        if space == self.id {
+        if space == self.space() {
             return Some(&self.key);
         }
         self.index(space).map(|index| index.columns.as_slice())
@@ -204,7 +214,7 @@ impl Table {
     /// The declared primary key's name, space and places, whether or not it orders the rows.
     pub fn primary_key(&self) -> Option<(&str, Space, &[usize])> {
         if !self.key.is_empty() {
-            return Some((&self.key_name, self.id, &self.key));
+            return Some((&self.key_name, self.space(), &self.key));
         }
         let primary = Some(Constraint::PrimaryKey);
         let index = self.indexes.iter().find(|index| index.constraint == primary)?;
@@ -215,7 +225,7 @@ impl Table {
     pub fn unique_keys_over(&self, places: &[usize]) -> impl Iterator<Item = (Space, &[usize])> {
         let indexes = self.valid_indexes().filter(|index| index.unique);
         let keys = indexes.map(|index| (index.space, index.columns.as_slice()));
-        [(self.id, self.key.as_slice())].into_iter().chain(keys).filter(move |(_, key)| {
+        [(self.space(), self.key.as_slice())].into_iter().chain(keys).filter(move |(_, key)| {
             !key.is_empty() && key.len() == places.len() && key.iter().all(|p| places.contains(p))
         })
     }

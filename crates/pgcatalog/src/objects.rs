@@ -60,7 +60,7 @@ pub fn index_oid(table: Space, space: Space) -> Oid {
 /// A table's indexes, starting with its key.
 pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
     let key = (!table.key.is_empty()).then(|| Index {
-        space: table.id,
+        space: table.space(),
         name: table.key_name.clone(),
         columns: table.key.clone(),
         descending: Vec::new(),

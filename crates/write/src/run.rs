@@ -73,7 +73,7 @@ impl Run<'_> {
         mut visit: impl FnMut(&[u8], &[Value]) -> Result<()>,
     ) -> Result<()> {
         let (env, mut values, mut count) = (self.env(), Vec::new(), 0);
-        let mut rows = self.txn.scan(&table.id.range())?;
+        let mut rows = self.txn.scan(&table.space().range())?;
         while let Some(row) = rows.next()? {
             count += 1;
             if count % ROWS_PER_CHECK == 0 {

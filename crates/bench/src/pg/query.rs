@@ -72,7 +72,8 @@ impl Connection {
         self.reply()
     }
 
-    pub(super) fn reply(&mut self) -> Result<Reply> {
+    /// Sends what is queued, and waits for the next reply.
+    pub fn reply(&mut self) -> Result<Reply> {
         let mut reply = Reply::default();
         let mut refusal = None;
         loop {

@@ -15,7 +15,7 @@ pub(super) struct Held {
     key_bytes: usize,
     /// The key, then the value.
     bytes: Vec<u8>,
-    position: Position,
+    pub position: Position,
     pub op: Op,
     pub until: Option<Position>,
 }
@@ -36,6 +36,18 @@ impl Held {
         self.bytes.extend_from_slice(version.value);
         (self.key_bytes, self.position, self.op) =
             (version.key.len(), version.position, version.op);
+    }
+
+    pub fn of(version: &VersionRef) -> Self {
+        let mut held = Self::EMPTY;
+        held.set(version);
+        held
+    }
+
+    /// As [`Held::set`], with the key moved to `space`.
+    pub fn set_in(&mut self, space: Space, version: &VersionRef) {
+        self.set(version);
+        self.bytes[..Space::PREFIX_BYTES].copy_from_slice(&space.prefix());
     }
 
     #[inline]

@@ -128,7 +128,8 @@ impl<'a> Merge<'a> {
         self.outcome = None;
         self.group.clear();
         while !self.gather()? {
-            let range = KeyRange { start: self.prefix.clone(), ..self.scan.scan.table.id.range() };
+            let range =
+                KeyRange { start: self.prefix.clone(), ..self.scan.scan.table.space().range() };
             self.cursor = Some(self.scan.cursor(&range, row, env)?);
             self.is_spent = false;
             self.ahead.clear();

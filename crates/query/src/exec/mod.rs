@@ -6,6 +6,7 @@
 //! and no answer may depend on it.
 
 mod decode;
+mod eras;
 mod group;
 mod join;
 mod merge;

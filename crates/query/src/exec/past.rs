@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::{Column, Lineage, Table, namesakes};
-use daybook_format::{Op, Position, row};
-use daybook_store::{Snapshot, StoreError, VersionRef};
+use daybook_format::{KeyRange, Op, Position, row};
+use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
+use super::eras::{Era, SplicedDiff, moved};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr};
 
@@ -46,6 +47,12 @@ impl Past {
         let defaulted = defaulted.map(|(place, column)| (place, added(column))).collect();
         let (table, namesakes) = (Arc::clone(table), OnceLock::new());
         Ok(&all[all.push(Self { table, lineage, defaulted, namesakes })])
+    }
+
+    /// `None` for a table that has always been in one space.
+    pub(super) fn eras(table: &Arc<Table>, env: &Env) -> Result<Option<Vec<Era>>> {
+        let all = |_| Ok(Era::all(&Self::of(table, env)?.lineage, env.reader.position()));
+        table.moved_to.map(all).transpose()
     }
 
     /// Empties the slots of the columns that did not exist when the row was as `version` shows it.
@@ -152,6 +159,19 @@ impl Ends {
         let past = Past::of(&scan.table, env)?;
         past.check_diff(from, to, env)?;
         Ok(Self { from, to, table: Arc::clone(past.lineage.at(to).unwrap_or(&scan.table)) })
+    }
+
+    /// The changes in a range of the scan's table.
+    pub fn changes(self, scan: &Scan, range: &KeyRange, env: &Env) -> Result<Box<dyn Cursor>> {
+        let lineage = &Past::of(&scan.table, env)?.lineage;
+        if lineage.at(self.from).is_some_and(|first| first.space() != self.table.space()) {
+            let (eras, last) = (Era::all(lineage, self.to), env.reader.snapshot_at(self.to)?);
+            return Ok(Box::new(SplicedDiff::new(&eras, range, &last, self)?));
+        }
+        let Self { from, to, table } = self;
+        let mut diff = env.reader.diff_of_rows(&moved(range, table.space()), from, to)?;
+        diff.compare_rows_by(Box::new(move |key, old, new| table.is_same_row(key, old, new)));
+        Ok(diff)
     }
 }
 

@@ -54,10 +54,9 @@ impl<'a> Regrouping<'a> {
     }
 
     fn put(&mut self, version: VersionRef<'_>) -> Result<()> {
-        let (mut values, mut key, mut held) = (Vec::new(), Vec::new(), Held::EMPTY);
+        let (mut values, mut key, held) = (Vec::new(), Vec::new(), Held::of(&version));
         self.table.decode(version.key, version.value, None, &mut values)?;
         encode_key(self.table.id, self.places.iter().map(|&place| &values[place]), &mut key);
-        held.set(&version);
         self.sides.entry(key).or_default()[usize::from(version.op != Op::Delete)].push_back(held);
         Ok(())
     }

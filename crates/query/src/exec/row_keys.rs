@@ -1,11 +1,15 @@
 //! The keys of the rows that an index, or the arms of an OR, lead to.
 
-use daybook_format::KeyRange;
-use daybook_store::Reader;
+use std::cell::OnceCell;
+
+use daybook_catalog::Index;
+use daybook_format::Space;
+use daybook_store::{Cursor, Reader};
 use daybook_value::Result;
 
 use super::Row;
-use super::past::{Ends, committed};
+use super::eras::moved;
+use super::past::{Ends, Past, committed};
 use crate::Env;
 use crate::plan::{Path, Tail};
 use crate::tree::{Scan, Versions};
@@ -36,32 +40,54 @@ impl RowKeys {
     }
 
     fn add(&mut self, scan: &Scan, path: &Path, row: &mut Row, env: &Env) -> Result<()> {
+        let (table, index, snapshot) = (&scan.table, path.index.as_ref(), OnceCell::new());
+        let reader: &dyn Reader = match scan.versions {
+            // No later entry can change a diff, so a transaction need not depend on these reads.
+            Versions::Diff(_) => {
+                snapshot.get_or_init(|| committed(env)).as_ref().map_err(Clone::clone)?
+            }
+            _ => env.reader,
+        };
+        let eras = if scan.versions == Versions::Live { None } else { Past::eras(table, env)? };
         for range in path.ranges(row, env)? {
-            let mut add = |key: &[u8], value: &[u8]| {
+            let mut add = |index: Option<&Index>, key: &[u8], value: &[u8]| {
                 let start = self.bytes.len();
-                match &path.index {
-                    Some(index) => scan.table.row_key(index, key, value, &mut self.bytes)?,
-                    None => self.bytes.extend_from_slice(key),
+                match index {
+                    Some(index) => table.row_key(index, key, value, &mut self.bytes)?,
+                    None => self
+                        .bytes
+                        .extend(table.space().prefix().iter().chain(&key[Space::PREFIX_BYTES..])),
                 }
                 self.spans.push((start, self.bytes.len()));
                 row.tick(env)
             };
-            let KeyRange { start, .. } = &range;
-            match (path.is_unique, &path.index) {
-                (true, None) => add(start, &[])?,
-                (true, _) => {
-                    env.reader.get(start)?.iter().try_for_each(|it| add(start, &it.value))?
+            if path.is_unique {
+                match index {
+                    None => add(None, &range.start, &[])?,
+                    _ => reader
+                        .get(&range.start)?
+                        .iter()
+                        .try_for_each(|it| add(index, &range.start, &it.value))?,
                 }
-                _ => {
-                    let mut entries = match scan.versions {
-                        Versions::Live => env.reader.scan(&range)?,
-                        Versions::History => env.reader.history(&range)?,
-                        Versions::Diff(_) => committed(env)?.history(&range)?,
+                continue;
+            }
+            let mut add_all = |index, mut entries: Box<dyn Cursor>| -> Result<()> {
+                while let Some(entry) = entries.next()? {
+                    add(index, entry.key, entry.value)?;
+                }
+                Ok(())
+            };
+            match &eras {
+                None if scan.versions == Versions::Live => add_all(index, reader.scan(&range)?)?,
+                None => add_all(index, reader.history(&range)?)?,
+                Some(eras) => eras.iter().try_for_each(|era| {
+                    let (index, range) = match index.map(|index| era.index_like(table, index)) {
+                        None => (None, moved(&range, era.table.space())),
+                        Some(Some(own)) => (index, moved(&range, own.space)),
+                        Some(None) => (None, era.table.space().range()),
                     };
-                    while let Some(entry) = entries.next()? {
-                        add(entry.key, entry.value)?;
-                    }
-                }
+                    add_all(index, era.history(&range, reader)?)
+                })?,
             }
         }
         Ok(())

@@ -5,7 +5,8 @@ use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, Value};
 
 use super::decode::{Decoder, Held};
-use super::past::Ends;
+use super::eras::Spliced;
+use super::past::{Ends, Past};
 use super::regroup::Regrouping;
 use super::rescan::Rescan;
 use super::row_keys::RowKeys;
@@ -331,18 +332,16 @@ impl ScanPlan {
                 let watch = || ScanWatch::of(&self.scan, &self.filter, &self.used, env);
                 env.reader.scan_watched(range, &watch)?
             }
+            Versions::History if let Some(eras) = Past::eras(&self.scan.table, env)? => {
+                Box::new(Spliced::new(&eras, range, env.reader)?)
+            }
             Versions::History if let Some(span) = self.path.span => {
                 let through = if self.wants_until { env.reader.position() } else { span.through };
                 env.reader.history_within(range, span.after, through)?
             }
             Versions::History => env.reader.history(range)?,
             Versions::Diff(ends) => {
-                let Ends { from, to, table } = Ends::of(&self.scan, ends, row, env)?;
-                let mut diff = env.reader.diff_of_rows(range, from, to)?;
-                diff.compare_rows_by(Box::new(move |key, old, new| {
-                    table.is_same_row(key, old, new)
-                }));
-                diff
+                Ends::of(&self.scan, ends, row, env)?.changes(&self.scan, range, env)?
             }
         })
     }

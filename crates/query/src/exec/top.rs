@@ -144,7 +144,7 @@ impl Walker<'_> {
 
     fn keep_if_passing(&mut self, version: &VersionRef) -> Flow {
         if self.walk.plan.load(version, None, self.row, self.env)? {
-            self.kept.push_mut(Held::EMPTY).set(version);
+            self.kept.push(Held::of(version));
         }
         Ok(())
     }

@@ -131,7 +131,7 @@ impl Path {
         let rechecks = ensured.iter().filter(|_| is_of_past).map(|&it| conditions[it].clone());
         Self {
             index: index.cloned(),
-            space: index.map_or(scan.table.id, |index| index.space),
+            space: index.map_or(scan.table.space(), |index| index.space),
             equal,
             nulls,
             tail,

@@ -7,7 +7,7 @@ use super::step::selectivity;
 use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
 use crate::exec::{Rescan, ScanPlan};
 use crate::tree::{Scan, Versions};
-use crate::{Expr, Slots};
+use crate::{Env, Expr, Slots};
 
 /// The versions that a table is taken to have when there is no store to ask.
 const BLIND_VERSIONS: f64 = 1e6;
@@ -43,7 +43,7 @@ pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) ->
     ranges * opening + versions * each
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     pub(super) fn scan(self, mut scan: Scan, wanted: Wanted) -> Result<Step> {
         if let Versions::Diff(ends) = &mut scan.versions {
             self.fold(ends.iter_mut());
@@ -116,10 +116,15 @@ impl Planner<'_> {
         Ok(found)
     }
 
+    /// The space that a truncated table is in now says nothing of its past.
+    fn estimator(self, scan: &Scan) -> Option<&'a Env<'a>> {
+        self.env.filter(|_| scan.versions == Versions::Live || scan.table.moved_to.is_none())
+    }
+
     /// Roughly how many versions the whole table has.
     pub(super) fn table_versions(self, scan: &Scan) -> Result<f64> {
-        let Some(env) = self.env else { return Ok(BLIND_VERSIONS) };
-        Ok((env.reader.estimate(&scan.table.id.range())? as f64).max(1.0))
+        let Some(env) = self.estimator(scan) else { return Ok(BLIND_VERSIONS) };
+        Ok((env.reader.estimate(&scan.table.space().range())? as f64).max(1.0))
     }
 
     pub(super) fn reach(self, scan: &Scan, path: &Path) -> Result<Reach> {
@@ -133,8 +138,10 @@ impl Planner<'_> {
             return Ok(Reach { versions: 1.0, ranges: 1.0 });
         }
         let is_known = path.exprs().into_iter().all(|expr| expr.slots().is_empty());
-        let known =
-            self.env.filter(|_| is_known).and_then(|env| Some((env, path.ranges(&[], env).ok()?)));
+        let known = self
+            .estimator(scan)
+            .filter(|_| is_known)
+            .and_then(|env| Some((env, path.ranges(&[], env).ok()?)));
         let mut reach = match known {
             Some((env, ranges)) => {
                 let sample = &ranges[..ranges.len().min(ESTIMATED_RANGES)];

@@ -146,9 +146,11 @@ impl Step<'_> {
             tables.extend(self.after.catalog.tables().map(|table| table.id));
         }
         let writes: Vec<_> = self.entry.body.writes().collect();
-        tables.extend(writes.iter().filter_map(|write| Space::of(write.key)));
+        let spaces: BTreeSet<_> = writes.iter().filter_map(|write| Space::of(write.key)).collect();
+        tables
+            .extend(spaces.into_iter().filter_map(|it| Some(self.after.catalog.table_in(it)?.id)));
         for new in tables.into_iter().filter_map(|id| self.sides(id)[1]) {
-            let own = writes.iter().filter(|write| Space::of(write.key) == Some(new.id));
+            let own = writes.iter().filter(|write| Space::of(write.key) == Some(new.space()));
             let goes_on = match self.kept(new.id) {
                 Some(old) => self.changed_rows(old, new, own, emit)?,
                 None => self.each_row(&self.after, new, |row| {
@@ -166,11 +168,12 @@ impl Step<'_> {
         [&self.before, &self.after].map(|state| self.feed.shown(state, id))
     }
 
-    /// A table's earlier definition, if the feed shows it as the same table on both sides.
+    /// A table's earlier definition, if the feed shows it on both sides with the same rows.
     /// In a feed of all tables, only the name says which one a row is in.
     fn kept(&self, id: Space) -> Option<&Arc<Table>> {
         let [Some(old), Some(new)] = self.sides(id) else { return None };
-        (self.feed.only.is_some() || old.name == new.name).then_some(old)
+        let is_named_alike = self.feed.only.is_some() || old.name == new.name;
+        (is_named_alike && old.space() == new.space()).then_some(old)
     }
 
     fn each_row(
@@ -179,7 +182,7 @@ impl Step<'_> {
         table: &Table,
         mut visit: impl FnMut(VersionRef<'_>) -> Result<bool>,
     ) -> Result<bool> {
-        let mut rows = state.snapshot.scan(&table.id.range())?;
+        let mut rows = state.snapshot.scan(&table.space().range())?;
         while let Some(row) = rows.next()? {
             self.feed.system.check()?;
             if !visit(row)? {

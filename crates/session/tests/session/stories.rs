@@ -57,5 +57,6 @@ macro_rules! stories {
 }
 
 stories!(
-    changes, conflicts, past, positions, privileges, requests, savepoints, settings, statements
+    changes, conflicts, past, positions, privileges, requests, savepoints, settings, statements,
+    truncate
 );

@@ -29,6 +29,8 @@ const BATCH_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Build {
     pub table: Space,
+    /// Where the table's rows are. `TRUNCATE` cannot move them during a build.
+    pub rows: Space,
     pub index: Space,
     pub is_unique: bool,
 }
@@ -36,7 +38,7 @@ pub(crate) struct Build {
 /// Fills an index in the statement's own transaction, and says whether it covers the past.
 pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
-    let mut rows = run.txn.scan(&table.id.range())?;
+    let mut rows = run.txn.scan(&table.space().range())?;
     while let Some(row) = rows.next()? {
         if let Some((key, value)) = missing_entry(run.txn, table, index, row)? {
             let advice = "Create the index, or add the constraint, in a statement of its own.";
@@ -83,7 +85,7 @@ impl Build {
         if at_commit.is_ok_and(|at| writer.catalogs.of(&at).is_ok_and(|c| self.find(&c).is_err())) {
             return Ok(after.position);
         }
-        let mut left = Some(self.table.range());
+        let mut left = Some(self.rows.range());
         let mut filled = Ok(());
         while let Some(range) = left.take() {
             match after.transact(|txn| self.fill(writer, txn, &range)).await {
@@ -92,7 +94,7 @@ impl Build {
                 Err(error) => return Err(interrupted(error)),
             }
         }
-        let mut tracing = Tracing::of(self.table);
+        let mut tracing = Tracing::of(self.rows);
         while let (Tracing::From(key, position), Ok(())) = (&tracing, &filled) {
             let batch = |txn: &mut Transaction| {
                 let catalog = writer.catalogs.of(txn.snapshot())?;

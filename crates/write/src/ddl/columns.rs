@@ -1,6 +1,6 @@
 //! Adding a column, and changing its default, identity, nullability and type.
 //!
-//! No change rewrites a row: old rows are read through [`Column::missing`] and
+//! No change rewrites a committed row: old rows are read through [`Column::missing`] and
 //! [`Column::earlier`], so they keep their position, time and actor.
 
 use std::fmt::Display;
@@ -17,7 +17,7 @@ use sqlparser::ast::{self, ColumnOption, TableConstraint};
 use super::validate::{self, Rule};
 use super::{Editor, sequences, stored_text};
 use crate::dml::{bind_check, bind_default};
-use crate::errors::refuse_if;
+use crate::errors::{refuse_if, too_large};
 use crate::limits::{self, MAX_COLUMNS};
 use crate::{identity, names};
 
@@ -83,15 +83,32 @@ impl Editor<'_, '_> {
         if !self.is_new(id) {
             self.fill_existing_rows(&table, &mut column)?;
         }
+        let has_default = column.missing.is_some();
         table.add_column(column);
+        if has_default {
+            self.widen_own_rows(&table)?;
+        }
         self.catalog.put_relation(table);
         Ok(constraints)
+    }
+
+    /// Gives this transaction's rows the new cell. Once the horizon has passed the entry that added
+    /// the column, only that tells `history()` that they never lacked it.
+    fn widen_own_rows(&mut self, table: &Table) -> Result<()> {
+        for key in self.run.txn.written_keys(&table.space().range()) {
+            let Some(row) = self.run.txn.get(&key)? else { continue };
+            let (mut values, mut image) = (Vec::new(), Vec::new());
+            table.decode(&key, &row.value, None, &mut values)?;
+            table.encode_value(&values, &mut image)?;
+            self.run.txn.update(key, image).map_err(too_large)?;
+        }
+        Ok(())
     }
 
     /// Fixes what a new column reads as in the rows that are already there.
     fn fill_existing_rows(&self, table: &Table, column: &mut Column) -> Result<()> {
         let is_empty =
-            || Ok::<_, SqlError>(self.run.txn.scan(&table.id.range())?.next()?.is_none());
+            || Ok::<_, SqlError>(self.run.txn.scan(&table.space().range())?.next()?.is_none());
         let default = bind_default(&self.catalog, self.run.extensions, column)?;
         if column.identity.is_some() || default.as_ref().is_some_and(Expr::is_volatile) {
             let clause = "adding an identity column or a volatile default to a table with rows";

@@ -153,14 +153,19 @@ impl Editor<'_, '_> {
     fn build(&mut self, mut table: Table, space: Space, wanted: &Wanted) -> Result<()> {
         // Other statements of the transaction may rely on uniqueness, or must fail with it.
         let at_once = self.is_new(table.id) || wanted.at_once || (wanted.unique && !self.run.alone);
-        let is_small = self.run.txn.estimate(&table.id.range())? <= SMALL_TABLE;
+        let is_small = self.run.txn.estimate(&table.space().range())? <= SMALL_TABLE;
         if at_once || (is_small && !wanted.concurrently) {
             let covers_past = self.is_new(table.id) || backfill::at_once(self.run, &table, space)?;
             for index in table.indexes.iter_mut().filter(|index| index.space == space) {
                 (index.valid, index.covers_past) = (true, covers_past);
             }
         } else {
-            let build = Build { table: table.id, index: space, is_unique: wanted.unique };
+            let build = Build {
+                table: table.id,
+                rows: table.space(),
+                index: space,
+                is_unique: wanted.unique,
+            };
             self.follow_up().builds.push(build);
         }
         self.catalog.put_relation(table);

@@ -26,8 +26,8 @@ pub(super) enum Tracing {
 }
 
 impl Tracing {
-    pub fn of(table: Space) -> Self {
-        Self::From(table.range().start, Position::ORIGIN)
+    pub fn of(rows: Space) -> Self {
+        Self::From(rows.range().start, Position::ORIGIN)
     }
 }
 
@@ -39,7 +39,7 @@ pub(super) fn at_once(
     index: &Index,
     may_change: bool,
 ) -> Result<bool> {
-    let mut tracing = Tracing::of(table.id);
+    let mut tracing = Tracing::of(table.space());
     while let Tracing::From(key, position) = tracing {
         if txn.written_bytes() > MAX_BODY_BYTES / 2 {
             return Ok(false);
@@ -57,7 +57,7 @@ pub(super) fn trace(
     from: (&[u8], Position),
     with_live: bool,
 ) -> Result<Tracing> {
-    let range = KeyRange { start: from.0.to_vec(), ..table.id.range() };
+    let range = KeyRange { start: from.0.to_vec(), ..table.space().range() };
     let (mut versions, before) = (txn.snapshot().history(&range)?, txn.written_bytes());
     let wanted: Vec<_> = (0..table.columns.len()).map(|p| index.columns.contains(&p)).collect();
     let trace_of = |key: &[u8], value: &[u8]| -> Result<Vec<u8>> {

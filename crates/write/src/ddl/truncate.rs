@@ -1,6 +1,11 @@
-//! `TRUNCATE`: a delete of every row, which history shows like any other.
+//! `TRUNCATE`, which the past shows as a delete of every row.
+//!
+//! A large table and its indexes move to new, empty spaces, in one small entry. That is a change of
+//! schema, which makes every other transaction run again, so a small table's rows are just deleted.
 
-use daybook_catalog::Privileges;
+use std::collections::BTreeMap;
+
+use daybook_catalog::{Privileges, Table};
 use daybook_format::Space;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
@@ -9,6 +14,10 @@ use sqlparser::ast;
 use super::Editor;
 use crate::errors::{refuse_if, write_error};
 use crate::names;
+
+/// A table with more rows, or more bytes of them, is moved.
+const SMALL_ROWS: usize = 1000;
+const SMALL_BYTES: usize = 256 << 10;
 
 impl Editor<'_, '_> {
     pub(super) fn truncate(&mut self, truncate: &ast::Truncate) -> Result<()> {
@@ -32,8 +41,14 @@ impl Editor<'_, '_> {
             self.catalog.check(self.run.role, id, &table.name, Privileges::TRUNCATE)?;
             let is_building = table.indexes.iter().any(|index| !index.valid);
             refuse_if(is_building, "TRUNCATE while one of the table's indexes is being built")?;
-            self.delete_all(id)?;
-            table.indexes.iter().try_for_each(|index| self.delete_all(index.space))?;
+            // The first is not recorded, so that a busy table's writers cannot get in the way.
+            if is_large(self.run.txn.snapshot(), &table)? || is_large(self.run.txn, &table)? {
+                self.leave_rows_behind(table);
+                table = self.table(id);
+            } else {
+                self.delete_all(table.space())?;
+                table.indexes.iter().try_for_each(|index| self.delete_all(index.space))?;
+            }
             if *identity == Some(ast::TruncateIdentityOption::Restart) {
                 for identity in table.columns.iter_mut().filter_map(|c| c.identity.as_mut()) {
                     self.require_owner(id, &table.name)?;
@@ -67,13 +82,41 @@ impl Editor<'_, '_> {
         Ok(tables)
     }
 
+    fn leave_rows_behind(&mut self, mut table: Table) {
+        let (id, rows) = (table.id, self.catalog.new_space());
+        let mut moves = BTreeMap::from([(table.space(), rows)]);
+        table.moved_to = Some(rows);
+        for index in &mut table.indexes {
+            let new = self.catalog.new_space();
+            moves.insert(std::mem::replace(&mut index.space, new), new);
+            index.covers_past = true;
+        }
+        self.catalog.put_relation(table);
+        for child in Vec::from_iter(self.catalog.references_to(id).map(|(child, _)| child.id)) {
+            let mut child = self.table(child);
+            for foreign in &mut child.foreign_keys {
+                foreign.parent_key = *moves.get(&foreign.parent_key).unwrap_or(&foreign.parent_key);
+            }
+            self.catalog.put_relation(child);
+        }
+    }
+
     fn delete_all(&mut self, space: Space) -> Result<()> {
-        let advice = "DELETE the rows in parts, or drop the table and create it again.";
         let mut rows = self.run.txn.scan(&space.range())?;
         while let Some(row) = rows.next()? {
-            let deleted = self.run.txn.delete(row.key.to_vec(), row.value.to_vec());
-            deleted.map_err(|error| write_error(error).with_hint(advice))?;
+            self.run.txn.delete(row.key.to_vec(), row.value.to_vec()).map_err(write_error)?;
         }
         Ok(())
     }
+}
+
+fn is_large(reader: &dyn Reader, table: &Table) -> Result<bool> {
+    let (mut rows, mut count, mut bytes) = (reader.scan(&table.space().range())?, 0, 0);
+    while let Some(row) = rows.next()? {
+        (count, bytes) = (count + 1, bytes + row.key.len() + row.value.len());
+        if count > SMALL_ROWS || bytes > SMALL_BYTES {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

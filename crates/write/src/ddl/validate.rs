@@ -52,7 +52,7 @@ pub(super) fn all_rows(
     rule: Rule,
     refuse: impl FnOnce(&[Value]) -> SqlError,
 ) -> Result<()> {
-    let (txn, range) = (&*run.txn, table.id.range());
+    let (txn, range) = (&*run.txn, table.space().range());
     let versions = txn.estimate(&range)?;
     let (places, parents) = match &rule {
         Rule::NotNull(place) => (std::slice::from_ref(place), None),

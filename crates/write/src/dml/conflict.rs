@@ -166,7 +166,7 @@ fn arbiters(
     table: &Table,
     target: Option<&ast::ConflictTarget>,
 ) -> Result<Vec<(Space, Vec<usize>)>> {
-    let own = (!table.key.is_empty()).then_some((table.id, &table.key_name, true));
+    let own = (!table.key.is_empty()).then_some((table.space(), &table.key_name, true));
     let indexes = table.indexes.iter().filter(|index| index.unique);
     let all = own
         .into_iter()

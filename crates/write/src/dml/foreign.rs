@@ -244,7 +244,7 @@ impl Referrer {
                 _ => Ok(()),
             });
         }
-        let space = index.map_or(child.id, |index| index.space).prefix();
+        let space = index.map_or(child.space(), |index| index.space).prefix();
         for parent in parents.keys() {
             let prefix = [&space, &parent[Space::PREFIX_BYTES..]].concat();
             let mut found = run.txn.scan(&KeyRange::prefixed(&prefix))?;

@@ -141,6 +141,12 @@ impl Transaction {
         self.locked.push(space);
     }
 
+    /// The keys in `range` that it has given a live row.
+    pub fn written_keys(&self, range: &KeyRange) -> Vec<Vec<u8>> {
+        let own = self.writes.by_key.range(range.start.clone()..range.end.clone());
+        own.filter(|(_, own)| own.op != Op::Delete).map(|(key, _)| key.clone()).collect()
+    }
+
     /// About the size that the entry would have.
     pub fn written_bytes(&self) -> usize {
         self.writes.bytes

@@ -124,6 +124,8 @@ fn write(name: &str, table: &Table, random: &mut ChaCha8Rng) -> String {
     let op = ["=", "=", "<"].choose(random).unwrap();
     match random.random_range(0..16) {
         0 => format!("TRUNCATE {name}"),
+        // Enough rows for the table to be moved. No position has them.
+        15 => format!("INSERT INTO {name} (k) SELECT generate_series(100, 1100); TRUNCATE {name}"),
         1 => format!("UPDATE {name} SET k = {} WHERE k = {key}", random.random_range(0..KEYS)),
         2..5 => format!("DELETE FROM {name} WHERE k {op} {key}"),
         5..10 => insert(name, table, random),
