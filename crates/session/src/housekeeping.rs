@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use daybook_catalog::spaces;
-use daybook_format::{KeyRange, Label};
+use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
 use daybook_read_log::wall_clock;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
-use daybook_write::{commit_error, read_error};
+use daybook_write::{commit_error, read_error, write_error};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -55,13 +55,26 @@ impl Engine {
         sweep.await.map_err(|error| SqlError::internal(error.to_string()))?
     }
 
+    /// Reads only the ids written since those that the last sweep deleted, on any projection.
     async fn sweep(&self) -> Result<u64> {
+        let view = self.0.projection.view();
+        let lifetime = self.0.options.request_id_lifetime;
+        let expired = Expired {
+            after: swept_through(&view.latest())?,
+            through: view.position_at(request::expired_before(view.time(), lifetime))?,
+        };
+        drop(view);
         let (mut range, mut deleted) = (spaces::REQUESTS.range(), 0);
         while !range.is_empty() {
             let mut attempts = self.0.projection.attempts(WAIT_LIMIT);
-            let mut txn = attempts.begin(Default::default()).await.map_err(read_error)?;
-            let (count, rest) = delete_some(&mut txn, &range, self.0.options.request_id_lifetime)?;
-            if count == 0
+            let mut txn = attempts.begin(expired.through).await.map_err(read_error)?;
+            let (count, rest) = delete_some(&mut txn, &range, expired)?;
+            let is_last = rest == range.end && deleted + count > 0;
+            if is_last && swept_through(&txn)? < expired.through {
+                let mark = expired.through.get().to_be_bytes().to_vec();
+                txn.put(mark_key(), mark).map_err(write_error)?;
+            }
+            if txn.written_bytes() == 0
                 || attempts.finish(&txn, Label::default()).await.map_err(commit_error)?
                     != Finish::RunAgain
             {
@@ -72,27 +85,41 @@ impl Engine {
     }
 }
 
+/// The positions whose ids one sweep deletes.
+#[derive(Clone, Copy)]
+struct Expired {
+    after: Position,
+    through: Position,
+}
+
+fn mark_key() -> Vec<u8> {
+    [spaces::SWEEPS.prefix(), spaces::REQUESTS.prefix()].concat()
+}
+
+/// No id that was written up to here is left, unless it is permanent.
+fn swept_through(reader: &dyn Reader) -> Result<Position> {
+    let mark = reader.get(&mark_key())?.and_then(|mark| mark.value.first_chunk().copied());
+    Ok(Position::new(mark.map_or(0, u64::from_be_bytes)))
+}
+
 /// Returns how many it deleted, and the key to go on from.
 fn delete_some(
     txn: &mut Transaction,
     range: &KeyRange,
-    lifetime: Duration,
+    expired: Expired,
 ) -> Result<(u64, Vec<u8>)> {
     // The scan is not recorded: new ids arrive all the time, and do not matter here.
-    let snapshot = txn.snapshot().clone();
-    let view = snapshot.view();
-    let last_expired = view.position_at(request::expired_before(view.time(), lifetime))?;
-    let (mut records, mut deleted) = (snapshot.scan(range)?, 0);
+    let (mut records, mut deleted) = (txn.snapshot().scan_after(range, expired.after)?, 0);
     for step in 0.. {
         let Some(record) = records.next()? else { break };
         if step == IDS_PER_SWEEP_STEP || txn.written_bytes() > 1 << 20 {
             return Ok((deleted, record.key.to_vec()));
         }
-        if record.position <= last_expired
+        if record.position <= expired.through
             && !request::is_permanent(record.key)
             && let Some(old) = txn.get(record.key)?
         {
-            txn.delete(record.key.to_vec(), old.value).map_err(daybook_write::write_error)?;
+            txn.delete(record.key.to_vec(), old.value).map_err(write_error)?;
             deleted += 1;
         }
     }

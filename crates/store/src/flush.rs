@@ -2,10 +2,12 @@
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use daybook_format::{KeyHash, Op, Position, Time};
 
 use crate::keys::SortItem;
+use crate::layout::Layout;
 use crate::run::{Run, RunMeta, Span};
 use crate::store::Shared;
 use crate::table::{
@@ -13,13 +15,16 @@ use crate::table::{
 };
 use crate::tail::{Sealed, Segment};
 use crate::tally::Tally;
-use crate::{Progress, Result, VersionRef, keys, stamps};
+use crate::{Options, Progress, Result, VersionRef, keys, stamps};
 
 /// A dictionary is questioned once this many times the rows that last tested it have been flushed.
 const DICTIONARY_LIFE: u64 = 64;
 
 /// A new dictionary must shrink values to this share, since the next merge has to code some again.
 const WORTHWHILE_PERCENT: usize = 96;
+
+/// With the usual sizes: 16 GiB of tables, and a manifest of about 40 kB.
+const TABLES_PER_INTERVAL: f64 = 256.0;
 
 #[derive(Default)]
 pub struct Flusher {
@@ -46,7 +51,7 @@ impl Flusher {
             if !(pressed || now >= self.due) || !self.seal(store) {
                 return Ok(Progress::Idle);
             }
-            self.due = now + store.options.flush_interval;
+            self.due = now + interval(&store.layout(), &store.options);
         }
         self.work(store).map(|()| Progress::Worked)
     }
@@ -125,6 +130,12 @@ impl Flusher {
             dictionary.file.as_ref().map(|file| (dictionary.lexicon.clone(), Arc::downgrade(file)));
         Ok(dictionary)
     }
+}
+
+/// A manifest names every table, so a large store writes it less often.
+fn interval(layout: &Layout, options: &Options) -> Duration {
+    let tables: usize = layout.runs.iter().map(|run| run.tables.len()).sum();
+    options.flush_interval.mul_f64((tables as f64 / TABLES_PER_INTERVAL).max(1.0))
 }
 
 /// Several segments' versions under one numbering.

@@ -17,6 +17,7 @@ pub struct Options {
     pub cache_bytes: usize,
     pub max_open_files: usize,
     /// The time from the start of one flush, and so one manifest, to the start of the next.
+    /// It grows in proportion once the store has more than 256 tables.
     pub flush_interval: Duration,
     /// What one lookup reads from a run. Old runs double it, to halve their indexes.
     pub block_bytes: usize,

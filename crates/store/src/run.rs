@@ -95,9 +95,10 @@ impl Run {
     fn blocks_in(&self, range: &KeyRange) -> Result<Vec<(&Table, std::ops::RangeInclusive<u32>)>> {
         let start = range.start.as_slice().max(&self.meta.from);
         let mut found = Vec::new();
-        for table in &self.tables {
+        let first = self.tables.partition_point(|table| *table.meta.last_key < *start);
+        for table in self.tables[first..].iter().take_while(|it| it.meta.first_key < range.end) {
             let meta = &table.meta;
-            if *start < *range.end && *start <= *meta.last_key && meta.first_key < range.end {
+            if *start < *range.end {
                 let block = |key| table.find_block(key, Position::ORIGIN).map(|place| place.number);
                 let first = if *start <= *meta.first_key { 0 } else { block(start)? };
                 let last =

@@ -20,6 +20,9 @@ const UNCACHED_READS: usize = 1_024;
 /// The cache may take this share of the statement's memory. It then stops growing.
 const MEMORY_SHARE: usize = 8;
 
+/// With seven years in the log, about one stretch in a hundred then crosses a midnight.
+const MOST_STRETCHES: u64 = 1 << 18;
+
 /// No entry has these dates.
 const UNKNOWN: i32 = i32::MIN;
 const MIXED: i32 = i32::MAX;
@@ -36,9 +39,52 @@ pub(crate) struct StampCache {
     bytes: AtomicUsize,
     /// Without labels, and with. Block `n` can only be at `n` modulo the length.
     blocks: [OnceLock<Blocks>; 2],
-    /// For each block, the date that all its entries have, or [`UNKNOWN`] or [`MIXED`]. Unlike the
-    /// times, these stay in a core's own cache.
-    days: OnceLock<Box<[AtomicI32]>>,
+    days: OnceLock<Days>,
+}
+
+/// The log, cut into equal stretches. Its size does not grow with the log, and unlike the times it
+/// stays in a core's own cache.
+struct Days {
+    last: Position,
+    /// A stretch has two to this power of entries.
+    stretch_bits: u32,
+    /// The date that all of a stretch's entries have, or [`UNKNOWN`] or [`MIXED`].
+    dates: Box<[AtomicI32]>,
+}
+
+impl Days {
+    fn through(last: Position) -> Self {
+        let stretch = (last.get() / MOST_STRETCHES + 1).next_power_of_two().max(BLOCK_ENTRIES);
+        let dates = (0..=last.get() / stretch).map(|_| AtomicI32::new(UNKNOWN)).collect();
+        Self { last, stretch_bits: stretch.ilog2(), dates }
+    }
+
+    #[inline]
+    fn of(&self, position: Position, env: &Env) -> Result<Option<Date>> {
+        if position > self.last {
+            return Ok(None);
+        }
+        let number = position.get() >> self.stretch_bits;
+        Ok(match self.dates[number as usize].load(Relaxed) {
+            UNKNOWN => self.find(number, env)?,
+            MIXED => None,
+            day => Some(Date(day)),
+        })
+    }
+
+    /// Times never fall, so a stretch's two ends decide.
+    #[inline(never)]
+    fn find(&self, number: u64, env: &Env) -> Result<Option<Date>> {
+        let first = Position::new((number << self.stretch_bits).max(1));
+        let last = Position::new(((number + 1) << self.stretch_bits) - 1).min(self.last);
+        if last > env.reader.position() {
+            return Ok(None);
+        }
+        let (start, end) = (env.reader.stamp(first)?.time, env.reader.stamp(last)?.time);
+        let day = env.context.settings.zone.date_throughout(start.into(), end.into());
+        self.dates[number as usize].store(day.map_or(MIXED, |day| day.0), Relaxed);
+        Ok(day)
+    }
 }
 
 struct Block {
@@ -65,31 +111,13 @@ impl StampCache {
     /// The date of a committed entry, in the session's zone.
     #[inline]
     pub(super) fn day(&self, position: Position, env: &Env) -> Result<Date> {
-        let known =
-            self.days.get().and_then(|days| days.get((position.get() / BLOCK_ENTRIES) as usize));
-        match known.map(|known| known.load(Relaxed)) {
-            None | Some(UNKNOWN | MIXED) => self.find_day(position, known, env),
-            Some(day) => Ok(Date(day)),
-        }
-    }
-
-    #[inline(never)]
-    fn find_day(&self, position: Position, known: Option<&AtomicI32>, env: &Env) -> Result<Date> {
-        let day_of = |time: Timestamp| env.context.settings.zone.date_at(time.into());
-        if let Some(known) = known.filter(|known| known.load(Relaxed) == UNKNOWN) {
-            let ((first, last), mut days) =
-                (entries_of(position.get() / BLOCK_ENTRIES, env), Vec::new());
-            env.reader.stamps(first, last, &mut |time, _, _| days.push(day_of(time).ok()))?;
-            days.dedup();
-            known.store(if let [Some(day)] = days[..] { day.0 } else { MIXED }, Relaxed);
-            return self.day(position, env);
+        if let Some(day) = self.days.get().map_or(Ok(None), |days| days.of(position, env))? {
+            return Ok(day);
         }
         if self.days.get().is_none() && self.reads.load(Relaxed) >= UNCACHED_READS {
-            let all = (env.reader.position().get() / BLOCK_ENTRIES) as usize + 1;
-            let count = all.min(env.context.limits.memory_bytes / MEMORY_SHARE / size_of::<i32>());
-            self.days.get_or_init(|| (0..count).map(|_| AtomicI32::new(UNKNOWN)).collect());
+            self.days.get_or_init(|| Days::through(env.reader.position()));
         }
-        day_of(self.time(position, env)?)
+        env.context.settings.zone.date_at(self.time(position, env)?.into())
     }
 
     pub(super) fn label(&self, position: Position, env: &Env) -> Result<Label> {
@@ -159,5 +187,18 @@ impl Block {
             index += 1;
         })?;
         Ok(block)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_dates_of_seven_years_of_entries_take_a_megabyte() {
+        let last = Position::new(6_000_000_000);
+        let days = Days::through(last);
+        assert!(size_of_val(&*days.dates) <= 1 << 20);
+        assert_eq!(last.get() >> days.stretch_bits, days.dates.len() as u64 - 1);
     }
 }

@@ -48,6 +48,12 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 2"]);
     assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(1));
     assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(0));
+    // The next sweep starts where that one ended, and misses nothing.
+    for id in ["a", "x", "z"] {
+        say(session, &format!("SET daybook.request_id = '{id}'; INSERT INTO t VALUES (3)")).await;
+    }
+    say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(3));
 }
 
 #[tokio::test]

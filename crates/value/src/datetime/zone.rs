@@ -121,6 +121,15 @@ impl TimeZone {
         self.to_local(time).map(Timestamp::date)
     }
 
+    /// The date of every instant from `start` to `end`. `None` if the clocks change in between,
+    /// which can bring a date back.
+    pub fn date_throughout(&self, start: Timestamp, end: Timestamp) -> Option<Date> {
+        let date = self.date_at(start).ok().filter(|date| self.date_at(end).ok() == Some(*date))?;
+        let change = self.0.as_ref().and_then(|zone| zone.rules.following(instant(start)).next());
+        let is_steady = change.is_none_or(|change| change.timestamp() > instant(end));
+        (is_steady && instant(start) <= instant(end)).then_some(date)
+    }
+
     pub(crate) fn to_utc(&self, local: Timestamp) -> Result<Timestamp> {
         local.plus_micros(-self.offset_of_local(local) * SECOND)
     }
@@ -134,4 +143,21 @@ fn instant(time: Timestamp) -> jiff::Timestamp {
     let seconds = if seconds > 2 * CYCLE { CYCLE + seconds % CYCLE } else { seconds };
     jiff::Timestamp::from_second(seconds - Timestamp::UNIX_EPOCH.0 / SECOND)
         .expect("the years 0 to 2800 are in range")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stretch_has_no_one_date_if_the_clocks_go_back_over_midnight() {
+        let zone = TimeZone::parse("America/St_Johns").unwrap();
+        // At 02:31 UTC on 29 October 2000, its clocks went from 00:01 back to 23:01.
+        let at = |minutes: i64| Timestamp(302 * DAY + minutes * 60 * SECOND);
+        let eve = zone.date_at(at(140)).unwrap();
+        assert_eq!(zone.date_at(at(160)), Ok(eve));
+        assert_ne!(zone.date_at(at(150)), Ok(eve));
+        assert_eq!(zone.date_throughout(at(140), at(160)), None);
+        assert_eq!(zone.date_throughout(at(0), at(140)), Some(eve));
+    }
 }
