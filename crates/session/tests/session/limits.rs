@@ -34,6 +34,12 @@ async fn large_transactions_share_one_budget_and_small_ones_need_none() {
     assert_eq!(say(second, "SELECT k FROM t ORDER BY k").await, ["| 1", "| 3", "| 4"]);
 }
 
+/// The log's clock moves only with its entries. The read waits until the new one is applied.
+async fn pass_time(session: &mut daybook_session::Session) {
+    say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+    say(session, "SELECT count(*) FROM t").await;
+}
+
 #[tokio::test]
 async fn an_expired_request_id_is_free_again_and_then_deleted() {
     let cluster =
@@ -42,8 +48,7 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     say(session, "CREATE TABLE t (k INT)").await;
     for _ in 0..2 {
         say(session, "SET daybook.request_id = 'x'; INSERT INTO t VALUES (1)").await;
-        // The log's clock moves only with its entries.
-        say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+        pass_time(session).await;
     }
     assert_eq!(say(session, "SELECT count(*) FROM t WHERE k = 1").await, ["| 2"]);
     assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(1));
@@ -52,7 +57,7 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
     for id in ["a", "x", "z"] {
         say(session, &format!("SET daybook.request_id = '{id}'; INSERT INTO t VALUES (3)")).await;
     }
-    say(session, "SELECT pg_sleep(0.01); INSERT INTO t VALUES (2)").await;
+    pass_time(session).await;
     assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(3));
 }
 
