@@ -7,8 +7,9 @@
 mod cluster;
 
 use daybook_fuzz::with_seeds;
+use daybook_projection::standalone::Route;
 
-use crate::cluster::{Cluster, Route};
+use crate::cluster::Cluster;
 
 fn mangling(route: Route, then: impl Fn(&mut Cluster<'_>)) {
     let mut mangled = 0;
@@ -16,12 +17,12 @@ fn mangling(route: Route, then: impl Fn(&mut Cluster<'_>)) {
         let mut cluster = Cluster::new(random);
         cluster.run(200);
         assert!(cluster.commit().get() > 10);
-        cluster.mangling = Some(route);
+        cluster.mangler.route = Some(route);
         for _ in 0..3 {
             cluster.shake();
             cluster.run(150);
         }
-        mangled += cluster.mangled;
+        mangled += cluster.mangler.mangled;
         then(&mut cluster);
     });
     assert!(mangled > 0);
@@ -30,7 +31,7 @@ fn mangling(route: Route, then: impl Fn(&mut Cluster<'_>)) {
 #[test]
 fn requests_to_the_log_leave_it_sound_and_working() {
     mangling(Route::ToLog, |cluster| {
-        cluster.mangling = None;
+        cluster.mangler.route = None;
         let before = cluster.commit();
         cluster.shake();
         cluster.run(300);

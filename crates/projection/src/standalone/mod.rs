@@ -1,0 +1,134 @@
+//! A whole cluster on one background thread, in memory: one real log replica and some
+//! projections. For the tests of the crates above, which need commits but no sockets.
+
+mod lockstep;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Duration, Instant, SystemTime};
+
+use daybook_disk::SimDisk;
+use daybook_format::{LogId, Now, ProjectionId, Time, Timestamp};
+use daybook_log::{Done, Job, Sizes};
+use daybook_store::{Options, Store};
+
+use crate::{Config, Host, Projection, State, TICK};
+pub use lockstep::{Lockstep, Route, Surroundings};
+
+/// The cluster runs until this is dropped.
+pub struct Standalone {
+    projections: Vec<Projection>,
+    stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Standalone {
+    /// Starts a cluster whose first entry has this encoded body, and waits until it serves.
+    pub fn start(genesis_body: &[u8], projections: u16) -> Self {
+        Self::with_delay(genesis_body, projections, Duration::ZERO)
+    }
+
+    /// The same, resting between rounds of messages as if they crossed a network. Clients'
+    /// transactions then overlap, however few cores there are.
+    pub fn with_delay(genesis_body: &[u8], projections: u16, delay: Duration) -> Self {
+        let stop = Arc::new(AtomicBool::new(false));
+        let (body, stopped) = (genesis_body.to_vec(), stop.clone());
+        let (ready, serving) = std::sync::mpsc::channel();
+        let thread = thread::spawn(move || {
+            let mut cluster = Cluster::new(&body, projections);
+            while cluster.nodes.projections().any(|each| each.status().state != State::Serving) {
+                cluster.turn();
+            }
+            ready.send(cluster.nodes.projections().cloned().collect()).expect("the starter waits");
+            while !stopped.load(Ordering::Relaxed) {
+                cluster.turn();
+                thread::sleep(delay);
+            }
+        });
+        Self {
+            projections: serving.recv().expect("the cluster starts"),
+            stop,
+            thread: Some(thread),
+        }
+    }
+
+    /// The projection with this number, counted from 0.
+    pub fn projection(&self, index: usize) -> Projection {
+        self.projections[index].clone()
+    }
+}
+
+impl Drop for Standalone {
+    fn drop(&mut self) {
+        self.stop.store(true, Ordering::Relaxed);
+        let ended = self.thread.take().map(JoinHandle::join);
+        assert!(thread::panicking() || matches!(ended, Some(Ok(()))), "the cluster panicked");
+    }
+}
+
+struct Clock {
+    started: Instant,
+    driver: Thread,
+}
+
+impl Clock {
+    fn both(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { time: self.now(), wall: Timestamp(wall.as_micros() as i64) }
+    }
+}
+
+impl Host for Clock {
+    fn now(&self) -> Time {
+        Time::default() + self.started.elapsed()
+    }
+
+    fn wake(&self) {
+        self.driver.unpark();
+    }
+}
+
+impl Surroundings for &Clock {
+    fn run(&mut self, job: Job) -> Done {
+        job.run_and_rest(|| self.both().wall)
+    }
+}
+
+struct Cluster {
+    clock: Arc<Clock>,
+    nodes: Lockstep,
+    ticked: Time,
+}
+
+impl Cluster {
+    fn new(body: &[u8], projections: u16) -> Self {
+        let clock = Arc::new(Clock { started: Instant::now(), driver: thread::current() });
+        let mut nodes = Lockstep::new(1, Sizes::default(), clock.both().wall, body);
+        nodes.start_log(LogId(0), 1, clock.both());
+        assert_eq!(nodes.replicas().count(), 1, "the log opens");
+        let ids: Vec<_> = (0..projections).map(ProjectionId).collect();
+        for &id in &ids {
+            let store = Store::open(Arc::new(SimDisk::new(3)), Options::default());
+            let config = Config::new(id, 1, ids.clone(), (u64::from(id.0) + 1) << 40);
+            nodes.start_projection(Projection::new(
+                config,
+                store.expect("a store opens"),
+                clock.clone(),
+            ));
+        }
+        Self { clock, nodes, ticked: Time::default() }
+    }
+
+    /// Does what is waiting, or sleeps until there is something.
+    fn turn(&mut self) {
+        let now = self.clock.both();
+        let is_tick = now.time.since(self.ticked) >= TICK;
+        if is_tick {
+            self.ticked = now.time;
+        }
+        if !self.nodes.round(now, is_tick, &mut &*self.clock) {
+            thread::park_timeout(TICK);
+        }
+    }
+}
