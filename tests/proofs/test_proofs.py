@@ -159,3 +159,13 @@ def test_a_receipt_is_what_the_manual_says(db: Db, keys: Keys, folder: Path) -> 
     ]
     assert receipt["answer_digest"] == answer
     assert open_checkpoint(receipt["checkpoint"], keys) == (position, root_at(db, keys, position))
+
+
+def test_the_manuals_way_to_save_a_checkpoint(db: Db, folder: Path, tmp_path: Path) -> None:
+    manual = (Path(__file__).parents[2] / "docs/evidence.md").read_text().splitlines()
+    [recipe] = [line for line in manual if line.endswith("> january.txt")]
+    env = os.environ | {"URL": (folder / "admin.url").read_text().strip()}
+    subprocess.run(["sh", "-c", recipe], cwd=tmp_path, env=env, check=True)
+    saved = (tmp_path / "january.txt").read_text()
+    size = int(saved.splitlines()[1])
+    assert db.execute("SELECT daybook.checkpoint(%s)", (size,)).fetchall() == [(saved,)]

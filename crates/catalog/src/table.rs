@@ -4,6 +4,8 @@
 //! its number in a stored row. Dropping a column moves later places and no cell, so a stored
 //! row never needs rewriting.
 
+use std::collections::BTreeMap;
+
 use daybook_format::Space;
 use daybook_value::Type;
 use serde::{Deserialize, Serialize};
@@ -73,6 +75,9 @@ pub struct Index {
     pub columns: Vec<usize>,
     /// The places declared `DESC`, for display. No answer depends on an index's direction.
     pub descending: Vec<usize>,
+    /// The operator classes that were named, by position in `columns`. For display, too.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub classes: BTreeMap<usize, String>,
     pub unique: bool,
     /// The constraint that it enforces, if it was declared as one.
     pub constraint: Option<Constraint>,

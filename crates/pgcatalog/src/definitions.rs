@@ -6,12 +6,18 @@ use daybook_value::quote_identifier;
 use crate::Schema;
 use crate::objects::Constraint;
 
-fn column_list(table: &Table, places: &[usize], descending: &[usize]) -> String {
-    let column = |place: &usize| {
-        let order = if descending.contains(place) { " DESC" } else { "" };
-        format!("{}{order}", quote_identifier(&table.columns[*place].name))
-    };
+fn column_list(table: &Table, places: &[usize]) -> String {
+    let column = |place: &usize| quote_identifier(&table.columns[*place].name);
     places.iter().map(column).collect::<Vec<_>>().join(", ")
+}
+
+fn indexed_columns(table: &Table, index: &Index) -> String {
+    let column = |(position, place): (usize, &usize)| {
+        let class = index.classes.get(&position).map_or(String::new(), |name| format!(" {name}"));
+        let order = if index.descending.contains(place) { " DESC" } else { "" };
+        format!("{}{class}{order}", quote_identifier(&table.columns[*place].name))
+    };
+    index.columns.iter().enumerate().map(column).collect::<Vec<_>>().join(", ")
 }
 
 /// The pretty form leaves out the schema.
@@ -22,7 +28,7 @@ pub fn index(table: &Table, index: &Index, is_pretty: bool) -> String {
         quote_identifier(&index.name),
         if is_pretty { "" } else { "public." },
         quote_identifier(&table.name),
-        column_list(table, &index.columns, &index.descending),
+        indexed_columns(table, index),
     )
 }
 
@@ -41,7 +47,7 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
         Constraint::Key(index) => {
             let is_primary = index.constraint == Some(KeyKind::PrimaryKey);
             let kind = if is_primary { "PRIMARY KEY" } else { "UNIQUE" };
-            format!("{kind} ({})", column_list(table, &index.columns, &[]))
+            format!("{kind} ({})", column_list(table, &index.columns))
         }
         Constraint::Check(check) => format!("CHECK ({})", check.expression),
         Constraint::Foreign(foreign) => {
@@ -52,9 +58,9 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
             };
             format!(
                 "FOREIGN KEY ({}) REFERENCES {}({}){}{}",
-                column_list(table, &foreign.columns, &[]),
+                column_list(table, &foreign.columns),
                 quote_identifier(&parent.name),
-                column_list(parent, places, &[]),
+                column_list(parent, places),
                 on("UPDATE", foreign.on_update),
                 on("DELETE", foreign.on_delete),
             )

@@ -64,6 +64,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         name: table.key_name.clone(),
         columns: table.key.clone(),
         descending: Vec::new(),
+        classes: Default::default(),
         unique: true,
         constraint: Some(KeyKind::PrimaryKey),
         valid: true,

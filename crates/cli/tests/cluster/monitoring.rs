@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use daybook_cluster::{KeyFile, Peer};
 
-use crate::harness::Cluster;
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Cluster, until};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
@@ -25,6 +27,22 @@ async fn every_metric_that_an_alert_names_is_served() {
         words.filter(|word| word.starts_with("daybook_")).map(String::from).collect();
     assert!(named.len() > 10);
     assert_eq!(named.difference(&served).next(), None);
+}
+
+#[tokio::test]
+async fn metrics_show_clients_waits_and_a_replica_that_hears_no_quorum() {
+    let cluster = Cluster::up(3, 1).await;
+    let requests = async || cluster.counter("proj1", "daybook_sql_wait_seconds_count").await;
+    let before = requests().await;
+    cluster.sql("proj1", "SELECT 1").await;
+    assert!(requests().await > before);
+
+    let pids = [cluster.pid("log2").await, cluster.pid("log3").await];
+    for (signal, expected) in [(Signal::STOP, 1), (Signal::CONT, 0)] {
+        pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());
+        let flag = async || cluster.counter("log1", "daybook_log_cut_off").await;
+        until("the flag changes", async || (flag().await == expected).then_some(())).await;
+    }
 }
 
 #[tokio::test]

@@ -119,6 +119,7 @@ impl Database {
                 .map(|column| table.place(&column.to_string()).unwrap())
                 .collect(),
             descending: Vec::new(),
+            classes: Default::default(),
             unique: create.unique,
             constraint: None,
             valid: true,

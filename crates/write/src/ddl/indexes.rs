@@ -1,5 +1,7 @@
 //! Creating and renaming indexes.
 
+use std::collections::BTreeMap;
+
 use daybook_catalog::{Constraint, Index, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
@@ -21,6 +23,7 @@ const SMALL_TABLE: u64 = 1000;
 pub(super) struct Wanted {
     pub columns: Vec<usize>,
     pub descending: Vec<usize>,
+    pub classes: BTreeMap<usize, String>,
     pub unique: bool,
     pub constraint: Option<Constraint>,
     /// Build it in the statement's transaction, however large the table.
@@ -32,7 +35,7 @@ pub(super) struct Wanted {
 impl Wanted {
     pub fn over(table: &Table, written: &[ast::IndexColumn]) -> Result<Self> {
         limits::check(written.len(), MAX_KEY_COLUMNS, "a key or an index", "columns")?;
-        let (mut columns, mut descending) = (Vec::new(), Vec::new());
+        let (mut columns, mut descending, mut classes) = (Vec::new(), Vec::new(), BTreeMap::new());
         for column in written {
             let ast::IndexColumn {
                 column:
@@ -53,14 +56,15 @@ impl Wanted {
                     .with_hint("Keep the value in a column of its own, and index that."));
             };
             if let Some(class) = operator_class {
-                check_class(class, table.columns[names::place(table, &identifier(name))?].ty)?;
+                let ty = table.columns[names::place(table, &identifier(name))?].ty;
+                classes.insert(columns.len(), class_name(class, ty)?);
             }
             if *sort == Some(ast::OrderBySort::Desc) {
                 descending.push(names::place(table, &identifier(name))?);
             }
             columns.push(identifier(name));
         }
-        Ok(Self { columns: names::places(table, columns)?, descending, ..Self::default() })
+        Ok(Self { columns: names::places(table, columns)?, descending, classes, ..Self::default() })
     }
 
     fn is_unfinished(&self, index: &Index) -> bool {
@@ -69,9 +73,10 @@ impl Wanted {
 }
 
 /// Text is always ordered by its bytes, which is what the classes for patterns ask for.
-fn check_class(class: &ast::ObjectName, ty: Type) -> Result<()> {
-    match (names::split(class)?.1.as_str(), ty) {
-        ("text_pattern_ops" | "varchar_pattern_ops", Type::Text | Type::Varchar(_)) => Ok(()),
+fn class_name(class: &ast::ObjectName, ty: Type) -> Result<String> {
+    let (_, name) = names::split(class)?;
+    match (name.as_str(), ty) {
+        ("text_pattern_ops" | "varchar_pattern_ops", Type::Text | Type::Varchar(_)) => Ok(name),
         _ => Err(SqlError::unsupported(format_args!("the operator class {class} for {ty}"))),
     }
 }
@@ -141,6 +146,7 @@ impl Editor<'_, '_> {
             name,
             columns: wanted.columns.clone(),
             descending: wanted.descending.clone(),
+            classes: wanted.classes.clone(),
             unique: wanted.unique,
             constraint: wanted.constraint,
             valid: false,
