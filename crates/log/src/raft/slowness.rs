@@ -55,7 +55,8 @@ struct Complaint {
 struct Trial {
     deposed: LogId,
     began: Time,
-    /// Somewhat less than the load under which `deposed` was slow.
+    /// The load under which `deposed` was slow. It was measured for only a moment, while its
+    /// queues filled, so it may be far above what any leader could go on carrying.
     load: Load,
     /// Whether `deposed` has been slow ever since, with no leading to do.
     stays_slow: bool,
@@ -99,7 +100,7 @@ impl Slowness {
         }
         let lately = self.spell.take().map_or(0, |spell| spell.load(core));
         let load = self.complaint.map_or(lately, |complaint| complaint.load);
-        self.trial = Some(Trial { deposed, began: now, load: load * 3 / 4, stays_slow: true });
+        self.trial = Some(Trial { deposed, began: now, load, stays_slow: true });
         let is_recent = now.since(self.resting_until) < LONGEST_TRIAL;
         self.doubtful = if is_recent { self.doubtful + 1 } else { 1 };
         self.resting_until = now + LONGEST_TRIAL.min(SPELL * 3u32.saturating_pow(self.doubtful));
@@ -139,9 +140,9 @@ impl Slowness {
         }
         self.spell = Some(fresh);
         let load = spell.load(core);
-        let is_as_loaded = |trial: &Trial| load >= trial.load && trial.deposed != leader;
+        let is_as_loaded = |trial: &Trial| load >= trial.load / 2 && trial.deposed != leader;
         if !is_slow {
-            self.trial.take_if(|trial| load >= trial.load);
+            self.trial.take_if(|trial| load >= trial.load * 3 / 4);
         } else if self.trial.as_ref().is_some_and(is_as_loaded) {
             reached("log-slowness-put-down-to-load");
             self.complaint = None;
