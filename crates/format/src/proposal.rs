@@ -31,18 +31,6 @@ impl Reads {
     }
 }
 
-/// What a turn is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TurnKind {
-    /// One transaction. The turn ends when that is accepted.
-    Single,
-    /// Any number of transactions, each of which may guess at the writes of those before it.
-    Chain,
-    /// One transaction that can be rebased, and so needs only a gap between the other kinds.
-    /// It holds back no write, and shares its time with others of its kind.
-    Gap,
-}
-
 /// Accepted if no entry after `snapshot`, committed or not, wrote anything in `reads` or
 /// [`crate::key::SCHEMA`], and each row in `rebases` is either unwritten since or rebases.
 /// [`Reads::live`] asks less, and [`Reads::guesses`] ask for a write.
@@ -53,8 +41,8 @@ pub struct Proposal {
     /// a later proposal has overtaken can never commit.
     pub sequence: u64,
     pub snapshot: Position,
-    /// The turn that its transaction holds, if any.
-    pub turn: Option<u64>,
+    /// Its transaction's place in the leader's [`crate::queue`], if it has one.
+    pub place: Option<u64>,
     pub reads: Reads,
     /// In rising order of write.
     pub rebases: Vec<Rebase>,
@@ -75,8 +63,12 @@ pub enum Refusal {
     Conflict { with: Position },
     /// The leader remembers only the keys written after `oldest`, and `snapshot` is below that.
     TooOld { oldest: Position },
-    /// The leader's queue is full, or another transaction holds a turn. Try again shortly.
+    /// The leader has no room for it. Try again shortly.
     Busy,
+    /// It writes what another place in the queue holds. Queue behind that.
+    Held,
+    /// The place that it names has ended.
+    Lapsed,
     /// The body does not decode, or is too large.
     Malformed,
 }

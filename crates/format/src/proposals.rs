@@ -1,6 +1,6 @@
 //! Proposals in one buffer, and the index that lets the leader judge them without decoding.
 //!
-//! Each is its sequence, snapshot and turn; the hashes of the keys that it read; its other reads,
+//! Each is its sequence, snapshot and place; the hashes of the keys that it read; its other reads,
 //! which most have none of; its rebases; and its body. Nothing here is ever stored.
 
 use std::ops::Range;
@@ -21,12 +21,12 @@ pub struct ProposalsBuilder {
 
 impl ProposalsBuilder {
     pub fn push(&mut self, proposal: &Proposal) {
-        let Proposal { sequence, snapshot, turn, reads, rebases, body } = proposal;
+        let Proposal { sequence, snapshot, place, reads, rebases, body } = proposal;
         let Reads { keys, ranges, live, guesses } = reads;
         put_varint(&mut self.bytes, *sequence);
         put_varint(&mut self.bytes, snapshot.get());
-        self.bytes.push(u8::from(turn.is_some()));
-        turn.iter().for_each(|&turn| put_varint(&mut self.bytes, turn));
+        self.bytes.push(u8::from(place.is_some()));
+        place.iter().for_each(|&place| put_varint(&mut self.bytes, place));
         put_varint(&mut self.bytes, size_of_val(&keys[..]) as u64);
         keys.iter().for_each(|hash| self.bytes.extend_from_slice(&hash.0));
         if ranges.is_empty() && live.is_empty() && guesses.is_empty() {
@@ -113,7 +113,7 @@ impl Proposals {
         index.heads.iter().map(move |head| Proposed {
             sequence: head.sequence,
             snapshot: head.snapshot,
-            turn: head.turn,
+            place: head.place,
             is_malformed: head.is_malformed,
             keys: &index.keys[head.keys.clone()],
             other_reads: head.other_reads.as_deref(),
@@ -130,7 +130,7 @@ impl Proposals {
 pub struct Proposed<'a> {
     pub sequence: u64,
     pub snapshot: Position,
-    pub turn: Option<u64>,
+    pub place: Option<u64>,
     /// Its body does not decode or is too large, or a rebase is not of an update.
     pub is_malformed: bool,
     /// [`Reads::keys`].
@@ -199,7 +199,7 @@ pub struct RebaseAt {
 struct Head {
     sequence: u64,
     snapshot: Position,
-    turn: Option<u64>,
+    place: Option<u64>,
     is_malformed: bool,
     keys: Range<usize>,
     other_reads: Option<Box<Reads>>,
@@ -232,7 +232,7 @@ impl Index {
 
     fn add(&mut self, all: &[u8], input: &mut Decoder<'_>) -> Result<(), DecodeError> {
         let (sequence, snapshot) = (input.varint()?, Position::new(input.varint()?));
-        let turn = (input.byte()? != 0).then(|| input.varint()).transpose()?;
+        let own_place = (input.byte()? != 0).then(|| input.varint()).transpose()?;
         let firsts = (self.keys.len(), self.writes.len(), self.rebases.len());
         self.keys.extend(input.bytes()?.as_chunks().0.iter().copied().map(KeyHash));
         let other_reads = match input.bytes()? {
@@ -256,7 +256,7 @@ impl Index {
         self.heads.push(Head {
             sequence,
             snapshot,
-            turn,
+            place: own_place,
             is_malformed,
             keys: firsts.0..self.keys.len(),
             other_reads,

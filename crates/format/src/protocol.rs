@@ -6,10 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::pull::{Piece, Pull, WantedEntries};
-use crate::{
-    Batch, Hash, LinkName, LogId, Position, Proposals, Reads, Refusal, Term, Timestamp, Tip,
-    TurnKind,
-};
+use crate::queue::{News, Note};
+use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp, Tip};
 
 /// From a projection to a log replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +25,8 @@ pub enum ToLog {
     OpenLink(LinkName),
     /// To the leader. `link` is the position of a link entry of the current term.
     Propose { link: Position, proposals: Proposals },
-    /// To the leader, for a transaction that keeps losing: until `EndTurn`, and for at most
-    /// `micros`, refuse as busy any other proposal that writes into `reads`. Turns are granted
-    /// in order of asking, by [`FromLog::Turn`]. They affect progress only, never safety.
-    AskTurn { link: Position, turn: u64, kind: TurnKind, reads: Reads, micros: u32 },
-    /// To the leader: the turn's holder has proposed, or given up.
-    EndTurn { link: Position, turn: u64 },
+    /// To the leader, about this link's places in its queue.
+    Queue { link: Position, notes: Vec<Note> },
     /// To the leader: a commit point confirmed by a quorum after this message arrived.
     AskCommit { ask: u64 },
     /// To the leader: append an entry, if its clock is past `after` and its last entry is not.
@@ -52,7 +46,7 @@ impl ToLog {
     pub fn payload_bytes(&self) -> usize {
         match self {
             Self::Propose { proposals, .. } => proposals.len_bytes(),
-            Self::AskTurn { reads, .. } => reads.payload_bytes(),
+            Self::Queue { notes, .. } => notes.iter().map(Note::payload_bytes).sum(),
             _ => 0,
         }
     }
@@ -97,10 +91,10 @@ pub enum FromLog {
         /// Rising. Each of those entries has the time of the last pair that is not after it.
         times: Vec<(Position, Timestamp)>,
     },
-    /// The turn has begun, and `last` was then the last entry. Run at `last` or later.
-    Turn {
-        turn: u64,
-        last: Position,
+    Place {
+        link: Position,
+        place: u64,
+        news: News,
     },
     /// `clock` is the time that the leader would give an entry now.
     Commit {

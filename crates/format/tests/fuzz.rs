@@ -93,11 +93,11 @@ fn mangled_proposals_are_lost_or_malformed_or_sound() {
     Body::encode(Label::default(), [Write { op: Op::Update, key, value }], &mut body);
     let reads = Reads { keys: vec![KeyHash::of(b"b")], live: vec![key.into()], ..Reads::default() };
     let rebases = vec![Rebase { write: 0, steps: vec![Step::Set { column: 2 }] }];
-    let (snapshot, turn, body) = (Position::new(7), Some(u64::MAX), body.into());
-    let proposal = Proposal { sequence: 300, snapshot, turn, reads, rebases, body };
+    let (snapshot, place, body) = (Position::new(7), Some(u64::MAX), body.into());
+    let proposal = Proposal { sequence: 300, snapshot, place, reads, rebases, body };
     let sound = Proposals::of([&proposal; 2]);
     let second = sound.iter().nth(1).unwrap();
-    assert_eq!((second.sequence, second.snapshot, second.turn), (300, snapshot, turn));
+    assert_eq!((second.sequence, second.snapshot, second.place), (300, snapshot, place));
     assert_eq!((second.keys, second.body), (&proposal.reads.keys[..], &proposal.body[..]));
     assert_eq!(second.other_reads.unwrap().live, [key]);
     assert_eq!(second.rebase(&second.rebases[0]).as_ref(), proposal.rebases.first());

@@ -151,7 +151,7 @@ impl Workload {
         let reads =
             Reads { keys: read.iter().map(|key| KeyHash::of(key)).collect(), ..Reads::default() };
         let rebases = step.into_iter().map(|step| Rebase { write: 0, steps: vec![step] }).collect();
-        Proposal { sequence, snapshot, turn: None, reads, rebases, body: body.into() }
+        Proposal { sequence, snapshot, place: None, reads, rebases, body: body.into() }
     }
 }
 

@@ -182,7 +182,9 @@ impl Projection {
                 let settled = shared.desk.lock().committed(link, &commits, &times);
                 settled.into_iter().for_each(|(waiter, verdict)| waiter.answer(verdict));
             }
-            FromLog::Turn { turn, last } => shared.desk.lock().link().turn_granted(turn, last),
+            FromLog::Place { link, place, news } => {
+                shared.desk.lock().link().heard_of_place(link, place, news)
+            }
             FromLog::Commit { ask, commit, clock, leader } => {
                 let mut desk = shared.desk.lock();
                 desk.heard_of(leader);

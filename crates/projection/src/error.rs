@@ -39,6 +39,8 @@ pub enum Awaited {
     Position(Position),
     #[error("the log's leader to take the write, which was not written")]
     Leader,
+    #[error("other transactions to let go of rows that this one needs")]
+    Queue,
     #[error("a log replica to answer")]
     LogAnswer,
     #[error("two of the log replicas' trees to agree on the root")]
@@ -53,7 +55,7 @@ pub enum CommitError {
 
     /// SQLSTATE `YD003`: no result changed, but time ran out. Nothing was written.
     #[error(
-        "the wait limit passed while waiting for a turn at rows that others keep changing \
+        "the wait limit passed in the queue for rows that others keep changing \
          ({conflicts} conflicts); run the transaction again"
     )]
     Conflict { conflicts: u32 },
@@ -64,6 +66,22 @@ pub enum CommitError {
          ({run_time:.1?}) to make them wait"
     )]
     Outrun { run_time: Duration },
+
+    /// SQLSTATE `40001`. Nothing was written.
+    #[error("another transaction changed a result that this one has seen")]
+    Changed,
+
+    /// SQLSTATE `40001`. Nothing was written.
+    #[error("this transaction lost its locks, because their lease ran out or the leader changed")]
+    Lapsed,
+
+    /// SQLSTATE `40001`. Nothing was written.
+    #[error("deadlock: this transaction and another each need what the other has locked")]
+    Deadlock,
+
+    /// SQLSTATE `55P03`.
+    #[error("could not obtain the lock without waiting")]
+    Locked,
 
     /// SQLSTATE `40003`.
     #[error(

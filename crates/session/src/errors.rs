@@ -15,14 +15,10 @@ pub fn needs_block(command: &str) -> SqlError {
     SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)
 }
 
-pub fn conflict(why: &str) -> SqlError {
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, format!("could not serialize access: {why}"))
-        .with_hint("Nothing was written. Run the transaction again.")
-}
-
 /// Whether an error is about this try, and not about the statement and the data. Such an error
 /// is never a transaction's outcome: it is not confirmed, compared or recorded.
 pub fn is_transient(error: &SqlError) -> bool {
     let class = &error.code.as_str()[..2];
     ["08", "40", "53", "54", "57", "58", "XX", "YD"].contains(&class)
+        || error.code == SqlState::LOCK_NOT_AVAILABLE
 }

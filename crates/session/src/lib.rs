@@ -32,6 +32,7 @@ mod statement;
 mod stream;
 mod syntax;
 mod system;
+mod table_lock;
 mod threads;
 mod transaction;
 mod version;

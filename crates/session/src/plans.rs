@@ -246,7 +246,7 @@ impl Source {
             parameters = bound.parameters.clone();
             columns = Some(match explain {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
-                None => to_columns(query.columns()),
+                None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
             plan = Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock }));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
+use daybook_query::ast;
 use daybook_value::{Result, Type, Value};
 
 use crate::Column;
@@ -121,6 +122,16 @@ impl Call {
 
     pub(crate) fn locks_rows(&self) -> bool {
         matches!(self.action(), Action::Planned(source) if source.locks_rows)
+    }
+
+    pub(crate) fn takes_locks(&self) -> bool {
+        self.locks_rows() || matches!(self.action(), Action::Command(Command::Lock(_)))
+    }
+
+    pub(crate) fn has_nowait(&self) -> bool {
+        let Action::Planned(source) = self.action() else { return false };
+        matches!(&source.parsed.statement, ast::Statement::Query(query)
+            if query.locks.iter().any(|lock| lock.nonblock.is_some()))
     }
 
     pub(crate) fn is_write(&self) -> bool {

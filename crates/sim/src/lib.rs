@@ -14,6 +14,7 @@
 
 mod campaign;
 mod check;
+mod contention;
 mod faults;
 mod heal;
 mod lone_fault;

@@ -117,7 +117,7 @@ impl World {
         }
     }
 
-    fn longest_round_trip(&self) -> Duration {
+    pub fn longest_round_trip(&self) -> Duration {
         self.network.weather.latency * 3 + self.profile.site_round_trip
     }
 

@@ -17,6 +17,8 @@ pub enum Plot {
     /// Bounds every wait beside it.
     LoneFault,
     Overload,
+    /// No fault, and every client at a few rows.
+    Contention,
 }
 
 #[derive(Clone, Debug)]
@@ -114,6 +116,7 @@ impl Profile {
         let mixed = Self::mixed(rng);
         match rng.random_range(0..11) {
             10 if rng.random_ratio(1, 10) => Self { plot: Plot::Overload, ..Self::calm(1) },
+            10 if rng.random_ratio(1, 3) => Self::contention(rng),
             10 => Self::lone_fault(rng),
             0 => mixed.into_storm(rng).one_entry_at_a_time(),
             1..3 => mixed.into_storm(rng),
@@ -166,6 +169,16 @@ impl Profile {
             message_cost: micros(rng, &[0, 20]),
             disk_time: micros(rng, &[100, 1000]),
             ..Self::calm(4)
+        }
+    }
+
+    fn contention(rng: &mut impl Rng) -> Self {
+        let keys = pick(rng, &[1, 2, 10]);
+        Self {
+            plot: Plot::Contention,
+            keys,
+            wait_limit: Duration::from_secs(60),
+            ..Self::lone_fault(rng)
         }
     }
 

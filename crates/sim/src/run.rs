@@ -61,6 +61,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         match world.profile.plot {
             Plot::LoneFault => return world.suffer_lone_fault(),
             Plot::Overload => return world.suffer_overload(),
+            Plot::Contention => return world.suffer_contention(),
             Plot::ManyFaults => {}
         }
         world.start_load();

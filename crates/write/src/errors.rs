@@ -25,6 +25,12 @@ pub fn commit_error(error: CommitError) -> SqlError {
                  in each transaction. A table's owner can make its writers wait, with LOCK TABLE.",
             );
         }
+        CommitError::Changed | CommitError::Lapsed | CommitError::Deadlock => {
+            let message = format!("could not serialize access: {error}");
+            return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Nothing was written. Run the transaction again.");
+        }
+        CommitError::Locked => SqlState::LOCK_NOT_AVAILABLE,
         CommitError::Unknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
     SqlError::new(code, error.to_string())

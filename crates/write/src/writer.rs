@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use daybook_catalog::{CatalogCache, ClusterKey};
 use daybook_format::{Label, Position, Timestamp};
-use daybook_projection::{Finish, Projection, Transaction};
+use daybook_projection::{Projection, Transaction};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::ddl::backfill::Build;
 use crate::identity::Reserves;
-use crate::{commit_error, read_error, retention, sweep};
+use crate::{commit_error, retention, sweep};
 
 /// One for each process.
 pub struct Writer {
@@ -121,21 +121,10 @@ impl Writer {
         floor: Position,
         label: Label<'_>,
         wait_limit: Duration,
-        mut work: impl FnMut(&mut Transaction) -> Result<T>,
+        work: impl FnMut(&mut Transaction) -> Result<T>,
     ) -> Result<(T, Position)> {
-        let mut attempts = self.projection.attempts(wait_limit);
-        loop {
-            let mut txn = attempts.begin(floor).await.map_err(read_error)?;
-            let result = work(&mut txn);
-            if result.is_err() {
-                txn.discard_writes();
-            }
-            match attempts.finish(&txn, label).await.map_err(commit_error)? {
-                Finish::Committed(position) | Finish::Held(position) => {
-                    return Ok((result?, position));
-                }
-                Finish::RunAgain => {}
-            }
-        }
+        let done = self.projection.transact((floor, label, wait_limit), work).await;
+        let (result, position) = done.map_err(commit_error)?;
+        Ok((result?, position))
     }
 }

@@ -196,7 +196,7 @@ impl Leader {
         core.confirm_if_ready(core.held());
         self.desk.announce_commits(core);
         self.answer_asks(core);
-        self.desk.grant_turns(core);
+        self.desk.advance_queue(core);
         let is_heartbeat = core.now.time >= self.heartbeat_at;
         if is_heartbeat {
             self.fresh_round();

@@ -5,6 +5,7 @@
 
 use daybook_format::codec::Decoder;
 use daybook_format::probe::{planted, reached};
+use daybook_format::queue::{Claim, Grant, GrantedRow};
 use daybook_format::{
     Body, Guess, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposed, Refusal, Write, WriteAt,
     key,
@@ -17,6 +18,9 @@ const BUCKET_SLOTS: usize = 4;
 
 /// More buckets than this would push the first ones out of the cache again.
 const MAX_WARMED: usize = 4096;
+
+/// A grant carries rows up to about this size, and only the positions of the rest.
+const MAX_GRANTED_BYTES: usize = 256 << 10;
 
 /// The high half of a key's hash above the write's offset in its body, then its position.
 type Slot = [u64; 2];
@@ -190,6 +194,37 @@ impl Certifier {
         })
     }
 
+    /// What has been written to a claim's reads since the position that its projection has.
+    pub fn grant(&self, storage: &Storage, claim: &Claim) -> Grant {
+        let (mut after, mut rows, mut bytes) = (self.start.max(self.schema_written), Vec::new(), 0);
+        for span in claim.spans.iter().filter(|span| span.access.reads()) {
+            let Some(key) = span.range.as_single() else {
+                after = storage.last().position;
+                continue;
+            };
+            match self.since(claim.applied, KeyHash::of(key)) {
+                Since::Unwritten => {}
+                Since::Unknown(forgotten) => after = after.max(forgotten),
+                Since::Written(position, offset) => {
+                    let has_room = claim.wants_rows && bytes < MAX_GRANTED_BYTES;
+                    let body = has_room.then(|| body_at(storage, position)).flatten();
+                    let update = body.filter(|body| body.get(offset) == Some(&(Op::Update as u8)));
+                    let Some(image) = update.and_then(|body| live_value(body, offset, key)) else {
+                        after = after.max(position);
+                        continue;
+                    };
+                    bytes += image.len();
+                    rows.push(GrantedRow {
+                        key: key.into(),
+                        position,
+                        image: image.to_vec().into(),
+                    });
+                }
+            }
+        }
+        Grant { after, rows }
+    }
+
     /// Moves a body's rebasable updates onto their rows' latest images. If any has changed,
     /// puts the new body in `out`. Returns how many had.
     pub fn rebase(
@@ -244,11 +279,15 @@ fn live_image<'a>(
     offset: usize,
     key: &[u8],
 ) -> Option<&'a [u8]> {
+    live_value(body_at(storage, position)?, offset, key)
+}
+
+fn body_at(storage: &Storage, position: Position) -> Option<&[u8]> {
     let Some(entry) = storage.tail.entry(position) else {
         reached("log-rebase-image-gone");
         return None;
     };
-    live_value(Header::decode(entry).ok()?.1, offset, key)
+    Some(Header::decode(entry).ok()?.1)
 }
 
 /// The value of the write at `offset` in a body, if it has this key and is not a delete.

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha12Rng;
 
 use super::brake::Brake;
 use super::certifier::{Certifier, KeyTable};
-use super::turns::Turns;
+use super::queue::Queue;
 use crate::core::Core;
 use crate::{ClientId, Counters};
 
@@ -63,7 +63,7 @@ pub struct Desk {
     /// Each process's highest count, and that link.
     processes: BTreeMap<u64, (u64, Position)>,
     certifier: Certifier,
-    turns: Turns,
+    queue: Queue,
     rebased_body: Vec<u8>,
     rebased_writes: Vec<WriteAt>,
 }
@@ -75,7 +75,7 @@ impl Desk {
             links: BTreeMap::new(),
             processes: BTreeMap::new(),
             certifier: Certifier::new(last, table),
-            turns: Turns::default(),
+            queue: Queue::default(),
             rebased_body: Vec::new(),
             rebased_writes: Vec::new(),
         }
@@ -107,8 +107,8 @@ impl Desk {
         }
     }
 
-    pub fn grant_turns(&mut self, core: &mut Core) {
-        self.turns.grant(core);
+    pub fn advance_queue(&mut self, core: &mut Core) {
+        self.queue.advance(core, &self.certifier);
     }
 
     /// Nothing is appended unless `is_open`.
@@ -124,16 +124,15 @@ impl Desk {
         // deposed leader's own entry at the same position, and its verdicts would mislead.
         let is_ours = |link| link <= core.storage.commit() && self.links.contains_key(&link);
         match message {
-            ToLog::Propose { link, .. } | ToLog::AskTurn { link, .. } if !is_ours(link) => {
+            ToLog::Propose { link, .. } | ToLog::Queue { link, .. } if !is_ours(link) => {
                 core.out.client(client, FromLog::LinkEnded { link });
             }
             ToLog::Propose { link, proposals } => {
                 self.propose(core, pen, client, link, &proposals, is_open)
             }
-            ToLog::AskTurn { link, turn, kind, reads, micros } => {
-                self.turns.ask(core, client, (link, turn), kind, reads, micros)
+            ToLog::Queue { link, notes } => {
+                notes.into_iter().for_each(|note| self.queue.hear(core, client, link, note))
             }
-            ToLog::EndTurn { link, turn } => self.turns.end((link, turn)),
             ToLog::Behind { link } if is_ours(link) => {
                 self.links.entry(link).and_modify(|link| link.brake.plead(core.now.time));
             }
@@ -154,7 +153,7 @@ impl Desk {
         let link = pen.append(core, Kind::Link(name), Body::EMPTY);
         if let Some((_, earlier)) = self.processes.insert(name.process, (name.count, link)) {
             self.links.remove(&earlier);
-            self.turns.end_link(earlier);
+            self.queue.end_link(earlier);
         }
         let (accepted, brake) = Default::default();
         self.links.insert(link, Link { client, judged: None, accepted, brake });
@@ -180,9 +179,9 @@ impl Desk {
                 continue;
             }
             judged = Some(sequence);
-            // Holding back a turn's proposal would hold back the small ones that wait for the turn.
+            // Holding back a holder's proposal would hold back the small ones that wait for it.
             let is_held = proposal.body.len() >= core.config.sizes.bulk_bytes
-                && proposal.turn.is_none()
+                && proposal.place.is_none()
                 && brake.holds(core.now.time, self.links.values().map(|other| &other.brake));
             if is_held {
                 reached("log-bulk-held");
@@ -211,17 +210,14 @@ impl Desk {
         link: Position,
         proposal: &Proposed<'_>,
     ) -> Result<(), Refusal> {
-        let Proposed { sequence, snapshot, turn, mut body, mut writes, .. } = *proposal;
+        let Proposed { sequence, snapshot, place, mut body, mut writes, .. } = *proposal;
         if proposal.is_malformed || snapshot > core.storage.last().position {
             return Err(Refusal::Malformed);
         }
         self.certifier.check(&core.storage, proposal)?;
         let rebased = self.certifier.rebase(&core.storage, proposal, &mut self.rebased_body)?;
-        // Last, so that one that has lost is told so, and queues for a turn.
-        let turn = turn.map(|turn| (link, turn));
-        if self.turns.holds_back(turn, proposal) {
-            return Err(Refusal::Busy);
-        }
+        // Last, so that one that has lost does not wait in order to be told so.
+        self.queue.check(link, proposal)?;
         if rebased > 0 {
             core.storage.counters.rows_rebased += rebased as u64;
             body = &self.rebased_body;
@@ -231,7 +227,7 @@ impl Desk {
         }
         let position = pen.append(core, Kind::Transaction { link, sequence }, body);
         self.certifier.record(position, body, writes);
-        turn.into_iter().for_each(|turn| self.turns.used(turn));
+        place.into_iter().for_each(|place| self.queue.used((link, place)));
         Ok(())
     }
 }
@@ -248,7 +244,7 @@ fn counter(counters: &mut Counters, verdict: Result<(), Refusal>) -> &mut u64 {
         Ok(()) => &mut counters.proposals_accepted,
         Err(Refusal::Conflict { .. }) => &mut counters.refused_conflict,
         Err(Refusal::TooOld { .. }) => &mut counters.refused_too_old,
-        Err(Refusal::Busy) => &mut counters.refused_busy,
+        Err(Refusal::Busy | Refusal::Held | Refusal::Lapsed) => &mut counters.refused_busy,
         Err(Refusal::Malformed) => &mut counters.refused_malformed,
     }
 }

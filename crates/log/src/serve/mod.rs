@@ -4,10 +4,10 @@ mod brake;
 mod certifier;
 mod desk;
 mod feeds;
-mod held;
+mod lines;
 mod loans;
+mod queue;
 mod ranges;
-mod turns;
 
 pub use certifier::KeyTable;
 pub use desk::{Desk, Pen};

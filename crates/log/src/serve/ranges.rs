@@ -42,13 +42,6 @@ impl RangeSet {
         self.reaching(key).is_some_and(|range| range.contains(key))
     }
 
-    pub fn overlaps(&self, other: &Self) -> bool {
-        other
-            .0
-            .iter()
-            .any(|theirs| self.reaching(&theirs.start).is_some_and(|ours| ours.start < theirs.end))
-    }
-
     fn enters(&self, space: Space) -> bool {
         let prefix = space.prefix();
         self.reaching(&prefix).is_some_and(|range| {

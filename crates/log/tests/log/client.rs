@@ -116,7 +116,7 @@ impl Client {
         Proposal {
             sequence: self.sequence,
             snapshot: self.applied.position,
-            turn: None,
+            place: None,
             reads,
             rebases,
             body,

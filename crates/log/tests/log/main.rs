@@ -9,5 +9,6 @@ mod history;
 mod offline;
 mod old_disks;
 mod proposals;
+mod queue;
 mod random;
 mod storage;

@@ -3,7 +3,7 @@
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{
     Guess, KeyHash, KeyRange, LinkName, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Refusal,
-    TurnKind, Write, key,
+    Write, key,
 };
 use daybook_log::Sizes;
 
@@ -14,20 +14,20 @@ use crate::history::count_in;
 /// The test's own link to the leader.
 pub struct Script {
     pub leader: usize,
-    link: Position,
+    pub link: Position,
     sequence: u64,
 }
 
-fn full_key(key: &[u8]) -> Vec<u8> {
+pub fn full_key(key: &[u8]) -> Vec<u8> {
     [b"\0\0\0\x02", key].concat()
 }
 
-fn writing(op: Op, key: &[u8], value: &[u8], snapshot: Position) -> Proposal {
+pub fn writing(op: Op, key: &[u8], value: &[u8], snapshot: Position) -> Proposal {
     let body = body(&[Write { op, key, value }]);
     Proposal {
         sequence: 0,
         snapshot,
-        turn: None,
+        place: None,
         reads: Reads::default(),
         rebases: Vec::new(),
         body,
@@ -63,7 +63,11 @@ impl Script {
         );
     }
 
-    fn propose(&mut self, cluster: &mut Cluster, proposal: Proposal) -> Result<Position, Refusal> {
+    pub fn propose(
+        &mut self,
+        cluster: &mut Cluster,
+        proposal: Proposal,
+    ) -> Result<Position, Refusal> {
         let before = cluster.history.tip();
         cluster.heard.clear();
         self.send(cluster, proposal);
@@ -81,7 +85,7 @@ impl Script {
     }
 }
 
-fn start(sizes: Sizes) -> (Cluster, Script) {
+pub fn start(sizes: Sizes) -> (Cluster, Script) {
     let mut cluster = Cluster::quiet(3, 1, sizes);
     let script = Script::new(&mut cluster);
     (cluster, script)
@@ -196,28 +200,6 @@ fn a_sequence_is_judged_once_and_a_new_link_ends_the_old() {
 }
 
 #[test]
-fn a_turn_holds_back_writers_until_it_is_used_or_runs_out() {
-    let (cluster, script) = &mut start(Sizes::default());
-    let (link, last) = (script.link, script.link);
-    for turn in [1, 2] {
-        let reads = reading(&[], &[b"rx/"], last).reads;
-        let kind = TurnKind::Single;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 200_000 });
-    }
-    cluster.run(5);
-    assert_eq!(cluster.heard, [FromLog::Turn { turn: 1, last }]);
-    let write = writing(Op::Insert, &full_key(b"rx/1"), b"", last);
-    assert_eq!(script.propose(cluster, write.clone()), Err(Refusal::Busy));
-    script.put(cluster, b"elsewhere", b"");
-
-    script.send(cluster, Proposal { turn: Some(1), ..write.clone() });
-    cluster.run(20);
-    assert_eq!(cluster.heard, [FromLog::Turn { turn: 2, last: last.plus(2) }]);
-    cluster.run(200);
-    assert!(script.propose(cluster, write).is_ok());
-}
-
-#[test]
 fn a_guess_holds_only_if_it_is_the_latest_write_and_after_the_snapshot() {
     let (cluster, script) = &mut start(Sizes::default());
     let (key, snapshot) = (full_key(b"row"), script.put(cluster, b"row", b"1"));
@@ -232,64 +214,6 @@ fn a_guess_holds_only_if_it_is_the_latest_write_and_after_the_snapshot() {
     assert_eq!(script.propose(cluster, guessing(b"2")), Err(Refusal::Conflict { with }));
     let with = script.propose(cluster, writing(Op::Delete, &key, b"3", snapshot)).unwrap();
     assert_eq!(script.propose(cluster, guessing(b"3")), Err(Refusal::Conflict { with }));
-}
-
-#[test]
-fn a_chains_turn_outlasts_its_proposals_and_gaps_hold_back_only_turns() {
-    let (cluster, script) = &mut start(Sizes::default());
-    let (link, last) = (script.link, script.link);
-    for (kind, turn) in
-        [TurnKind::Chain, TurnKind::Gap, TurnKind::Gap, TurnKind::Chain].into_iter().zip(1..)
-    {
-        let reads = reading(&[b"row"], &[], last).reads;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 900_000 });
-    }
-    cluster.run(5);
-    assert_eq!(cluster.heard, [FromLog::Turn { turn: 1, last }]);
-    let write = writing(Op::Insert, &full_key(b"row"), b"", last);
-    script.propose(cluster, Proposal { turn: Some(1), ..write.clone() }).unwrap();
-    let last = script.propose(cluster, Proposal { turn: Some(1), ..write.clone() }).unwrap();
-    assert_eq!(script.propose(cluster, write.clone()), Err(Refusal::Busy));
-
-    cluster.send(script.leader, ToLog::EndTurn { link, turn: 1 });
-    cluster.run(5);
-    assert_eq!(cluster.heard, [2, 3].map(|turn| FromLog::Turn { turn, last }));
-    let last = script.propose(cluster, write).unwrap();
-    [2, 3].into_iter().for_each(|turn| cluster.send(script.leader, ToLog::EndTurn { link, turn }));
-    cluster.run(5);
-    assert_eq!(cluster.heard, [FromLog::Turn { turn: 4, last }]);
-}
-
-#[test]
-fn a_hundred_rows_have_turns_at_once_and_yield_to_an_earlier_range() {
-    let (cluster, script) = &mut start(Sizes::default());
-    let (link, last, kind) = (script.link, script.link, TurnKind::Single);
-    let rows = (1..=100).map(|row| reading(&[&[row]], &[], last));
-    for (asker, turn) in [reading(&[], &[&[1]], last)].into_iter().chain(rows).zip(0..) {
-        let reads = asker.reads;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 900_000 });
-    }
-    cluster.run(5);
-    assert_eq!(cluster.heard.len(), 101);
-    let write = |row, turn| Proposal { turn, ..writing(Op::Insert, &full_key(&[row]), b"", last) };
-    assert_eq!(script.propose(cluster, write(100, None)), Err(Refusal::Busy));
-    assert_eq!(script.propose(cluster, write(1, Some(1))), Err(Refusal::Busy));
-    for (row, turn) in [(1, Some(0)), (1, Some(1)), (100, Some(100)), (100, None)] {
-        assert!(script.propose(cluster, write(row, turn)).is_ok());
-    }
-}
-
-#[test]
-fn a_long_queue_for_one_row_does_not_hold_up_a_turn_for_another() {
-    let (cluster, script) = &mut start(Sizes::default());
-    let (link, last) = (script.link, script.link);
-    for turn in 1..=500 {
-        let reads = reading(&[if turn < 500 { b"busy" } else { b"else" }], &[], last).reads;
-        let kind = TurnKind::Single;
-        cluster.send(script.leader, ToLog::AskTurn { link, turn, kind, reads, micros: 200_000 });
-        cluster.run(u64::from(turn == 1 || turn >= 499) * 5);
-    }
-    assert_eq!(cluster.heard, [1, 500].map(|turn| FromLog::Turn { turn, last }));
 }
 
 #[test]

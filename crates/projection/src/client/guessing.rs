@@ -1,4 +1,4 @@
-//! What a run in a chain takes from the proposals before it.
+//! What a run takes from its grant, and from the proposals before it in its chain.
 
 use std::ops::Bound;
 use std::sync::Arc;

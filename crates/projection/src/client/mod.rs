@@ -1,18 +1,22 @@
 //! The clients' side of a projection: reads at a position, and transactions.
 
 mod attempts;
-mod chaining;
 mod evidence;
 mod guessing;
 mod last_write;
+mod locks;
 mod overlay;
+mod queueing;
 mod read;
 mod read_set;
 mod revalidation;
+mod script;
 mod transaction;
 mod waits;
 
 pub use attempts::{Attempts, Finish};
 pub use last_write::LastWrite;
+pub use locks::Lock;
 pub use read::ReadAt;
+pub use script::Script;
 pub use transaction::{Savepoint, Transaction};

@@ -130,12 +130,15 @@ impl ReadSet {
     }
 
     /// The reads for which the leader refuses writes that [`ReadSet::written_since`] passes over.
-    pub fn coarse(&self) -> Option<Reads> {
+    pub fn coarse(&self) -> impl Iterator<Item = KeyRange> {
         let late = MAX_LIVE_KEYS..self.keys.len();
         let live = late.filter(|&index| self.keys[index].kind == ReadKind::Live);
-        let keys: Vec<_> = live.map(|index| KeyHash::of(self.key(index))).collect();
-        let ranges: Vec<_> = self.watched_ranges().collect();
-        (!keys.is_empty() || !ranges.is_empty()).then(|| Reads { keys, ranges, ..Reads::default() })
+        live.map(|index| KeyRange::single(self.key(index))).chain(self.watched_ranges())
+    }
+
+    /// Where any write can make the leader refuse these reads, if nothing is rebased.
+    pub fn exposed(&self) -> impl Iterator<Item = KeyRange> {
+        self.valued_keys().map(KeyRange::single).chain(self.plain_ranges()).chain(self.coarse())
     }
 
     /// Whether [`ReadSet::written_since`] may take long.

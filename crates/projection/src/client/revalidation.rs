@@ -7,12 +7,11 @@
 
 use std::time::Duration;
 
+use daybook_format::Position;
 use daybook_format::probe::{planted, reached};
-use daybook_format::{Position, Reads, TurnKind};
 use daybook_store::View;
 
 use super::attempts::{Attempts, LONGEST_HELD_RUN};
-use crate::desk::TurnAsk;
 use crate::{ReadError, Transaction};
 
 /// Others are held back only once a pass has been this short.
@@ -41,13 +40,12 @@ impl Attempts {
         Ok(holds?.then_some(position))
     }
 
-    /// The position to propose from, in a turn at `reads` if one was granted, which also allows
+    /// The position to propose from, holding its scans if they were granted in time. The lease allows
     /// `sending` for the proposal's journey. `None` if the run has to be made again.
     pub(super) async fn revalidate(
         &mut self,
         run: &Transaction,
         mut since: Position,
-        reads: Reads,
         sending: Duration,
     ) -> Result<Option<Position>, ReadError> {
         for _ in 0..MAX_PASSES {
@@ -56,7 +54,7 @@ impl Attempts {
             since = position;
             if self.waits.now().since(started) <= LAST_PASS {
                 drop(view);
-                return self.last_pass(run, since, reads, sending).await;
+                return self.last_pass(run, since, sending).await;
             }
         }
         Ok(None)
@@ -66,22 +64,24 @@ impl Attempts {
         &mut self,
         run: &Transaction,
         since: Position,
-        reads: Reads,
         sending: Duration,
     ) -> Result<Option<Position>, ReadError> {
         if sending > LONGEST_HELD_RUN {
             return Ok(Some(since));
         }
-        let hold = self.waits.patience() + LAST_PASS + sending;
-        let view = self.take_turn(TurnAsk { kind: TurnKind::Single, reads, hold }).await;
-        let Some(view) = view else { return Ok(Some(since)) };
+        // Later claims wait behind this one, so it must not wait long for an idle holder.
+        let (work, patience) = (LAST_PASS + sending, self.waits.patience());
+        let Ok(grant) = self.claim_briefly(run.coarse_spans(), work, false, patience).await else {
+            return Ok(Some(since));
+        };
+        let Some(view) = self.await_grant(grant.after).await else { return Ok(Some(since)) };
         reached("scan-revalidated");
         if planted("last-pass-skipped") {
             return Ok(Some(view.tip().position.max(since)));
         }
         let position = self.advanced(run, &view, since)?;
         if position.is_none() {
-            self.end_turn();
+            self.leave_unless_locked();
         }
         Ok(position)
     }

@@ -79,8 +79,8 @@ impl Waits {
         self.projection.0.desk.lock().patience()
     }
 
-    /// The longest to wait for a turn. Some of the limit is kept for the commit itself.
-    pub fn for_turn(&self) -> Duration {
+    /// The longest to wait in a queue. Some of the limit is kept for the commit itself.
+    pub fn for_queue(&self) -> Duration {
         self.left.mul_f64(0.9)
     }
 

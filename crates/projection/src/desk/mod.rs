@@ -13,16 +13,16 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
-use daybook_format::{Header, Kind, LogId, Position, Proposal, Refusal, Time, Timestamp, Tip};
+use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Tip};
 use daybook_store::View;
 
-use crate::{Ack, Config, Effect, Failure, State};
+use crate::{Config, Effect, Failure, State};
 use chains::Chains;
-pub(crate) use chains::{Baton, Guesses, Loser, Proposed, Seat};
+pub(crate) use chains::{Baton, Call, Guesses, Loser, MAX_RUNNING, Proposed, Seat};
 pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
 use link::Link;
-pub(crate) use link::{TurnAsk, Verdict};
+pub(crate) use link::{Places, Verdict};
 use plea::Plea;
 use roll_call::RollCall;
 use round_trip::RoundTrip;
@@ -136,9 +136,8 @@ impl Desk {
         self.next_number
     }
 
-    /// A chain's proposal is always due, since its turn may end behind it.
     pub fn has_proposals_due(&self, now: Time) -> bool {
-        self.link.is_due(now) || !self.chains.is_empty()
+        self.link.is_due(now)
     }
 
     /// Whether the caller is the first to leave work since the last flush.
@@ -164,34 +163,19 @@ impl Desk {
         self.commit_points.wait(deadline)
     }
 
-    /// Queues a proposal. Its turn, if it has one, ends behind it.
-    pub fn propose(&mut self, proposal: Proposal, ack: Ack, deadline: Time) -> Reply<Verdict> {
-        proposal.turn.inspect(|&turn| self.link.end_turn(turn));
-        self.link.propose(proposal, ack, deadline)
-    }
-
-    pub fn ask_turn(&mut self, ask: TurnAsk, by: Time) -> (u64, Reply<Position>) {
-        self.link.ask_turn(ask, by)
+    pub fn places(&mut self) -> &mut Places {
+        self.link.places()
     }
 
     pub fn chains(&mut self) -> &mut Chains {
         &mut self.chains
     }
 
-    /// Queues a proposal in its chain's turn, and lets the next member run on its writes.
-    pub fn propose_chained(
-        &mut self,
-        (seat, writes, now): (Seat, Proposed, Time),
-        mut proposal: Proposal,
-        ack: Ack,
-        deadline: Time,
-    ) -> Reply<Verdict> {
-        proposal.turn = self.chains.pass_on(seat, writes, now);
-        self.link.propose(proposal, ack, deadline)
-    }
-
-    pub fn end_turn(&mut self, turn: u64) {
-        self.link.end_turn(turn);
+    /// Ends a member's part in its chain. The next may then run on its `writes`.
+    pub fn pass_on(&mut self, seat: Seat, writes: Proposed, now: Time) {
+        if let Some(place) = self.chains.pass_on(seat, writes, now) {
+            self.places().leave(place);
+        }
     }
 
     pub fn roll_call(&mut self) -> &mut RollCall {
@@ -221,7 +205,6 @@ impl Desk {
         effects.append(&mut self.outbox);
         self.roll_call.flush(now, effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
-            self.chains.advance((now, self.round_trip.patience()), &mut self.link, &self.view);
             self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
             if self.link.pending() > 0 {
                 self.plea.proposed = Some(now);
@@ -242,7 +225,7 @@ impl Desk {
     pub fn expire(&mut self, now: Time) {
         self.commit_points.expire(now);
         self.roll_call.expire(now);
-        self.chains.expire(now, &mut self.link);
+        self.chains.expire(now);
         self.link.expire(now, self.commit_points.complete_at());
         self.positions.retain(|_, waiter| waiter.is_waiting(now));
         self.queries.retain(|_, waiter| waiter.is_waiting(now));
@@ -276,7 +259,7 @@ impl Desk {
             match refusal {
                 Refusal::Conflict { .. } => self.conflicts += 1,
                 Refusal::TooOld { .. } => self.plea.too_old = Some(now),
-                Refusal::Busy | Refusal::Malformed => {}
+                Refusal::Busy | Refusal::Held | Refusal::Lapsed | Refusal::Malformed => {}
             }
             self.link.refused(link, sequence, refusal);
         }

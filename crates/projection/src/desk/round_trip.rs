@@ -1,13 +1,13 @@
-//! How long the log takes to answer, which sets how long turns last.
+//! How long the log takes to answer, which sets how long leases last.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The median of this many is taken, so that one election or stall changes nothing.
 const SAMPLES: usize = 9;
-/// A turn takes its grant's journey here, its last entry's commit and feed, and its proposal's
+/// A holder needs its grant's journey here, its last entry's commit and feed, and its proposal's
 /// journey back. That is at most two commit points' time, wherever the leader is.
-const COMMIT_POINTS_PER_TURN: u32 = 3;
+const COMMIT_POINTS_PER_LEASE: u32 = 3;
 /// Below this, a busy machine's pauses matter more than the network.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 const MOST_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ impl RoundTrip {
         sorted.iter_mut().zip(&self.latest).for_each(|(place, sample)| *place = *sample);
         sorted[..self.latest.len()].sort_unstable();
         let median = sorted[self.latest.len() / 2];
-        median.saturating_mul(COMMIT_POINTS_PER_TURN).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        median.saturating_mul(COMMIT_POINTS_PER_LEASE).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
 }
 

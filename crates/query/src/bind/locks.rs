@@ -1,61 +1,79 @@
-//! `FOR UPDATE`: which tables it needs the privilege on. The caller takes the turn on the rows.
+//! `FOR UPDATE`: which tables it is about, and their keys. The caller locks the rows.
 
-use daybook_value::{Result, SqlError, SqlState};
-use sqlparser::ast::{self, LockClause, LockType, SetExpr, TableFactor};
+use daybook_value::{Result, SqlError, SqlState, Type};
+use sqlparser::ast::{self, LockClause, LockType, NonBlock, TableFactor};
 
-use super::{Binder, qualified_name};
+use super::scope::Column;
+use super::{Binder, RelationUse, qualified_name};
 use crate::{Plan, identifier};
 
+/// A table of `FOR UPDATE`.
+#[derive(Clone, Debug)]
+pub struct Locked {
+    pub table: RelationUse,
+    pub may_wait: bool,
+}
+
 impl Binder<'_> {
-    /// Binds a query that is a whole statement, and so may have `FOR UPDATE`.
+    /// Binds a query that is a whole statement, and so may have `FOR UPDATE`. After its own
+    /// columns, the plan then has one for each of [`super::Bound::locked`], with that row's key.
     pub fn statement(&mut self, query: &ast::Query) -> Result<Plan> {
-        if query.locks.is_empty() {
-            return self.query(query);
-        }
-        let select = match &*query.body {
-            SetExpr::Select(select)
-                if select.distinct.is_none()
-                    && matches!(&select.group_by, ast::GroupByExpr::Expressions(by, _) if by.is_empty()) =>
-            {
-                select
-            }
-            _ => return Err(SqlError::unsupported("FOR UPDATE with DISTINCT, GROUP BY or UNION")),
-        };
-        let plan = self.query(&ast::Query { locks: Vec::new(), ..query.clone() })?;
-        for lock in &query.locks {
-            let LockClause { lock_type: LockType::Update, of, nonblock: None } = lock else {
-                return Err(SqlError::unsupported(lock).with_hint("Use a plain FOR UPDATE."));
-            };
-            let only = of.as_ref().map(qualified_name).transpose()?.map(|(_, name)| name);
-            let joined =
-                select.from.iter().flat_map(|from| from.joins.iter().map(|it| &it.relation));
-            let mut is_found = only.is_none();
-            for factor in select.from.iter().map(|from| &from.relation).chain(joined) {
-                is_found |= self.lock(factor, only.as_deref())?;
-            }
-            if !is_found {
-                let message = format!("relation in {lock} is not in the FROM clause");
-                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
-            }
-        }
-        Ok(plan)
+        self.may_lock = true;
+        self.query(query)
     }
 
-    /// Whether the clause is about this part of `FROM`.
-    fn lock(&mut self, factor: &TableFactor, only: Option<&str>) -> Result<bool> {
+    /// Call it in the scope of `select`, once its expressions have been bound.
+    pub(super) fn locked_keys(
+        &mut self,
+        select: &ast::Select,
+        clause: &LockClause,
+    ) -> Result<Vec<Column>> {
+        let level = self.level();
+        let is_grouped = !level.aggregates.is_empty()
+            || select.having.is_some()
+            || !matches!(&select.group_by, ast::GroupByExpr::Expressions(by, _) if by.is_empty());
+        if is_grouped || select.distinct.is_some() || !level.windows.is_empty() {
+            return Err(SqlError::unsupported("FOR UPDATE with DISTINCT, grouping or a window"));
+        }
+        let LockClause { lock_type: LockType::Update, of, nonblock: None | Some(NonBlock::Nowait) } =
+            clause
+        else {
+            return Err(SqlError::unsupported(clause).with_hint("Use a plain FOR UPDATE."));
+        };
+        let only = of.as_ref().map(qualified_name).transpose()?.map(|(_, name)| name);
+        let joined = select.from.iter().flat_map(|from| from.joins.iter().map(|it| &it.relation));
+        let mut keys = Vec::new();
+        for factor in select.from.iter().map(|from| &from.relation).chain(joined) {
+            keys.extend(self.lock(factor, only.as_deref(), clause.nonblock.is_none())?);
+        }
+        if only.is_some() && keys.is_empty() {
+            let message = format!("relation in {clause} is not in the FROM clause");
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+        }
+        Ok(keys)
+    }
+
+    /// `None` if the clause is not about this part of `FROM`.
+    fn lock(
+        &mut self,
+        factor: &TableFactor,
+        only: Option<&str>,
+        may_wait: bool,
+    ) -> Result<Option<Column>> {
         let refusal = || SqlError::unsupported("FOR UPDATE of anything but a table");
         let TableFactor::Table { name, alias, args: None, .. } = factor else {
-            return if only.is_some() { Ok(false) } else { Err(refusal()) };
+            return if only.is_some() { Ok(None) } else { Err(refusal()) };
         };
         let (_, name) = qualified_name(name)?;
         let called = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if only.is_some_and(|only| only != called) {
-            return Ok(false);
+            return Ok(None);
         }
-        let is_it = |used: &&super::RelationUse| used.name == name && used.through.is_none();
-        let used = self.relations.iter().find(is_it).cloned();
-        let table = used.filter(|used| self.catalog().table_by_id(used.id).is_some());
-        self.locked.push(table.ok_or_else(refusal)?);
-        Ok(true)
+        let named = self.level().scope.tables.iter().find(|table| table.name == called);
+        let slots = named.and_then(|table| table.slots).ok_or_else(refusal)?;
+        let is_it = |used: &&RelationUse| used.name == name && used.through.is_none();
+        let table = self.relations.iter().find(is_it).cloned().ok_or_else(refusal)?;
+        self.locked.push(Locked { table, may_wait });
+        Ok(Some(Column::in_slot("_key", slots.key(), Type::Bytea)))
     }
 }

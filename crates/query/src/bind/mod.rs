@@ -29,6 +29,7 @@ use daybook_value::{Coercion, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
 use self::cte::Cte;
+use self::locks::Locked;
 use self::scope::{Clause, Column, Level, Scope};
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
@@ -53,7 +54,9 @@ pub struct Binder<'a> {
     /// The tables given to [`Binder::add_table`].
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
-    locked: Vec<RelationUse>,
+    /// Whether the next query to be bound may have `FOR UPDATE`.
+    may_lock: bool,
+    locked: Vec<Locked>,
     expanded: Vec<Arc<View>>,
     has_fence: bool,
     virtual_tables: Vec<(u32, Option<Space>)>,
@@ -86,7 +89,7 @@ pub struct Bound {
     /// The views among them, as they were defined at the position read.
     pub views: Vec<Arc<View>>,
     /// The tables of `FOR UPDATE`.
-    pub locked: Vec<RelationUse>,
+    pub locked: Vec<Locked>,
     /// Whether any of those views leaves rows out.
     pub has_fence: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
@@ -124,7 +127,7 @@ impl Bound {
             let reader = used.through.map_or(role, |view| today.owner(view));
             today.check(reader, used.id, &used.name, Privileges::SELECT)
         })?;
-        for table in &self.locked {
+        for Locked { table, .. } in &self.locked {
             today.check(role, table.id, &table.name, Privileges::UPDATE)?;
         }
         // A grant on a view stands for today's query. An earlier one may have shown more.
@@ -170,6 +173,7 @@ impl<'a> Binder<'a> {
             repeated_uses: 0,
             tables: Vec::new(),
             relations: Vec::new(),
+            may_lock: false,
             locked: Vec::new(),
             expanded: Vec::new(),
             has_fence: false,

@@ -31,7 +31,9 @@ impl Binder<'_> {
             format_clause,
             pipe_operators,
         } = query;
-        if !locks.is_empty() {
+        let may_lock =
+            std::mem::take(&mut self.may_lock) && matches!(**body, ast::SetExpr::Select(_));
+        if !locks.is_empty() && !may_lock {
             return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE here")
                 .with_hint("Only the outermost SELECT of a statement takes FOR UPDATE."));
         }
@@ -52,7 +54,7 @@ impl Binder<'_> {
         with_stack(|| {
             let outer_ctes = self.ctes.len();
             with.iter().try_for_each(|with| self.bind_with(with))?;
-            let (mut query, keys) = self.ordered_body(body, order_by, expected)?;
+            let (mut query, keys) = self.ordered_body(body, order_by, locks, expected)?;
             let is_sorted = matches!(&**body, ast::SetExpr::Select(select) if matches!(select.distinct, Some(ast::Distinct::On(_))));
             if !(keys.is_empty() || is_sorted) {
                 query.node = Node::Sort {
@@ -72,10 +74,11 @@ impl Binder<'_> {
         &mut self,
         body: &ast::SetExpr,
         order_by: &[ast::OrderByExpr],
+        locks: &[ast::LockClause],
         expected: &[Type],
     ) -> Result<(Query, Vec<SortKey>)> {
         if let ast::SetExpr::Select(select) = body {
-            return self.select(select, order_by);
+            return self.select(select, order_by, locks);
         }
         let query = self.body(body, if order_by.is_empty() { expected } else { &[] })?;
         if order_by.is_empty() {
@@ -94,7 +97,7 @@ impl Binder<'_> {
 
     pub(super) fn body(&mut self, body: &ast::SetExpr, expected: &[Type]) -> Result<Query> {
         with_stack(|| match body {
-            ast::SetExpr::Select(select) => Ok(self.select(select, &[])?.0),
+            ast::SetExpr::Select(select) => Ok(self.select(select, &[], &[])?.0),
             ast::SetExpr::Query(query) => self.bind_query(query, expected),
             ast::SetExpr::Values(values) => {
                 self.without_tables("VALUES", |binder| binder.values(values, expected))

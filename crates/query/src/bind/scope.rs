@@ -34,6 +34,8 @@ impl Column {
 pub(super) struct NamedTable {
     pub name: String,
     pub columns: Vec<Column>,
+    /// Set if its rows are a table's live ones.
+    pub slots: Option<TableSlots>,
     /// A table's slots, and those of its primary key, which decide all the others.
     pub key: Option<(TableSlots, Vec<Slot>)>,
 }
@@ -57,8 +59,12 @@ impl Scope {
         if let Some(alias) = alias {
             rename(&mut columns, alias)?;
         }
-        let table =
-            (!name.is_empty()).then(|| NamedTable { name, columns: columns.clone(), key: None });
+        let table = (!name.is_empty()).then(|| NamedTable {
+            name,
+            columns: columns.clone(),
+            slots: None,
+            key: None,
+        });
         Ok(Self { tables: table.into_iter().collect(), columns })
     }
 

@@ -37,6 +37,7 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],
+        locks: &[ast::LockClause],
     ) -> Result<(Query, Vec<SortKey>)> {
         refuse_foreign_clauses(select)?;
         let (mut join, scope) =
@@ -52,6 +53,9 @@ impl Binder<'_> {
             }
             let keys = binder.group_keys(&select.group_by, &mut columns)?;
             let mut upper = binder.upper(select, order_by, columns)?;
+            for clause in locks {
+                upper.columns.extend(binder.locked_keys(select, clause)?);
+            }
             let (mut node, mut sets) = binder.stack(Node::Join(join), keys, &mut upper)?;
             if let Some(sets) = sets.take_if(|sets| !upper.picks_rows_before(sets)) {
                 node = binder.expand(node, sets)?;

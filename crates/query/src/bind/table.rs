@@ -167,6 +167,7 @@ impl Binder<'_> {
             );
         }
         let mut scope = Scope::of(name, columns, None)?;
+        scope.tables.iter_mut().for_each(|named| named.slots = (!changes).then_some(slots));
         if let (Some((_, _, places)), Some(named), false) =
             (table.primary_key(), scope.tables.first_mut(), changes)
         {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use daybook_query::{Binder, Env};
+use daybook_format::Position;
+use daybook_query::{Binder, Env, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Freshness, Session, Then, TransactionStatus};
@@ -11,6 +12,7 @@ use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::system::SystemNames;
+use crate::table_lock::{LockMode, TableLock};
 use crate::{Call, Column, CopyIn, Outcome, Reply};
 
 impl Session {
@@ -49,6 +51,7 @@ impl Session {
             Command::Savepoint(_) | Command::Release(_) | Command::RollbackTo(_) => {
                 return self.savepoint(command, call).await;
             }
+            Command::Lock(lock) => return self.lock_tables(lock, call).await,
             Command::Execute { name, arguments } => {
                 let call = self.bind_by_text(name, arguments).await?;
                 return Box::pin(self.execute(call, then)).await;
@@ -90,6 +93,25 @@ impl Session {
             }
             _ => unreachable!("every other command has been handled"),
         }))
+    }
+
+    async fn lock_tables(&mut self, lock: &TableLock, call: &Call) -> Result<Reply> {
+        if self.status == TransactionStatus::Idle && !self.is_in_script {
+            return Err(needs_block("LOCK TABLE"));
+        }
+        self.release().await?;
+        let as_of = self.settings().as_of;
+        if lock.mode != LockMode::Nothing {
+            self.check_writable(as_of.is_some())?;
+            return self.add(call.clone(), Position::ORIGIN, false, false).await;
+        }
+        let today = self.catalog(false).await?;
+        let catalog = match as_of.map(ReadPoint::AsOf) {
+            None => Arc::clone(&today),
+            past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
+        };
+        lock.locks(&catalog, &today, self.caller().role)?;
+        Ok(Reply::Done(Outcome::of("LOCK TABLE")))
     }
 
     /// The columns that a command gives.

@@ -231,7 +231,10 @@ impl Session {
         if call.is_write() || call.locks_rows() {
             self.check_writable(is_past)?;
         }
-        if !call.is_write() && (is_alone || is_past) {
+        if call.has_nowait() {
+            // Its refusal must not be taken for the error of an earlier statement.
+            Box::pin(self.release()).await?;
+        } else if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
             return Box::pin(self.read(call, point)).await;
         }
         self.add(call, floor.unwrap_or_default(), is_alone, is_last).await
@@ -347,7 +350,7 @@ impl Session {
         // A commit that fails still ends the block.
         self.status = TransactionStatus::Idle;
         if let Some(work) = &mut self.work {
-            work.commit(&self.scopes.current, &mut self.released).await?;
+            work.commit_with(&self.scopes.current, &mut self.released).await?;
             self.last_write = work.as_last_write();
         }
         self.end_committed();

@@ -9,6 +9,7 @@ use super::copy;
 use super::lexer::Kind;
 use super::words::Words;
 use crate::copy::CopyFrom;
+use crate::table_lock::{LockMode, TableLock};
 
 #[derive(Debug)]
 pub enum Command {
@@ -69,6 +70,7 @@ pub enum Command {
     Close(Option<String>),
     /// Asks for the end of something that Daybook never has, so it is already done.
     Vacuous(&'static str),
+    Lock(TableLock),
     CopyFrom(Arc<CopyFrom>),
     CopyTo {
         sql: String,
@@ -152,6 +154,7 @@ impl Command {
                 return Err(SqlError::unsupported("LISTEN or NOTIFY")
                     .with_hint("Read daybook.changes(position) to follow what is written."));
             }
+            b"lock" => lock(words)?,
             b"copy" => copy::parse(words)?,
             _ => return Ok(None),
         };
@@ -219,6 +222,26 @@ fn rollback(words: &mut Words<'_>) -> Result<Command> {
         return savepoint_name(words).map(Command::RollbackTo);
     }
     Ok(Command::Rollback { chains })
+}
+
+fn lock(words: &mut Words<'_>) -> Result<Command> {
+    words.eat("table");
+    let tables = words.separated(",", |words| {
+        words.eat("only");
+        words.dotted_name()
+    })?;
+    let exclusive =
+        ["in share row exclusive mode", "in exclusive mode", "in access exclusive mode"];
+    let mode = match () {
+        () if words.eat("in access share mode") => LockMode::Nothing,
+        () if words.eat("in share mode") => LockMode::Share,
+        () if !words.is_at("in") || words.eat_any(&exclusive) => LockMode::Exclusive,
+        () => {
+            return Err(SqlError::unsupported("this lock mode")
+                .with_hint("Use ACCESS SHARE, SHARE or EXCLUSIVE."));
+        }
+    };
+    Ok(Command::Lock(TableLock { tables, mode, may_wait: !words.eat("nowait") }))
 }
 
 fn savepoint_name(words: &mut Words<'_>) -> Result<String> {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use daybook_catalog::spaces;
 use daybook_format::{Label, Position};
-use daybook_projection::{Ack, CommitError, Finish};
+use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Stamp, Stopped, commit_error, write_error};
@@ -12,11 +13,13 @@ use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Step, Work};
-use crate::errors::{conflict, is_transient};
+use crate::errors::is_transient;
 use crate::request::{self, Fingerprint, Record, StoredEffect};
 use crate::settings::Settings;
-use crate::witness::Event;
 use crate::{Call, Outcome};
+
+/// A run on guesses never yields, and others wait for it.
+const MAX_GUESSING_STEPS: usize = 32;
 
 /// An error, once the transaction has been brought in line with it.
 pub struct Aborted {
@@ -29,38 +32,20 @@ pub struct Aborted {
 }
 
 impl Work {
-    /// Runs again until there is no error, or one that is final: true at a fresh position, and
-    /// recorded if the request has an id.
-    pub(super) async fn settle(&mut self) -> Result<()> {
-        while let Some(place) = self.failure {
-            // With a savepoint to return to, an error is not yet the transaction's outcome.
-            let has_way_back = self.run.as_ref().is_some_and(|run| !run.savepoints.is_empty());
-            if self.is_fresh && (has_way_back || self.record_failure(place).await?) {
-                return self.steps[place].result.as_ref().map(drop).map_err(Clone::clone);
-            }
-            self.run_again().await?;
-        }
-        Ok(())
-    }
-
     /// Writes the request's record and nothing else. Returns false if the run has gone stale.
-    async fn record_failure(&mut self, place: usize) -> Result<bool> {
-        let settings = self.steps[place].order.job.settings.clone();
-        self.record_only(place + 1, &settings).await
+    pub(super) async fn record_failure(&mut self, place: usize) -> Result<bool> {
+        self.settings = self.steps[place].order.job.settings.clone();
+        self.record_only(place + 1).await
     }
 
     /// The same, for the first `steps` and any error of the commit.
-    pub(super) async fn record_only(
-        &mut self,
-        steps: usize,
-        settings: &Arc<Settings>,
-    ) -> Result<bool> {
+    pub(super) async fn record_only(&mut self, steps: usize) -> Result<bool> {
         let is_repeat = self.run.as_ref().is_some_and(|run| run.repeat().is_some());
         if self.request_id.is_empty() || !self.tried_to_write || self.is_recorded || is_repeat {
             return Ok(true);
         }
         self.current().txn.discard_writes();
-        let finish = self.propose(steps, settings).await;
+        let finish = self.propose(steps).await;
         // Without its writes, the run no longer matches the steps.
         self.run = None;
         if let Finish::Committed(position) = finish? {
@@ -70,15 +55,13 @@ impl Work {
     }
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
-    pub(super) async fn propose(
-        &mut self,
-        steps: usize,
-        settings: &Arc<Settings>,
-    ) -> Result<Finish> {
+    pub(super) async fn propose(&mut self, steps: usize) -> Result<Finish> {
         self.choose_late_row();
         let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
-        self.attempts.set_chaining(self.chaining());
+        let is_brief = !self.is_long && self.steps.len() <= MAX_GUESSING_STEPS;
+        let may_guess = is_brief && self.seen == 0 && self.failure.is_none();
+        self.attempts.set_guessing(may_guess.then_some(spaces::FIRST_USER));
         let run = self.run.as_mut().expect("a run has begun");
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);
@@ -88,8 +71,9 @@ impl Work {
         }
         *self.attempts.wait_left() = self.caller.waits.left();
         let finish = if run.txn.written_bytes() > LARGE_BYTES {
-            Box::pin(self.propose_large(settings.clone())).await
+            Box::pin(self.propose_large()).await
         } else {
+            let settings = &self.settings;
             let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
             let label = Label { actor, request_id: &self.request_id, reason };
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
@@ -108,7 +92,8 @@ impl Work {
         }
     }
 
-    async fn propose_large(&mut self, settings: Arc<Settings>) -> Result<Finish> {
+    async fn propose_large(&mut self) -> Result<Finish> {
+        let settings = Arc::clone(&self.settings);
         let stand_in = self.caller.engine.0.projection.attempts(Duration::ZERO);
         let mut attempts = std::mem::replace(&mut self.attempts, stand_in);
         let run = self.run.take().expect("a run has begun");
@@ -125,12 +110,13 @@ impl Work {
     }
 
     /// Commits, and gives the results that have not been seen.
-    pub async fn commit(
+    pub async fn commit_with(
         &mut self,
         settings: &Arc<Settings>,
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
+        self.settings = Arc::clone(settings);
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;
             Box::pin(self.settle()).await?;
@@ -139,16 +125,7 @@ impl Work {
             return Box::pin(self.commit_reads(released)).await;
         }
         self.name_request(settings)?;
-        let position = loop {
-            if let Some(position) = self.try_commit(settings).await? {
-                break position;
-            }
-            if let Some(position) = Box::pin(self.commit_in_chain(settings)).await? {
-                break position;
-            }
-            Box::pin(self.run_again()).await?;
-            Box::pin(self.settle()).await?;
-        };
+        let position = self.commit().await?;
         self.position = Some(position);
         if self.steps.iter().any(has_more) {
             let filled = self.fill_stamps(position).and_then(|()| self.fill_late_row(position));
@@ -162,37 +139,15 @@ impl Work {
         Ok(())
     }
 
-    /// `None` if the transaction must run again.
-    async fn try_commit(&mut self, settings: &Arc<Settings>) -> Result<Option<Position>> {
-        let Some(run) = &self.run else { return Ok(None) };
-        if let Some(repeat) = run.repeat() {
-            if let Some(error) = repeat.record.error_of_commit(repeat.answered).cloned() {
-                return Err(self.fail_commit(error));
-            }
-            if repeat.answered < repeat.record.steps.len() {
-                return Err(request::reused(&self.request_id, repeat.position));
-            }
-            if repeat.record.has_follow_up {
-                Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
-            }
-            return Ok(Some(repeat.position));
-        }
-        if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred(settings)).await? {
-            return Ok(None);
-        }
-        Ok(match self.propose(self.steps.len(), settings).await? {
-            Finish::Committed(at) => {
-                self.caller.witness(Event::Commit { at });
-                Some(at)
-            }
-            Finish::Held(position) => Some(position),
-            Finish::RunAgain => None,
-        })
-    }
-
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
+        let has_shown = self.seen > 0;
         self.release(released).await?;
+        if has_shown {
+            let Self { caller, settings, attempts, .. } = self;
+            let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
+            attempts.finish_locks(label).await.map_err(commit_error)?;
+        }
         match self.run.as_ref().and_then(|run| run.repeat()) {
             // Its reads were answered from the record of a transaction that went on to write.
             Some(repeat) if repeat.answered > 0 => {
@@ -284,7 +239,7 @@ impl Work {
         while self.run.is_none() || !self.record_failure(last).await? {
             self.run_again().await?;
             if self.failure.is_some() {
-                return Err(conflict("another transaction changed this one's error"));
+                return Err(commit_error(CommitError::Changed));
             }
         }
         Ok(())
@@ -295,8 +250,11 @@ impl Work {
         if !is_transient(&error) && self.failure.is_none() && self.seen < self.steps.len() {
             error = self.confirm().await.err().unwrap_or(error);
         }
-        if !is_transient(&error) && self.is_fresh {
+        if !is_transient(&error) && self.attempts.is_fresh() {
             self.hand_over(released, false);
+        }
+        if self.steps.iter().all(|step| !step.order.is_savepoint()) {
+            self.attempts.unlock();
         }
         let was_in_block = self.steps.get(self.seen).map(|step| step.order.is_in_block);
         let call = self.steps.get(self.seen).map(|step| step.order.job.call.clone());

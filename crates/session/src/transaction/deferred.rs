@@ -7,11 +7,10 @@ use daybook_value::{Result, SqlError};
 use super::run::Run;
 use super::{Effect, Order, Work};
 use crate::errors::is_transient;
-use crate::settings::Settings;
 
 impl Work {
     /// Returns false if the transaction must run again. An error is final, or transient.
-    pub(super) async fn check_deferred(&mut self, settings: &Arc<Settings>) -> Result<bool> {
+    pub(super) async fn check_deferred(&mut self) -> Result<bool> {
         let Some(last) = self.steps.last() else { return Ok(true) };
         let check = |run: &mut Run, order: &Order| {
             let catalog = Arc::clone(&run.catalog);
@@ -22,11 +21,11 @@ impl Work {
         let error = match self.lend(last.order.clone(), check).await {
             Ok(_) => return Ok(true),
             Err(error) if is_transient(&error) => return Err(error),
-            Err(_) if !self.is_fresh => return Ok(false),
+            Err(_) if !self.attempts.is_fresh() => return Ok(false),
             Err(error) => error,
         };
         self.commit_error = Some(error.clone());
-        match self.record_only(self.steps.len(), settings).await? {
+        match self.record_only(self.steps.len()).await? {
             true => Err(self.fail_commit(error)),
             false => Ok(false),
         }

@@ -1,24 +1,17 @@
-//! A transaction's statements, run again and again until their results are final.
-//!
-//! The first run is on whatever snapshot the projection has, which may be stale. If the
-//! transaction reaches its commit before any result is wanted, the leader's check is the only one
-//! needed. Every later run is on a *fresh* snapshot, one that holds all that was acknowledged
-//! before the transaction began, and only then may a result or an error leave early. A run that
-//! changes a result which has left ends the transaction with `40001`.
+//! A transaction's statements and their results, which [`Script`] runs until they are final.
 
 mod budget;
-mod chain;
 mod commit;
 mod deferred;
-mod row_locks;
 mod run;
+mod script;
 mod streaming;
 
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Attempts, LastWrite, ReadAt, Transaction};
+use daybook_projection::{Attempts, LastWrite, ReadAt, Script, Transaction};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
@@ -28,18 +21,14 @@ use self::run::Run;
 pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
 use crate::caller::Caller;
-use crate::errors::{conflict, is_transient};
+use crate::errors::is_transient;
 use crate::job::{Job, Pace};
 use crate::request::Fingerprint;
 use crate::settings::{Scopes, Settings};
-use crate::stream::Digest;
-use crate::witness::Event;
 use crate::{Outcome, RowStream};
 
 /// The most that a transaction keeps of its statements and their results.
 const MAX_TRANSCRIPT_BYTES: usize = 320 << 20;
-/// A long run lets other sessions use the thread after this many statements.
-const STEPS_PER_YIELD: usize = 64;
 /// Encoding or freeing more than this would hold up the other sessions of a thread.
 const LARGE_BYTES: usize = 1 << 20;
 
@@ -58,13 +47,14 @@ pub struct Work {
     lent: Option<Arc<Run>>,
     streams: Vec<Streaming>,
     steps: Vec<Step>,
-    /// How many of `steps` the client has been given. Invariant: none until `is_fresh`.
+    /// How many of `steps` the client has been given. Invariant: none until a run has been fresh.
     seen: usize,
     /// The step, not yet seen, at which the run stopped with an error.
     failure: Option<usize>,
     /// The broken constraint that the next record must end with.
     commit_error: Option<SqlError>,
-    is_fresh: bool,
+    /// Those that label its entry.
+    settings: Arc<Settings>,
     /// A statement has needed a thread of its own.
     is_long: bool,
     /// The client's token: no run may be older.
@@ -92,7 +82,11 @@ pub enum Added {
 }
 
 impl Work {
-    pub fn new(caller: &Arc<Caller>, settings: &Settings, last_write: Option<LastWrite>) -> Self {
+    pub fn new(
+        caller: &Arc<Caller>,
+        settings: &Arc<Settings>,
+        last_write: Option<LastWrite>,
+    ) -> Self {
         Self {
             caller: Arc::clone(caller),
             attempts: caller.engine.0.projection.attempts(settings.wait_limit),
@@ -103,7 +97,7 @@ impl Work {
             seen: 0,
             failure: None,
             commit_error: None,
-            is_fresh: false,
+            settings: Arc::clone(settings),
             is_long: false,
             floor: Position::ORIGIN,
             last_write,
@@ -152,19 +146,18 @@ impl Work {
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
-        if self.steps.is_empty() && !self.is_fresh {
+        if self.steps.is_empty() && !self.attempts.is_fresh() {
             let txn = self.begin(false).await?;
             self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
-        } else if self.is_fresh || self.run.as_ref().is_none_or(|run| run.position() < floor) {
+        } else if self.attempts.is_fresh()
+            || self.run.as_ref().is_none_or(|run| run.position() < floor)
+        {
             Box::pin(self.catch_up(job)).await?;
         }
         let result = match self.current().perform(&order, Pace::Brief).transpose() {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
-                Ok((_, Some(_))) if order.job.call.locks_rows() => {
-                    return Err(row_locks::too_many_rows());
-                }
                 Ok((effect, Some(rows))) => {
                     self.steps.push(Step { order, result: Ok(effect) });
                     return Ok(Added::Streaming(Box::new(rows)));
@@ -178,18 +171,15 @@ impl Work {
             Err(error) if is_transient(error) => return Err(error.clone()),
             Err(_) => self.failure = Some(self.steps.len()),
         }
-        let locks_rows = order.job.call.locks_rows() && result.is_ok();
+        let takes_locks = order.job.call.takes_locks();
         self.steps.push(Step { order, result });
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
             Box::pin(self.run_after(missed.position())).await?;
         }
-        if locks_rows && self.failure.is_none() {
-            Box::pin(self.lock_rows()).await?;
-        }
-        if self.failure.is_some() {
-            Box::pin(self.settle()).await?;
+        if takes_locks || self.failure.is_some() {
+            Box::pin(self.confirm()).await?;
         }
         self.note_catalog();
         Ok(Added::Held)
@@ -268,14 +258,6 @@ impl Work {
         Ok(())
     }
 
-    /// Makes every result so far final, without committing.
-    pub async fn confirm(&mut self) -> Result<()> {
-        if !self.is_fresh {
-            self.run_again().await?;
-        }
-        self.settle().await
-    }
-
     /// Confirms the results, for a client that is about to be given them.
     pub async fn release(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
@@ -306,83 +288,33 @@ impl Work {
         }
     }
 
-    /// Performs every step on a fresh snapshot, up to the first error that has not been seen.
-    async fn run_again(&mut self) -> Result<()> {
-        self.note_rows_taken();
-        let txn = self.begin(true).await?;
-        let was_fresh = std::mem::replace(&mut self.is_fresh, true);
-        if let Some(run) = &self.run
-            && !was_fresh
-            && run.position() == daybook_store::Reader::position(&txn)
-        {
-            return Ok(());
-        }
-        self.replay_in(txn).await
-    }
-
     /// Performs every step once `position` has been applied. The run stays stale.
     async fn run_after(&mut self, position: Position) -> Result<()> {
         self.floor = self.floor.max(position);
         let txn = self.begin(false).await?;
-        self.replay_in(txn).await
+        self.replay(txn).await
     }
 
-    async fn replay_in(&mut self, txn: Transaction) -> Result<()> {
-        self.caller.witness(Event::RunAgain);
-        self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
-        self.failure = None;
-        self.replay().await.inspect_err(|_| self.run = None)
+    /// The position of the state that the results are true of.
+    fn read_position(&self) -> Option<Position> {
+        let run = self.run.as_ref()?;
+        if run.txn.has_guessed() {
+            self.position.map(Position::previous)
+        } else {
+            Some(run.position())
+        }
     }
 
-    async fn replay(&mut self) -> Result<()> {
-        for place in 0..self.steps.len() {
-            if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
-                tokio::task::yield_now().await;
-            }
-            let result = self.perform_again(place).await;
-            let step = &mut self.steps[place];
-            let is_same = match (&step.result, &result) {
-                (_, Err(error)) if is_transient(error) => return Err(error.clone()),
-                (Ok(before), Ok(now)) => before.is_identical(now),
-                (before, now) => before.as_ref().err() == now.as_ref().err(),
-            };
-            if place < self.seen && !is_same {
-                return Err(conflict(
-                    "another transaction changed a result that this one has seen",
-                ));
-            }
-            step.result = result;
-            if place >= self.seen && step.result.is_err() {
-                self.failure = Some(place);
-                break;
-            }
-        }
-        self.note_catalog();
-        Ok(())
-    }
-
-    async fn perform_again(&mut self, place: usize) -> Result<Effect> {
-        let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
-        if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
-            let repeat = move |run: &mut Run, order: &Order| {
-                let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
-                digest
-                    .repeat(earlier, |sink| run.stream(&order.job, false, sink))
-                    .map(Effect::of_stream)
-            };
-            return self.lend(step.order.clone(), repeat).await;
-        }
-        match run.perform(&step.order, Pace::Brief)? {
-            Some(effect) => Ok(effect),
-            None => self.lend(step.order.clone(), perform_patiently).await,
-        }
+    fn has_savepoint(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| !run.savepoints.is_empty())
     }
 
     /// Long work is done on a fresh snapshot, so that it is seldom done twice.
     async fn perform_long(&mut self, order: &Order) -> Result<(Effect, Option<RowStream>)> {
         self.is_long = true;
         self.confirm().await?;
-        if order.job.call.is_write() || order.fingerprint.is_some() {
+        let call = &order.job.call;
+        if call.is_write() || call.locks_rows() || order.fingerprint.is_some() {
             return Ok((self.lend(order.clone(), perform_patiently).await?, None));
         }
         self.start_stream(&order.job).await

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Savepoint, Transaction};
+use daybook_projection::{Lock, Savepoint, Transaction};
 use daybook_query::Sink;
 use daybook_store::Reader;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
-use crate::plans::{Plan, Planned, Source};
+use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::request::{self, Fingerprint, Record};
 use crate::settings::Scopes;
 use crate::statement::Action;
@@ -74,6 +74,12 @@ pub struct Order {
     pub fingerprint: Option<Fingerprint>,
     /// For a command about a savepoint, the session's settings.
     pub scopes: Option<Arc<Scopes>>,
+}
+
+impl Order {
+    pub fn is_savepoint(&self) -> bool {
+        matches!(self.job.call.action(), Action::Command(Command::Savepoint(_)))
+    }
 }
 
 /// An earlier attempt's record, which this run answers from.
@@ -148,11 +154,14 @@ impl Run {
                         self.write(order, &planned, plan).map(Some)
                     }
                     Plan::Read(plan) => {
-                        let mut rows = Rows::default();
-                        let query = (&**source, &*planned, &**plan);
-                        let is_done =
-                            job.read(query, &self.sight(), pace, &mut |row| rows.keep(row))?;
-                        Ok(is_done.then(|| plan.outcome(job.layout(&planned), rows).into()))
+                        let (mut rows, mut locks) = (Rows::default(), Vec::new());
+                        let sink =
+                            &mut |row: &[Value]| rows.keep(take_keys(plan, row, &mut locks)?);
+                        if !job.read((source, &planned, plan), &self.sight(), pace, sink)? {
+                            return Ok(None);
+                        }
+                        locks.into_iter().for_each(|lock| self.txn.lock(lock));
+                        Ok(Some(plan.outcome(job.layout(&planned), rows).into()))
                     }
                 }
             }
@@ -164,6 +173,11 @@ impl Run {
                 Ok(Some(
                     Outcome { tag: Some(Tag::counted("COPY", count)), ..Outcome::default() }.into(),
                 ))
+            }
+            Action::Command(Command::Lock(lock)) => {
+                let locks = lock.locks(&self.catalog, self.sight().today, job.caller.role)?;
+                locks.into_iter().for_each(|lock| self.txn.lock(lock));
+                Ok(Some(Outcome::of("LOCK TABLE").into()))
             }
             Action::Command(command) => {
                 self.mark(command, order).map(|outcome| Some(outcome.into()))
@@ -323,6 +337,20 @@ impl Run {
     pub fn position(&self) -> Position {
         self.txn.position()
     }
+}
+
+/// The part of a row that the client sees. Under `FOR UPDATE`, the rest are keys to lock.
+fn take_keys<'r>(plan: &ReadPlan, row: &'r [Value], locks: &mut Vec<Lock>) -> Result<&'r [Value]> {
+    let locked = if plan.explain.is_none() { &plan.bound.locked[..] } else { &[] };
+    let (shown, keys) = row.split_at(row.len() - locked.len());
+    for (key, table) in keys.iter().zip(locked) {
+        locks.extend(key.as_bytes().map(|key| Lock::row(key, table.may_wait)));
+    }
+    if locks.len() > Lock::MAX_ROWS {
+        return Err(SqlError::limit(format!("FOR UPDATE may lock {} rows", Lock::MAX_ROWS))
+            .with_hint("Add a LIMIT, or have the table's owner use LOCK TABLE."));
+    }
+    Ok(shown)
 }
 
 pub fn stamp_too_early() -> SqlError {

@@ -155,13 +155,13 @@ async fn a_slow_sum_of_changing_rows_fails_alone_and_says_what_to_do() {
     let error = slow.query(sum).await.map(drop).unwrap_err();
     assert_eq!(error.code.to_string(), "YD003");
     assert!(error.hint.as_ref().is_some_and(|hint| hint.contains("AS OF")), "{error:?}");
-    assert!(!take_reached().contains_key("turn-taken"));
+    assert!(!take_reached().contains_key("place-taken"));
     writers.stop().await;
     assert_eq!(say(&mut slow, "SELECT count(*) FROM answers").await, ["| 0"]);
 }
 
 #[tokio::test]
-async fn a_turn_is_long_enough_for_a_distant_log() {
+async fn a_lease_is_long_enough_for_a_distant_log() {
     let (cluster, mut reader) = start(Duration::from_millis(60)).await;
     let writers = Writers::start(&cluster, 16, "UPDATE big SET a = a + 1 WHERE k = 1").await;
     say(&mut reader, "SET daybook.wait_limit = '20s'").await;

@@ -6,6 +6,7 @@ mod concurrency;
 mod copy;
 mod cursors;
 mod limits;
+mod locks;
 mod long_work;
 mod past;
 mod read_log;

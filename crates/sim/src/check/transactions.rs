@@ -3,12 +3,13 @@
 //! Each entry must hold exactly what its program writes when run alone on the state before it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use daybook_format::{Entry, KeyRange, Op, Position};
 use daybook_store::StoreError;
 
 use super::{Model, Row};
-use crate::workload::{Outputs, Pairs, Program, Tables};
+use crate::workload::{FAILED, Outputs, Pairs, Program, Tables};
 
 struct Record {
     program: Program,
@@ -21,6 +22,10 @@ struct Record {
 #[derive(Default)]
 pub struct Transactions {
     records: Vec<Record>,
+    /// Counts the moments at which clients were shown locked rows, or asked to commit.
+    moments: u64,
+    /// For each row, the spans of moments for which a transaction that committed had it locked.
+    locked: BTreeMap<u32, Vec<(Range<u64>, usize)>>,
 }
 
 impl Transactions {
@@ -32,6 +37,10 @@ impl Transactions {
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>, model: &Model) {
         let position = entry.header.position;
+        // It only proves that some locks held.
+        if entry.body.writes().next().is_none() {
+            return;
+        }
         let number: usize = entry.body.label.request_id.parse().expect("a transaction's number");
         let record = &mut self.records[number];
         if let Some((first, _)) = record.committed {
@@ -39,6 +48,7 @@ impl Transactions {
         }
         assert!(!record.told_not_written, "transaction {number} was refused, then committed");
         let (outputs, expected) = run_alone(&record.program, model, position.previous());
+        assert!(!outputs.contains(&FAILED), "transaction {number} failed, and yet committed");
         let writes = entry.body.writes().map(|w| (w.key.to_vec(), w.op, w.value.to_vec()));
         let writes: Vec<_> = writes.collect();
         assert!(
@@ -47,6 +57,23 @@ impl Transactions {
             record.program
         );
         record.committed = Some((position, outputs));
+    }
+
+    pub fn moment(&mut self) -> u64 {
+        self.moments += 1;
+        self.moments
+    }
+
+    /// The client had `row` locked for `span`, and was then told that it had committed.
+    pub fn held(&mut self, number: usize, row: u32, span: Range<u64>) {
+        let spans = self.locked.entry(row).or_default();
+        let meets = |other: &Range<u64>| other.start < span.end && span.start < other.end;
+        if let Some((_, other)) = spans.iter().find(|(it, other)| *other != number && meets(it)) {
+            panic!(
+                "transactions {other} and {number} both committed, with row {row} locked at once"
+            );
+        }
+        spans.push((span, number));
     }
 
     pub fn told_committed(&self, number: usize, position: Position, outputs: &Outputs) {

@@ -3,6 +3,7 @@
 mod outcome;
 mod program;
 mod reads;
+mod statements;
 mod writes;
 
 use std::time::Duration;
@@ -13,8 +14,9 @@ use crate::check::before;
 use crate::profile::up_to;
 use crate::world::{Event, World};
 pub use outcome::{Outcome, Receipt};
-pub use program::{Outputs, Pairs, Program, Statement, Tables, row_key, value_with};
+pub use program::{FAILED, Outputs, Pairs, Program, Statement, Tables, row_key, value_with};
 pub use reads::{Pace, Question, check_whole_state};
+pub use writes::Manner;
 
 /// A projection with this many requests under way gets no more random ones.
 const MAX_REQUESTS: usize = 64;

@@ -16,6 +16,13 @@ pub enum Outcome {
     Unchanged,
     Unknown,
     Conflict,
+    /// A statement failed, as it should have.
+    Failed,
+    /// A result that the client had seen has changed.
+    Changed,
+    Lapsed,
+    Deadlock,
+    Locked,
     /// A lookup has the row's note, if there was a row.
     Answered(Option<i64>),
     BeyondCommit,
@@ -33,7 +40,12 @@ impl Outcome {
             Self::Acknowledged(_) => "acknowledged",
             Self::Unchanged => "had nothing to write",
             Self::Unknown => "unknown (40003)",
-            Self::Conflict => "refused: no turn (YD003)",
+            Self::Conflict => "refused: kept losing (YD003)",
+            Self::Failed => "failed at a statement",
+            Self::Changed => "refused: a result changed (40001)",
+            Self::Lapsed => "refused: a lock lapsed (40001)",
+            Self::Deadlock => "refused: deadlock (40001)",
+            Self::Locked => "refused: locked (55P03)",
             Self::Answered(_) => "answered exactly",
             Self::BeyondCommit => "refused: beyond the commit point (YD001)",
             Self::BeforeHorizon => "refused: before the horizon (YD002)",

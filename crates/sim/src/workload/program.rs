@@ -1,6 +1,7 @@
 //! Transactions as small programs, which run both on a projection and on the model.
 
 use daybook_format::{KeyRange, Position, Space, Step, key, row};
+use daybook_projection::Lock;
 use daybook_store::StoreError;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,6 +14,9 @@ pub const CLAIMS: Space = Space(11);
 /// Holds values that do not compress, and may be larger than a tiny message, block or file.
 const DOCUMENTS: Space = Space(12);
 const MAX_COUNT: i64 = 40;
+
+/// The output of a statement that fails. Its transaction must then write nothing.
+pub const FAILED: i64 = i64::MIN;
 
 /// What the client is shown.
 pub type Outputs = Vec<i64>;
@@ -39,6 +43,8 @@ pub trait Tables {
         self.scan(range)
     }
 
+    fn lock(&mut self, _: Lock) {}
+
     fn peek(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         self.get(key)
     }
@@ -48,12 +54,20 @@ pub trait Tables {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Program(pub Vec<Statement>);
 
 #[derive(Clone, Debug)]
 pub enum Statement {
     Get(u32),
+    /// `SELECT ... FOR UPDATE`, though it locks the row even if there is none.
+    Lock {
+        row: u32,
+        may_wait: bool,
+    },
+    LockClaims,
+    /// Fails if the row's count is odd.
+    Require(u32),
     /// Shows the old count, and writes a whole new row.
     Put {
         row: u32,
@@ -118,6 +132,13 @@ impl Program {
         Self((0..length).map(|_| Statement::draw(rng, keys)).collect())
     }
 
+    pub fn locked_rows(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().filter_map(|statement| match statement {
+            Statement::Lock { row, .. } => Some(*row),
+            _ => None,
+        })
+    }
+
     pub fn run(&self, tables: &mut impl Tables) -> Result<Outputs, StoreError> {
         let mut outputs = Outputs::new();
         self.0.iter().try_for_each(|statement| statement.run(tables, &mut outputs))?;
@@ -130,7 +151,10 @@ impl Statement {
         let (row, other, note) =
             (rng.random_range(0..keys), rng.random_range(0..keys), rng.random());
         match rng.random_range(0..200) {
-            0..14 => Self::Get(row),
+            0..7 => Self::Get(row),
+            7..10 => Self::Lock { row, may_wait: note % 4 != 0 },
+            10 if note % 4 == 0 => Self::LockClaims,
+            10..14 => Self::Require(row),
             14..19 => Self::Scan(row),
             19..24 => Self::History(row),
             24 => Self::Document { number: row % 2, bytes: rng.random_range(0..5000) },
@@ -149,6 +173,14 @@ impl Statement {
             |value: &Option<Vec<u8>>| value.as_deref().map_or(-1, |v| Record::from(v).count);
         match *self {
             Self::Get(row) => outputs.push(count(&tables.get(&row_key(row))?)),
+            Self::Lock { row, may_wait } => {
+                tables.lock(Lock::row(&row_key(row), may_wait));
+                outputs.push(count(&tables.get(&row_key(row))?));
+            }
+            Self::LockClaims => tables.lock(Lock::space(CLAIMS, true, true)),
+            Self::Require(row) => {
+                outputs.push(if count(&tables.get(&row_key(row))?) % 2 == 1 { FAILED } else { 0 })
+            }
             Self::Put { row, note, open } => {
                 let (key, new) = (row_key(row), Record { count: 0, note: note.into(), open });
                 let old = tables.get(&key)?;

@@ -1,44 +1,43 @@
 //! A client's transaction, run through a projection's production retry loop.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_format::{KeyRange, Label, Position, Step};
+use daybook_format::{Label, Position};
 use daybook_projection::{
-    Ack, CommitError, Finish, Projection, ReadError, Transaction, WriteError,
+    Ack, Attempts, CommitError, Finish, Projection, ReadError, Script, Transaction,
 };
-use daybook_store::{Reader, Snapshot, StoreError, Version, Watch};
+use daybook_store::Reader;
 use rand::Rng;
 
-use super::program::{ROWS, count_of};
-use super::reads::all_rows;
-use super::{Outcome, Outputs, Pairs, Program, Receipt, Statement, Tables};
-use crate::check::{Checker, Row};
+use super::program::ROWS;
+use super::{FAILED, Outcome, Outputs, Program, Receipt, Statement};
+use crate::check::Checker;
 use crate::profile::up_to;
 use crate::world::{Stopwatch, Surroundings, World};
 
-/// How long some clients stand still in a chain: enough to be passed over.
-const DAWDLING: Duration = Duration::from_millis(35);
+/// How long some clients stand still in a chain: enough for its time to run out.
+const DAWDLING: Duration = Duration::from_millis(55);
 
 /// How a client behaves around its statements.
 #[derive(Clone, Copy, Default)]
 pub struct Manner {
     /// It is shown the results of this many statements before it sends the rest, as after `BEGIN`.
-    shown_early: usize,
-    begins_fresh: bool,
+    pub shown_early: usize,
+    pub begins_fresh: bool,
     /// A position that it has seen elsewhere.
-    token: Position,
+    pub token: Position,
     /// The time between its statements and its commit.
-    thinking: Duration,
+    pub thinking: Duration,
 }
 
 impl World {
     pub(super) fn random_transaction(&mut self, index: usize) {
         let program = Program::draw(&mut self.rng, self.profile.keys);
         let mut manner = Manner::default();
-        if self.rng.random_bool(0.2) {
+        if self.rng.random_bool(if program.locked_rows().next().is_some() { 0.8 } else { 0.2 }) {
             manner.shown_early = self.rng.random_range(1..=program.0.len());
             manner.begins_fresh = self.rng.random_bool(0.3);
         }
@@ -55,15 +54,17 @@ impl World {
         self.transact_as(index, program, Manner::default())
     }
 
-    fn transact_as(&mut self, index: usize, program: Program, manner: Manner) -> Receipt {
+    pub fn transact_as(&mut self, index: usize, program: Program, manner: Manner) -> Receipt {
         let (checker, receipt) = (self.checker.clone(), Receipt::default());
         let began = checker.borrow().commit();
         let number = checker.borrow_mut().transactions.begin(program.clone(), began);
         let wait_limit = self.profile.wait_limit;
-        let client =
-            Client { number, program, manner, wait_limit, dawdled: Cell::default(), checker };
         let own = receipt.clone();
-        self.spawn(index, |projection, around| client.run(projection, around, own));
+        self.spawn(index, move |projection, around| {
+            let (attempts, session) = (projection.attempts(wait_limit), Session::default());
+            Client { number, program, manner, wait_limit, checker, around, attempts, session }
+                .run(projection, own)
+        });
         receipt
     }
 }
@@ -73,15 +74,93 @@ struct Client {
     program: Program,
     manner: Manner,
     wait_limit: Duration,
-    dawdled: Cell<Duration>,
     checker: Rc<RefCell<Checker>>,
+    around: Surroundings,
+    attempts: Attempts,
+    session: Session,
+}
+
+#[derive(Default)]
+struct Session {
+    /// The statements so far.
+    sent: Program,
+    run: Option<Transaction>,
+    outputs: Outputs,
+    /// How many of the outputs the client has been shown.
+    seen: usize,
+    dawdled: Duration,
+    /// The rows that it was shown locked, and from which moment to which it relied on that.
+    locks: (Vec<u32>, Range<u64>),
+}
+
+enum Stop {
+    /// A statement's error is final.
+    Failed,
+    Refused(CommitError),
+}
+
+impl<E: Into<ReadError>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Refused(error.into().into())
+    }
+}
+
+impl Script for Client {
+    type Error = Stop;
+
+    fn error(error: CommitError) -> Stop {
+        Stop::Refused(error)
+    }
+
+    fn parts(&mut self) -> (&mut Attempts, Option<&Transaction>) {
+        (&mut self.attempts, self.session.run.as_ref())
+    }
+
+    async fn replay(&mut self, mut run: Transaction) -> Result<(), Stop> {
+        let (token, session) = (self.manner.token, &mut self.session);
+        assert!(run.position() >= token, "a transaction ran before its token, {token}");
+        let outputs = session.sent.run(&mut run)?;
+        if !outputs.starts_with(&session.outputs[..session.seen]) {
+            return Err(Stop::Refused(CommitError::Changed));
+        }
+        (session.run, session.outputs) = (Some(run), outputs);
+        Ok(())
+    }
+
+    async fn replay_briefly(&mut self, run: Transaction) -> Result<bool, Stop> {
+        if self.number % 16 == 2 && self.session.dawdled.is_zero() {
+            self.session.dawdled = DAWDLING;
+            self.around.pause(DAWDLING).await;
+        }
+        self.replay(run).await?;
+        let has_failed = self.has_failed();
+        Ok(self.session.run.take_if(|_| has_failed).is_none())
+    }
+
+    fn has_failed(&self) -> bool {
+        self.session.outputs.contains(&FAILED)
+    }
+
+    async fn fail(&mut self) -> Result<(), Stop> {
+        self.show();
+        Err(Stop::Failed)
+    }
+
+    async fn finish(&mut self) -> Result<Finish, Stop> {
+        let (request_id, reason) = (self.number.to_string(), "because".repeat(self.number % 3));
+        let actor = ["ann", "bo"][self.number % 2];
+        let label = Label { actor, request_id: &request_id, reason: &reason };
+        let run = self.session.run.as_ref().expect("it has run");
+        self.attempts.finish(run, label).await.map_err(Stop::Refused)
+    }
 }
 
 impl Client {
-    async fn run(self, projection: Projection, around: Surroundings, receipt: Receipt) {
-        let stopwatch = around.stopwatch();
-        let result = self.commit(&projection, &around).await;
-        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking + self.dawdled.get());
+    async fn run(mut self, projection: Projection, receipt: Receipt) {
+        let stopwatch = self.around.stopwatch();
+        let result = self.converse().await;
+        self.attempts.unlock();
+        stopwatch.expect_at_most(self.wait_limit + self.manner.thinking + self.session.dawdled);
         let outcome = self.check(&projection, result, &stopwatch);
         if let (Outcome::Acknowledged(position), [Statement::AdvanceHorizon(to)]) =
             (outcome, &self.program.0[..])
@@ -93,154 +172,100 @@ impl Client {
         receipt.settle(outcome, &mut self.checker.borrow_mut());
     }
 
-    async fn commit(
-        &self,
-        projection: &Projection,
-        around: &Surroundings,
-    ) -> Result<(Finish, Outputs), CommitError> {
-        let (request_id, reason) = (self.number.to_string(), "because".repeat(self.number % 3));
-        let actor = ["ann", "bo"][self.number % 2];
-        let label = Label { actor, request_id: &request_id, reason: &reason };
-        let Manner { shown_early, begins_fresh, token, mut thinking } = self.manner;
-        let (early, late) = self.program.0.split_at(shown_early);
-        let (early, late) = (Program(early.to_vec()), Program(late.to_vec()));
-        let mut attempts = projection.attempts(self.wait_limit);
-        attempts.set_ack(if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord });
-        attempts.set_chaining((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
-        loop {
-            let mut run = match attempts.begin_chained() {
-                Some(run) => {
-                    if self.number % 16 == 2 && self.dawdled.replace(DAWDLING).is_zero() {
-                        around.pause(DAWDLING).await;
-                    }
-                    run
-                }
-                None if begins_fresh => attempts.begin_fresh(token).await?,
-                None => attempts.begin(token).await?,
-            };
-            assert!(run.position() >= token, "a transaction ran before its token, {token}");
-            let mut outputs = early.run(&mut run).map_err(ReadError::from)?;
-            if shown_early > 0 {
-                let Some(at) = attempts.confirm(&run).await? else { continue };
-                let checker = self.checker.borrow();
-                checker.transactions.shown(self.number, &early, at, &outputs, &checker.model);
+    /// Sends the statements one at a time, and then commits.
+    async fn converse(&mut self) -> Result<Position, Stop> {
+        let Manner { shown_early, begins_fresh, token, thinking } = self.manner;
+        let ack = if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord };
+        self.attempts.set_ack(ack);
+        self.attempts.set_guessing((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
+        let run = match begins_fresh {
+            true => self.attempts.begin_fresh(token).await?,
+            false => self.attempts.begin(token).await?,
+        };
+        self.replay(run).await?;
+        for statement in self.program.0.clone() {
+            let (session, step) = (&mut self.session, Program(vec![statement]));
+            let run = session.run.as_mut().expect("it has run");
+            session.outputs.extend(step.run(run)?);
+            session.sent.0.extend(step.0);
+            let is_shown = session.sent.0.len() == shown_early;
+            if is_shown || run.has_locks() || self.has_failed() {
+                self.confirm().await?;
             }
-            outputs.extend(late.run(&mut run).map_err(ReadError::from)?);
-            if !thinking.is_zero() {
-                around.pause(std::mem::take(&mut thinking)).await;
-            }
-            match attempts.finish(&run, label).await? {
-                Finish::RunAgain => {}
-                finish => {
-                    if let Finish::Committed(at) = finish {
-                        let time = self.checker.borrow().model.stamp(at).0;
-                        assert_eq!(attempts.commit_time(), Some(time), "the time of entry {at}");
-                    }
-                    return Ok((finish, outputs));
-                }
+            if is_shown {
+                self.show();
+                self.session.locks.0 = self.session.sent.locked_rows().collect();
+                self.session.locks.1.start = self.checker.borrow_mut().transactions.moment();
             }
         }
+        if !thinking.is_zero() {
+            self.around.pause(thinking).await;
+        }
+        self.session.locks.1.end = self.checker.borrow_mut().transactions.moment();
+        self.commit().await
+    }
+
+    /// The results so far reach the client.
+    fn show(&mut self) {
+        let Session { sent, run, outputs, seen, .. } = &mut self.session;
+        let (at, checker) = (run.as_ref().expect("it has run").position(), self.checker.borrow());
+        checker.transactions.shown(self.number, sent, at, outputs, &checker.model);
+        *seen = outputs.len();
     }
 
     fn check(
         &self,
         projection: &Projection,
-        result: Result<(Finish, Outputs), CommitError>,
+        result: Result<Position, Stop>,
         stopwatch: &Stopwatch,
     ) -> Outcome {
         let checker = &mut *self.checker.borrow_mut();
-        let outcome = match result {
-            Ok((Finish::Committed(at), shown)) => {
-                checker.transactions.told_committed(self.number, at, &shown);
-                return Outcome::Acknowledged(at);
+        let Session { run, outputs, locks: (rows, span), .. } = &self.session;
+        let refusal = match result {
+            Ok(at) => {
+                rows.iter()
+                    .for_each(|&row| checker.transactions.held(self.number, row, span.clone()));
+                if run.as_ref().is_some_and(Transaction::has_writes) {
+                    checker.transactions.told_committed(self.number, at, outputs);
+                    let time = checker.model.stamp(at).0;
+                    assert_eq!(self.attempts.commit_time(), Some(time), "the time of entry {at}");
+                    return Outcome::Acknowledged(at);
+                }
+                checker.transactions.told_held(self.number, at, outputs, &checker.model);
+                Err(Outcome::Unchanged)
             }
-            Ok((Finish::Held(at), shown)) => {
-                checker.transactions.told_held(self.number, at, &shown, &checker.model);
-                Outcome::Unchanged
-            }
-            Ok((Finish::RunAgain, _)) => unreachable!("the loop goes on"),
-            Err(CommitError::Unknown) => {
+            Err(Stop::Failed) => Err(Outcome::Failed),
+            Err(Stop::Refused(error)) => Ok(error),
+        };
+        let outcome = match refusal {
+            Ok(CommitError::Unknown) => {
                 // A lost leader or link is only a pause. Skipping entries is the one other cause.
                 if !stopwatch.saw_rebuild() {
                     stopwatch.expect_at_least(self.wait_limit, Outcome::Unknown.name());
                 }
                 return Outcome::Unknown;
             }
-            Err(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
-            Err(CommitError::Conflict { .. } | CommitError::Outrun { .. }) => Outcome::Conflict,
-            Err(CommitError::NotWritten(error)) => Outcome::refused(projection, &error, checker),
+            Ok(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
+            Ok(CommitError::Conflict { .. } | CommitError::Outrun { .. }) => Outcome::Conflict,
+            Ok(CommitError::NotWritten(error)) => Outcome::refused(projection, &error, checker),
+            Ok(CommitError::Changed) => Outcome::Changed,
+            Ok(CommitError::Lapsed) => Outcome::Lapsed,
+            Ok(CommitError::Deadlock) => Outcome::Deadlock,
+            Ok(CommitError::Locked) => Outcome::Locked,
+            Err(outcome) => outcome,
         };
         match outcome {
             Outcome::Conflict | Outcome::WaitLimit => {
                 stopwatch.expect_at_least(self.wait_limit, outcome.name());
             }
-            Outcome::Unchanged | Outcome::Unable => {}
+            Outcome::Changed => assert!(self.session.seen > 0, "40001, with nothing seen"),
+            Outcome::Lapsed | Outcome::Deadlock | Outcome::Locked => {
+                assert!(run.as_ref().is_some_and(Transaction::has_locks), "it asked for no lock");
+            }
+            Outcome::Unchanged | Outcome::Unable | Outcome::Failed => {}
             _ => panic!("a transaction at the newest position was {}", outcome.name()),
         }
         checker.transactions.told_not_written(self.number);
         outcome
-    }
-}
-
-/// For a scan that uses nothing of its rows but their counts.
-struct CountWatch;
-
-impl Watch for CountWatch {
-    fn notices(&self, _: &[u8], rows: [Option<&Version>; 2], _: &Snapshot) -> bool {
-        let [old, new] = rows.map(|row| row.map(|row| count_of(&row.value)));
-        old != new
-    }
-}
-
-impl Tables for Transaction {
-    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(Reader::get(self, key)?.map(|version| version.value.into()))
-    }
-
-    fn scan(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
-        let rows = all_rows(Reader::scan(self, range)?)?;
-        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
-    }
-
-    fn scan_counts(&mut self, range: &KeyRange) -> Result<Pairs, StoreError> {
-        let rows = all_rows(self.scan_watched(range, &|| Arc::new(CountWatch))?)?;
-        Ok(rows.into_iter().map(|row| (row.key, row.value)).collect())
-    }
-
-    fn history(&mut self, range: &KeyRange) -> Result<Vec<Row>, StoreError> {
-        all_rows(Reader::history(self, range)?)
-    }
-
-    fn write(
-        &mut self,
-        key: &[u8],
-        old: Option<&[u8]>,
-        new: Option<Vec<u8>>,
-    ) -> Result<(), StoreError> {
-        let written = match (old, new) {
-            (None, Some(new)) => self.insert(key.to_vec(), new).map_err(WriteError::from),
-            (Some(_), Some(new)) => self.update(key.to_vec(), new).map_err(WriteError::from),
-            (old, None) => self.delete(key.to_vec(), old.unwrap_or_default().to_vec()),
-        };
-        written.map_err(|error| match error {
-            WriteError::Store(error) => error,
-            WriteError::TooLarge(error) => panic!("{error}"),
-        })
-    }
-
-    fn undoing(&mut self, program: &Program) -> Result<Outputs, StoreError> {
-        let savepoint = self.savepoint();
-        let outputs = program.run(self);
-        self.roll_back_to(&savepoint);
-        outputs
-    }
-
-    fn peek(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(Transaction::peek(self, key)?.map(|version| version.value.into()))
-    }
-
-    fn rebase(&mut self, key: &[u8], new: Vec<u8>, steps: Vec<Step>) -> Result<(), StoreError> {
-        self.update_rebasable(key.to_vec(), new, steps).expect("a row is small");
-        Ok(())
     }
 }

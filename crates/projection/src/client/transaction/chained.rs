@@ -1,6 +1,6 @@
 //! What a run gives to a chain, and what it asks of one.
 
-use daybook_format::{Guess, KeyHash, Op, Space};
+use daybook_format::{Guess, Op, Space};
 use daybook_store::{Reader, Result, View};
 use parking_lot::Mutex;
 
@@ -8,12 +8,12 @@ use super::{Pending, Transaction};
 use crate::client::guessing::Guessing;
 use crate::desk::{Baton, Loser, Proposed};
 
-/// A transaction that reads or writes more would hold up a chain, and takes a turn of its own.
+/// A transaction that reads or writes more would hold up a chain, and takes a place of its own.
 const MAX_CHAINED_READS: usize = 128;
 const MAX_CHAINED_BYTES: usize = 256 << 10;
 
 impl Transaction {
-    pub(in crate::client) fn chained(Baton { snapshot, guesses }: Baton) -> Self {
+    pub(in crate::client) fn chained(Baton { snapshot, guesses, .. }: Baton) -> Self {
         Self { guessing: Some(Box::new(Mutex::new(Guessing::new(guesses)))), ..Self::new(snapshot) }
     }
 
@@ -38,27 +38,29 @@ impl Transaction {
         self.writes.by_key.iter().map(|(key, own)| (key.clone(), image(key, own))).collect()
     }
 
-    /// What it has lost on by the view's tip, unless it does not suit a chain.
+    /// Whether it is brief enough to run on guesses.
+    pub(in crate::client) fn is_small(&self) -> bool {
+        self.reads.lock().count() <= MAX_CHAINED_READS
+            && self.writes.bytes <= MAX_CHAINED_BYTES
+            && !self.writes_cluster_keys()
+    }
+
+    /// What it has lost on by the view's tip, unless it has updated none of those rows.
     pub(in crate::client) fn as_loser(&self, view: &View, first: Space) -> Result<Option<Loser>> {
-        let (since, all) = (self.position(), self.reads.lock().count());
-        let is_small = all <= MAX_CHAINED_READS && self.writes.bytes <= MAX_CHAINED_BYTES;
-        if !is_small
-            || self.writes_cluster_keys()
-            || !(view.horizon()..=view.tip().position).contains(&since)
-        {
+        let (since, floor) = (self.position(), view.tip().position);
+        if !(view.horizon()..=floor).contains(&since) {
             return Ok(None);
         }
-        let mut loser = Loser { reads: self.all_reads(), busy: Vec::new(), rows: Vec::new() };
+        let mut loser = Loser { floor, rows: Vec::new() };
         let (guesses, reads) = (self.guesses(), self.reads.lock());
         let mut written: Vec<_> = guesses.iter().map(|guess| (&guess.key[..], since)).collect();
         for key in reads.valued_keys() {
             written.extend(view.written_since(since, key)?.map(|position| (key, position)));
         }
         for (key, position) in written {
-            loser.busy.push(KeyHash::of(key));
             let own = self.writes.by_key.get(key);
             if own.is_some_and(|own| is_guessable(key, own, first)) && !reads.scanned(key) {
-                loser.rows.push((KeyHash::of(key), position));
+                loser.rows.push((key.to_vec(), position));
             }
         }
         Ok(Some(loser).filter(|loser| !loser.rows.is_empty()))

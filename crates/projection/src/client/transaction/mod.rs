@@ -1,6 +1,7 @@
 //! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
 
 mod chained;
+mod claims;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use super::guessing::Guessing;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
-use crate::{LastWrite, TooLarge, WriteError};
+use crate::{LastWrite, Lock, TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
 const WRITE_FRAME_BYTES: usize = 8;
@@ -26,7 +27,7 @@ const WRITE_FRAME_BYTES: usize = 8;
 /// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
 /// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
 ///
-/// In a chain, a key's row may be a guess, at [`Position::GUESSED`]. Whoever needs more of such a
+/// In a grant or a chain, a key's row may be a guess, at [`Position::GUESSED`]. Whoever needs more of such a
 /// row than its value must ask for its stamp, which fails.
 ///
 /// A write is not a read. Whoever calls `insert`, `update` or `delete` must have read something
@@ -39,8 +40,7 @@ pub struct Transaction {
     reads: Mutex<ReadSet>,
     writes: Writes,
     guessing: Option<Box<Mutex<Guessing>>>,
-    /// The spaces whose writers it may hold back for as long as a run takes.
-    locked: Vec<Space>,
+    locks: Vec<Lock>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -103,7 +103,7 @@ impl Transaction {
             reads: Mutex::default(),
             writes,
             guessing: None,
-            locked: Vec::new(),
+            locks: Vec::new(),
         }
     }
 
@@ -135,10 +135,17 @@ impl Transaction {
         !self.writes.by_key.is_empty()
     }
 
-    /// For `LOCK TABLE`: if this transaction has to run again, the space's other writers wait for
-    /// it, however long a run takes.
-    pub fn lock(&mut self, space: Space) {
-        self.locked.push(space);
+    /// Notes a lock that must be held before the results so far may leave.
+    pub fn lock(&mut self, lock: Lock) {
+        self.locks.push(lock);
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
+    }
+
+    pub(super) fn locks(&self) -> &[Lock] {
+        &self.locks
     }
 
     /// The keys in `range` that it has given a live row.
@@ -171,7 +178,7 @@ impl Transaction {
             reads: Mutex::new(self.reads.lock().clone()),
             writes: self.writes.clone(),
             guessing: None,
-            locked: self.locked.clone(),
+            locks: self.locks.clone(),
             ..*self
         }
     }
@@ -325,8 +332,8 @@ impl Transaction {
         Ok(Proposal {
             sequence: 0,
             snapshot: self.position(),
-            turn: None,
-            reads: self.reads_for_leader(is_rebased),
+            place: None,
+            reads: Reads { guesses: self.guesses(), ..self.reads.lock().for_leader(is_rebased) },
             rebases: rebases.collect(),
             body: body.into(),
         })
@@ -350,32 +357,9 @@ impl Transaction {
         self.writes.by_key.keys().next().is_some_and(|key| Space::of(key) == Some(Space::CLUSTER))
     }
 
-    /// Every read, rebased ones too.
-    pub(super) fn all_reads(&self) -> Reads {
-        self.reads_for_leader(|_| false)
-    }
-
-    /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does.
-    pub(super) fn coarse_reads(&self) -> Option<Reads> {
-        self.reads.lock().coarse()
-    }
-
-    pub(super) fn locked_reads(&self) -> Option<Reads> {
-        let ranges: Vec<_> = self.locked.iter().map(|space| space.range()).collect();
-        (!ranges.is_empty()).then(|| Reads { ranges, ..Reads::default() })
-    }
-
     /// Whether [`Transaction::holds_in`] may take long.
     pub(super) fn has_read_much(&self) -> bool {
         self.reads.lock().is_large()
-    }
-
-    fn reads_for_leader(&self, is_rebased: impl Fn(&[u8]) -> bool) -> Reads {
-        Reads { guesses: self.guesses(), ..self.reads.lock().for_leader(is_rebased) }
-    }
-
-    pub(super) fn has_rebases(&self) -> bool {
-        self.writes.by_key.values().any(|own| own.rebase.is_some())
     }
 
     /// Whether the reads, known to be true at `since`, are still true at the view's tip.

@@ -6,20 +6,22 @@
 //! link applied; an entry of a later term applied; a later link of this process applied.
 
 mod batching;
+mod places;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
+use daybook_format::queue::News;
 use daybook_format::{
-    Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Reads, Refusal, Term, Time,
-    Timestamp, TurnKind,
+    Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Refusal, Term, Time, Timestamp,
 };
 
 use super::waiter::{Reply, Waiter};
 use crate::Ack;
 use batching::Batching;
+pub(crate) use places::Places;
 
 const REOPEN_EVERY: Duration = Duration::from_millis(100);
 /// A proposal is presumed lost if a commit point asked for this much later does not hold it.
@@ -35,14 +37,6 @@ pub(crate) enum Verdict {
     Lost,
     /// It was sent, and the wait ended before its fate was known.
     Unknown,
-}
-
-#[derive(Clone)]
-pub(crate) struct TurnAsk {
-    pub kind: TurnKind,
-    pub reads: Reads,
-    /// The longest that the leader is to keep the turn.
-    pub hold: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -64,9 +58,7 @@ pub(crate) struct Link {
     sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
     /// The sequences of those, queued or sent, that wait to be applied whatever the leader says.
     on_apply: BTreeSet<u64>,
-    turns: BTreeMap<u64, Waiter<Position>>,
-    /// Turn messages, which follow the proposals that were queued before them.
-    notes: Vec<ToLog>,
+    places: Places,
     batching: Batching,
 }
 
@@ -81,8 +73,7 @@ impl Link {
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
             on_apply: BTreeSet::new(),
-            turns: BTreeMap::new(),
-            notes: Vec::new(),
+            places: Places::default(),
             batching: Batching::default(),
         }
     }
@@ -109,41 +100,19 @@ impl Link {
         reply
     }
 
-    pub fn is_open(&self) -> bool {
-        self.open().is_some()
+    pub fn places(&mut self) -> &mut Places {
+        &mut self.places
     }
 
-    /// Asks for a turn. The reply is dropped unanswered if there is no link, or it ends.
-    pub fn ask_turn(&mut self, ask: TurnAsk, by: Time) -> (u64, Reply<Position>) {
-        let (turn, (waiter, reply)) = (self.number(), Waiter::until(by));
-        if self.is_open() {
-            self.send_ask(turn, ask);
-            self.turns.insert(turn, waiter);
+    pub fn heard_of_place(&mut self, link: Position, place: u64, news: News) {
+        if self.open().is_some_and(|open| open.position == link) {
+            self.places.hear(place, news);
         }
-        (turn, reply)
-    }
-
-    /// The leader takes a repeated ask for the same one.
-    pub fn send_ask(&mut self, turn: u64, TurnAsk { kind, reads, hold }: TurnAsk) {
-        let micros = u32::try_from(hold.as_micros()).unwrap_or(u32::MAX);
-        let link = self.open().map(|open| open.position);
-        self.notes.extend(link.map(|link| ToLog::AskTurn { link, turn, kind, reads, micros }));
-    }
-
-    pub fn turn_granted(&mut self, turn: u64, last: Position) {
-        if let Some(waiter) = self.turns.remove(&turn) {
-            waiter.answer(last);
-        }
-    }
-
-    pub fn end_turn(&mut self, turn: u64) {
-        self.turns.remove(&turn);
-        self.notes.extend(self.open().map(|open| ToLog::EndTurn { link: open.position, turn }));
     }
 
     /// Whether what is queued should go to the leader now. If not, an answer is on its way.
     pub fn is_due(&self, now: Time) -> bool {
-        !self.notes.is_empty() || self.batching.is_due(now, self.queued.len(), self.sent.len())
+        self.places.has_notes() || self.batching.is_due(now, self.queued.len(), self.sent.len())
     }
 
     /// Everything that should go to the leader now.
@@ -155,6 +124,7 @@ impl Link {
             }
             return;
         };
+        self.places.renew(now);
         if !self.is_due(now) {
             return;
         }
@@ -171,17 +141,19 @@ impl Link {
             }
             send(ToLog::Propose { link: open.position, proposals: proposals.finish() });
         }
-        self.notes.drain(..).for_each(send);
+        // A place is left behind the proposals that name it.
+        if self.places.has_notes() {
+            send(ToLog::Queue { link: open.position, notes: self.places.take_notes() });
+        }
     }
 
     /// Stops using the link. What was sent over it is settled once the next link is applied.
     pub fn abandon(&mut self) {
         if self.usable {
             self.name.count += 1;
+            self.places.end_all();
         }
         (self.usable, self.open_sent) = (false, None);
-        self.turns.clear();
-        self.notes.clear();
     }
 
     pub fn leader_changed(&mut self, term: Term) {
@@ -280,7 +252,7 @@ impl Link {
                 waiter.answer(Verdict::Lost);
             }
         }
-        self.turns.retain(|_, waiter| waiter.is_waiting(now));
+        self.places.expire(now);
         let first_queued = self.queued.front().map_or(u64::MAX, |(first, _)| first.sequence);
         self.on_apply
             .retain(|sequence| *sequence >= first_queued || self.sent.contains_key(sequence));

@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use daybook_format::Reads;
 
 use super::*;
 
@@ -21,7 +22,7 @@ fn queue(link: &mut Link) -> Reply<Verdict> {
     let (snapshot, reads, rebases) = (OPENED_AT, Reads::default(), Vec::new());
     let body = Bytes::new();
     link.propose(
-        Proposal { sequence: 0, snapshot, turn: None, reads, rebases, body },
+        Proposal { sequence: 0, snapshot, place: None, reads, rebases, body },
         Ack::OnApply,
         Time(100),
     )

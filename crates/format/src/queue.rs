@@ -1,0 +1,120 @@
+//! The leader's queue for conflicts, as projections speak of it.
+//!
+//! A transaction takes a *place*, and claims the keys that it needs others to leave alone and
+//! those that it means to write. Two claims conflict as two transactions do: when one writes what
+//! the other reads. The certifier alone decides what commits, so the queue bears only on who waits.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyRange, Position};
+
+/// A place ends if its projection has not spoken of it for this long.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+
+/// The most spans in one claim.
+pub const MAX_SPANS: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Access {
+    /// While it is held, others' writes here are refused.
+    Read,
+    /// While it is held, nobody is granted `Read` here.
+    Write,
+    Both,
+}
+
+impl Access {
+    pub fn reads(self) -> bool {
+        self != Self::Write
+    }
+
+    pub fn writes(self) -> bool {
+        self != Self::Read
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Span {
+    pub range: KeyRange,
+    pub access: Access,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Granted all at once.
+    pub spans: Vec<Span>,
+    /// Once it has been held this long, its place ends as soon as another waits for it.
+    pub lease: Duration,
+    /// The projection has applied this position, so the grant speaks only of later writes.
+    pub applied: Position,
+    pub wants_rows: bool,
+    /// If not, it is granted at once or denied.
+    pub may_wait: bool,
+    /// The place ends when a proposal that names it is accepted.
+    pub is_for_one_commit: bool,
+}
+
+/// From a projection. Places are numbered within a link, in rising order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// Step 0 takes the place. Each later step adds a claim, once the last has been answered.
+    Join {
+        place: u64,
+        step: u32,
+        claim: Claim,
+    },
+    /// The place is still wanted, and so is the answer to this step.
+    Keep {
+        place: u64,
+        awaited: Option<u32>,
+    },
+    Leave {
+        place: u64,
+    },
+}
+
+impl Note {
+    pub fn payload_bytes(&self) -> usize {
+        let Self::Join { claim, .. } = self else { return 0 };
+        claim.spans.iter().map(|span| span.range.start.len() + span.range.end.len()).sum()
+    }
+}
+
+/// From the leader, about one place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum News {
+    Answer {
+        step: u32,
+        answer: Result<Grant, Denial>,
+    },
+    /// The leader has no such place, and never will again.
+    Ended,
+}
+
+/// The place keeps what it held before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Denial {
+    /// The claim may not wait, and would have had to.
+    Taken,
+    /// It would wait for a place that waits for this one.
+    Deadlock,
+}
+
+/// What had been written to a claim's reads when it was granted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Apart from `rows`, nothing was written there after this position.
+    pub after: Position,
+    pub rows: Vec<GrantedRow>,
+}
+
+/// A key's latest update. It may never commit, so it can be read only as a [`crate::Guess`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantedRow {
+    pub key: Vec<u8>,
+    pub position: Position,
+    pub image: Bytes,
+}

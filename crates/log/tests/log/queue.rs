@@ -1,0 +1,143 @@
+//! The leader's queue for conflicts.
+
+use std::time::Duration;
+
+use daybook_format::protocol::{FromLog, ToLog};
+use daybook_format::queue::{Access, Claim, Denial, Grant, GrantedRow, News, Note, Span};
+use daybook_format::{KeyRange, Op, Position, Proposal, Refusal};
+use daybook_log::Sizes;
+
+use crate::cluster::Cluster;
+use crate::proposals::{Script, full_key, start, writing};
+
+/// A name that ends with a slash stands for all the keys that start with it.
+fn claim(access: Access, names: &[&str]) -> Claim {
+    let span = |name: &&str| {
+        let range = if name.ends_with('/') { KeyRange::prefixed } else { KeyRange::single };
+        Span { range: range(&full_key(name.as_bytes())), access }
+    };
+    Claim {
+        spans: names.iter().map(span).collect(),
+        lease: Duration::from_millis(200),
+        applied: Position::ORIGIN,
+        wants_rows: true,
+        may_wait: true,
+        is_for_one_commit: false,
+    }
+}
+
+fn join(place: u64, access: Access, names: &[&str]) -> Note {
+    Note::Join { place, step: 0, claim: claim(access, names) }
+}
+
+fn leave(place: u64) -> Note {
+    Note::Leave { place }
+}
+
+/// Sends notes, and tells what the leader says in the next few milliseconds.
+fn say(cluster: &mut Cluster, script: &Script, notes: impl Into<Vec<Note>>) -> String {
+    cluster.heard.clear();
+    cluster.send(script.leader, ToLog::Queue { link: script.link, notes: notes.into() });
+    cluster.run(5);
+    heard(cluster)
+}
+
+fn heard(cluster: &Cluster) -> String {
+    let words = cluster.heard.iter().map(|message| match message {
+        FromLog::Place { place, news, .. } => match news {
+            News::Answer { answer: Ok(_), .. } => format!("{place}"),
+            News::Answer { answer: Err(Denial::Taken), .. } => format!("{place}:taken"),
+            News::Answer { answer: Err(Denial::Deadlock), .. } => format!("{place}:deadlock"),
+            News::Ended => format!("{place}:ended"),
+        },
+        other => panic!("{other:?}"),
+    });
+    words.collect::<Vec<_>>().join(" ")
+}
+
+fn write(script: &Script, name: &str, place: Option<u64>) -> Proposal {
+    Proposal { place, ..writing(Op::Update, &full_key(name.as_bytes()), b"new", script.link) }
+}
+
+#[test]
+fn claims_that_conflict_are_granted_in_order_and_the_rest_together() {
+    use Access::*;
+    let (cluster, script) = &mut start(Sizes::default());
+    let all = [Both, Write, Write, Read, Read, Both].into_iter().zip(1..);
+    let notes: Vec<_> = all.map(|(access, place)| join(place, access, &["row"])).collect();
+    assert_eq!(say(cluster, script, notes), "1");
+    assert_eq!(say(cluster, script, [join(7, Both, &["else"])]), "7");
+    assert_eq!(say(cluster, script, [leave(1)]), "2 3");
+    assert!(script.propose(cluster, write(script, "row", None)).is_ok());
+    assert_eq!(say(cluster, script, [leave(2), leave(3)]), "4 5");
+    assert_eq!(script.propose(cluster, write(script, "row", None)), Err(Refusal::Held));
+    assert_eq!(say(cluster, script, [leave(4), leave(5)]), "6");
+}
+
+#[test]
+fn a_range_waits_for_the_rows_in_it_and_is_not_overtaken() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let names = ["rx/1", "rx/", "rx/2", "sx/1"].into_iter().zip(1..);
+    let notes: Vec<_> = names.map(|(name, place)| join(place, Access::Both, &[name])).collect();
+    assert_eq!(say(cluster, script, notes), "1 4");
+    assert_eq!(say(cluster, script, [leave(1)]), "2");
+    assert_eq!(script.propose(cluster, write(script, "rx/9", Some(4))), Err(Refusal::Held));
+    assert!(script.propose(cluster, write(script, "rx/9", Some(2))).is_ok());
+    assert_eq!(say(cluster, script, [leave(2)]), "3");
+}
+
+#[test]
+fn a_long_queue_for_one_row_does_not_hold_up_another() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let notes =
+        (1..=5000).map(|n| join(n, Access::Both, &[if n < 5000 { "busy" } else { "else" }]));
+    assert_eq!(say(cluster, script, notes.collect::<Vec<_>>()), "1 5000");
+}
+
+#[test]
+fn a_grant_carries_the_latest_updates_and_the_position_of_any_other_write() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let after = script.put(cluster, b"inserted", b"");
+    let position = script.propose(cluster, write(script, "updated", None)).unwrap();
+    script.put(cluster, b"else", b"");
+    say(cluster, script, [join(1, Access::Read, &["inserted", "updated", "untouched"])]);
+    let rows = vec![GrantedRow { key: full_key(b"updated"), position, image: b"new"[..].into() }];
+    let news = News::Answer { step: 0, answer: Ok(Grant { after, rows }) };
+    assert_eq!(cluster.heard, [FromLog::Place { link: script.link, place: 1, news }]);
+}
+
+#[test]
+fn a_holder_passes_waiters_but_is_denied_a_deadlock() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let more = |place, step, name, may_wait| Note::Join {
+        place,
+        step,
+        claim: Claim { may_wait, ..claim(Access::Both, &[name]) },
+    };
+    let first = [more(1, 0, "a", true), join(2, Access::Both, &["a", "b"]), more(3, 0, "c", true)];
+    assert_eq!(say(cluster, script, first), "1 3");
+    assert_eq!(say(cluster, script, [more(1, 1, "b", true)]), "1");
+    assert_eq!(say(cluster, script, [more(1, 2, "c", false)]), "1:taken");
+    assert_eq!(say(cluster, script, [more(1, 3, "c", true), more(3, 1, "a", true)]), "3:deadlock");
+    assert_eq!(say(cluster, script, [leave(3)]), "1");
+}
+
+#[test]
+fn a_place_ends_when_it_is_overdue_and_wanted_or_silent_and_never_comes_back() {
+    let (cluster, script) = &mut start(Sizes::default());
+    assert_eq!(say(cluster, script, [join(1, Access::Both, &["row"])]), "1");
+    cluster.run(500);
+    assert!(script.propose(cluster, write(script, "row", Some(1))).is_ok());
+    say(cluster, script, [join(2, Access::Write, &["row"])]);
+    cluster.run(20);
+    assert_eq!(heard(cluster), "1:ended 2");
+    assert_eq!(say(cluster, script, [join(1, Access::Both, &["else"])]), "1:ended");
+    assert_eq!(script.propose(cluster, write(script, "else", Some(1))), Err(Refusal::Lapsed));
+
+    cluster.run(800);
+    assert_eq!(say(cluster, script, [Note::Keep { place: 2, awaited: Some(0) }]), "2");
+    cluster.run(900);
+    assert_eq!(heard(cluster), "2");
+    cluster.run(200);
+    assert_eq!(heard(cluster), "2 2:ended");
+}

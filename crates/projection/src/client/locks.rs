@@ -1,0 +1,121 @@
+//! Locks: claims that a transaction asks for by name, and keeps until it ends.
+//!
+//! A lock only keeps others out of the way. The certifier still decides what commits.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::queue::{Access, Claim, Denial, MAX_SPANS, Span};
+use daybook_format::{KeyRange, Label, Position, Space};
+use daybook_store::Reader;
+
+use super::attempts::{Attempts, Finish};
+use super::queueing::Unmet;
+use crate::{Awaited, CommitError, TICK, Transaction};
+
+/// The longest that a lock keeps another transaction waiting, besides the network's part.
+const ROW_LEASE: Duration = Duration::from_secs(2);
+const TABLE_LEASE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct Lock {
+    span: Span,
+    lease: Duration,
+    may_wait: bool,
+}
+
+impl Lock {
+    /// The most rows that are granted at once.
+    pub const MAX_ROWS: usize = MAX_SPANS;
+
+    pub fn row(key: &[u8], may_wait: bool) -> Self {
+        let span = Span { range: KeyRange::single(key), access: Access::Both };
+        Self { span, lease: ROW_LEASE, may_wait }
+    }
+
+    /// Holds back the space's writers and, if it is exclusive, any other lock there.
+    pub fn space(space: Space, is_exclusive: bool, may_wait: bool) -> Self {
+        let access = if is_exclusive { Access::Both } else { Access::Read };
+        Self { span: Span { range: space.range(), access }, lease: TABLE_LEASE, may_wait }
+    }
+}
+
+impl Attempts {
+    /// Whether `run` has asked for a lock that is not held.
+    pub(super) fn must_lock(&self, run: &Transaction) -> bool {
+        let is_held = |lock: &Lock| self.queueing.locked.contains(&lock.span);
+        !run.locks().iter().all(is_held)
+    }
+
+    /// Takes the locks that a fresh run has asked for. Returns false if their rows have been
+    /// written since, and the transaction must run again.
+    pub async fn lock(&mut self, run: &Transaction) -> Result<bool, CommitError> {
+        // Nobody has been shown a row that the transaction no longer finds.
+        if !run.locks().iter().any(|lock| self.queueing.locked.contains(&lock.span)) {
+            self.unlock();
+        }
+        while let Some(claim) = self.next_claim(run) {
+            let spans = claim.spans.clone();
+            let granted = match self.claim(claim, self.waits.left).await {
+                Ok(grant) => self.await_grant(grant.after).await.map(|view| (grant, view)),
+                Err(Unmet::Denied(Denial::Taken)) => return Err(CommitError::Locked),
+                Err(Unmet::Denied(Denial::Deadlock)) => return Err(CommitError::Deadlock),
+                Err(Unmet::Ended) => None,
+            };
+            let Some((grant, view)) = granted else {
+                self.after_lost_place().await?;
+                continue;
+            };
+            reached("lock-taken");
+            self.queueing.locked.extend(spans);
+            if planted("granted-row-shown") && !grant.rows.is_empty() {
+                self.take_baton(&view, grant);
+                return Ok(false);
+            }
+            if grant.after > run.position() {
+                self.floor = self.floor.max(view.tip().position);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The first missing lock, with all those of its kind.
+    fn next_claim(&self, run: &Transaction) -> Option<Claim> {
+        let missing = run.locks().iter().filter(|it| !self.queueing.locked.contains(&it.span));
+        let &Lock { lease, may_wait, .. } = missing.clone().next()?;
+        let alike = missing.filter(|it| (it.lease, it.may_wait) == (lease, may_wait));
+        let spans: BTreeSet<_> = alike.take(MAX_SPANS).map(|it| it.span.clone()).collect();
+        Some(Claim {
+            applied: run.position(),
+            wants_rows: planted("granted-row-shown"),
+            may_wait,
+            is_for_one_commit: true,
+            ..self.brief_claim(spans.into_iter().collect(), lease)
+        })
+    }
+
+    /// Refuses unless the transaction can simply take another place.
+    pub(super) async fn after_lost_place(&mut self) -> Result<(), CommitError> {
+        self.waits.go_on(Awaited::Queue)?;
+        if self.is_locking() {
+            return Err(CommitError::Lapsed);
+        }
+        // A full queue answers at once.
+        self.waits.try_applied(Position::UNCOMMITTED, TICK).await;
+        Ok(())
+    }
+
+    /// Ends a transaction that has written nothing. If it has locks, an empty entry in its place
+    /// proves that they held to the end, which no leader can know without a quorum.
+    pub async fn finish_locks(&mut self, label: Label<'_>) -> Result<(), CommitError> {
+        while self.is_locking() {
+            let empty = Transaction::new(self.waits.projection.view().latest());
+            if self.propose(&empty, label).await? != Finish::RunAgain {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

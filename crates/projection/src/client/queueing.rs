@@ -1,0 +1,233 @@
+//! One transaction's dealings with the leader's queue, and with the chains that share its places.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_format::probe::{planted, reached};
+use daybook_format::queue::{Claim, Denial, Grant, Span};
+use daybook_format::{Position, Proposal, Space, Time};
+use daybook_store::{Reader, View};
+
+use super::attempts::Attempts;
+use crate::desk::{Baton, Call, Desk, MAX_RUNNING, Proposed, Seat, Verdict};
+use crate::{Ack, ReadError, Transaction};
+
+/// After this many runs on guesses, a transaction waits for committed rows, which cannot fail it.
+const MAX_GUESSED_RUNS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Queueing {
+    /// The first space whose rows may be guessed. `None` if none may.
+    pub first_space: Option<Space>,
+    guessed_runs: u32,
+    pub place: Option<u64>,
+    /// What `place` holds until the transaction ends. If nothing, it is for one proposal.
+    pub locked: BTreeSet<Span>,
+    /// Invariant: kept from joining a chain until passing on.
+    seat: Option<Seat>,
+    /// For the next run.
+    pub baton: Option<Baton>,
+    /// Whether the current run came from a baton, and has yet to be proposed.
+    pub is_guessing: bool,
+}
+
+/// Why a claim was not granted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unmet {
+    Denied(Denial),
+    /// The place has ended: by its lease, its link or the end of the wait.
+    Ended,
+}
+
+impl Attempts {
+    pub(super) fn is_locking(&self) -> bool {
+        !self.queueing.locked.is_empty()
+    }
+
+    /// Adds a claim to its place, taking one if it has none.
+    pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Unmet> {
+        let place = &mut self.queueing.place;
+        let answer = self.waits.reply(longest, |desk, by| {
+            let place = *place.get_or_insert_with(|| desk.places().open());
+            desk.places().claim(place, claim, by)
+        });
+        let answer = answer.await.ok_or(Unmet::Ended).and_then(|it| it.map_err(Unmet::Denied));
+        answer.inspect_err(|_| self.leave_unless_locked())
+    }
+
+    /// A claim that lasts for `work` and the journeys around it.
+    pub(super) fn brief_claim(&self, spans: Vec<Span>, work: Duration) -> Claim {
+        Claim {
+            spans,
+            lease: work + self.waits.patience(),
+            applied: self.waits.projection.view().tip().position,
+            wants_rows: false,
+            may_wait: true,
+            is_for_one_commit: false,
+        }
+    }
+
+    /// Claims what the next proposal can do without. Locks are not put at risk by waiting for it.
+    pub(super) async fn claim_briefly(
+        &mut self,
+        spans: Vec<Span>,
+        work: Duration,
+        wants_rows: bool,
+        longest: Duration,
+    ) -> Result<Grant, Unmet> {
+        let may_wait = !self.is_locking();
+        let claim = Claim { wants_rows, may_wait, ..self.brief_claim(spans, work) };
+        self.claim(claim, if may_wait { longest } else { self.waits.left }).await
+    }
+
+    /// A view that has `after`. That entry may never commit, but then the place ends too.
+    pub(super) async fn await_grant(&mut self, after: Position) -> Option<View> {
+        let after = if planted("grant-not-awaited") { Position::ORIGIN } else { after };
+        loop {
+            let view = self.waits.try_applied(after, self.waits.patience()).await;
+            if view.is_some() {
+                return view;
+            }
+            if !self.has_place() || self.waits.left.is_zero() {
+                self.leave_unless_locked();
+                return None;
+            }
+        }
+    }
+
+    pub(super) fn has_place(&self) -> bool {
+        let is_live = |place| self.waits.projection.0.desk.lock().places().is_live(place);
+        self.queueing.place.is_some_and(is_live)
+    }
+
+    /// Queues for what a run has lost on, so that the next cannot lose in the same way.
+    /// It goes alone only if it `must`, and otherwise only in a chain.
+    pub(super) async fn queue(
+        &mut self,
+        run: &Transaction,
+        run_time: Duration,
+        must: bool,
+    ) -> Result<(), ReadError> {
+        let Queueing { first_space, guessed_runs, .. } = self.queueing;
+        let may_guess = guessed_runs < MAX_GUESSED_RUNS && !self.is_locking() && run.is_small();
+        let first = first_space.filter(|_| may_guess);
+        let loser = first.map(|first| run.as_loser(&self.waits.projection.view(), first));
+        let (mut work, mut rows) = (run_time.saturating_mul(2), BTreeSet::new());
+        if let Some(loser) = loser.transpose()?.flatten() {
+            let (now, longest) = (self.waits.now(), self.waits.for_queue());
+            let (seat, reply) =
+                self.waits.leave(|desk| desk.chains().join(loser, now, now + longest));
+            self.queueing.seat = Some(seat);
+            let call = self.waits.wait(reply, now).await;
+            let Some(Call::Lead(busy)) = call else {
+                match call {
+                    Some(Call::Run(baton)) => self.queueing.baton = Some(baton),
+                    _ => self.unlock(),
+                }
+                return Ok(());
+            };
+            (work, rows) = (work + MAX_RUNNING * 2, busy);
+        } else if !must {
+            return Ok(());
+        } else if first.is_none() {
+            // The next run needs a commit point, and nobody should wait while it asks for one.
+            self.fresh_view().await?;
+        }
+        let (spans, longest) = (run.spans(rows), self.waits.for_queue());
+        let Ok(grant) = self.claim_briefly(spans, work, first.is_some(), longest).await else {
+            return Ok(());
+        };
+        reached("place-taken");
+        let is_guessable = |key: &[u8]| first.is_some_and(|first| Space::of(key) >= Some(first));
+        let others = grant.rows.iter().filter(|row| !is_guessable(&row.key));
+        let after = others.map(|row| row.position).fold(grant.after, Position::max);
+        let Some(view) = self.await_grant(after).await else { return Ok(()) };
+        self.floor = self.floor.max(view.tip().position);
+        if first.is_some() {
+            self.take_baton(&view, grant);
+        }
+        Ok(())
+    }
+
+    /// Readies a run on the granted rows, and starts its chain if it leads one.
+    pub(super) fn take_baton(&mut self, view: &View, grant: Grant) {
+        let Some(place) = self.queueing.place else { return };
+        let (snapshot, now) = (view.latest(), self.waits.now());
+        let newer = grant.rows.into_iter().filter(|row| row.position > snapshot.position());
+        let guesses = Arc::new(newer.map(|row| (row.key, Some(row.image))).collect());
+        let baton = Baton { place, snapshot, guesses };
+        if let Some(seat) = self.queueing.seat {
+            self.queueing.place = None;
+            self.waits.leave(|desk| desk.chains().start(seat, baton.clone(), now));
+        }
+        self.queueing.baton = Some(baton);
+    }
+
+    /// Starts a run on guesses, if it has been granted one. Others wait for it, so it must go
+    /// straight to `finish` or `stop_guessing`. Nothing of it may leave unless it commits.
+    pub(super) fn begin_guessing(&mut self) -> Option<Transaction> {
+        let baton = self.queueing.baton.take()?;
+        self.queueing.place = Some(baton.place);
+        self.queueing.guessed_runs += 1;
+        (self.queueing.is_guessing, self.is_fresh, self.begun) = (true, false, self.waits.now());
+        Some(Transaction::chained(baton))
+    }
+
+    /// Gives up a run from [`Attempts::begin_guessing`].
+    pub(super) fn stop_guessing(&mut self, is_spoilt: bool) {
+        reached("guessed-run-dropped");
+        self.queueing.guessed_runs += if is_spoilt { MAX_GUESSED_RUNS } else { 1 };
+        self.leave_unless_locked();
+    }
+
+    /// Sends a proposal in its place. Unless it has locks, that place is left or passed on.
+    pub(super) async fn send(
+        &mut self,
+        run: &Transaction,
+        mut proposal: Proposal,
+        ack: Ack,
+    ) -> Verdict {
+        proposal.place = self.queueing.place;
+        let (queueing, now) = (&mut self.queueing, proposal.place.map(|_| self.waits.now()));
+        let first = queueing.first_space.filter(|_| queueing.seat.is_some());
+        let writes = first.map(|first| run.hand_on(first)).unwrap_or_default();
+        let verdict = self.waits.verdict(|desk, by| {
+            let reply = desk.link().propose(proposal, ack, by);
+            if let Some(now) = now.filter(|_| queueing.locked.is_empty()) {
+                queueing.leave(desk, writes, now);
+            }
+            reply
+        });
+        verdict.await
+    }
+
+    pub(super) fn leave_unless_locked(&mut self) {
+        if !self.is_locking() {
+            self.unlock();
+        }
+    }
+
+    /// Gives up its place, with any locks.
+    pub fn unlock(&mut self) {
+        if self.queueing.place.is_some() || self.queueing.seat.is_some() {
+            let now = self.waits.now();
+            self.waits.leave(|desk| self.queueing.leave(desk, Proposed::new(), now));
+        }
+    }
+}
+
+impl Queueing {
+    fn leave(&mut self, desk: &mut Desk, writes: Proposed, now: Time) {
+        let (place, is_guessing) = (self.place.take(), std::mem::take(&mut self.is_guessing));
+        self.baton = None;
+        self.locked.clear();
+        // A running chain's place is the chain's to leave.
+        if let Some(place) = place.filter(|_| !is_guessing || self.seat.is_none()) {
+            desk.places().leave(place);
+        }
+        if let Some(seat) = self.seat.take() {
+            desk.pass_on(seat, writes, now);
+        }
+    }
+}

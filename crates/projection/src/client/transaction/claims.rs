@@ -1,0 +1,62 @@
+//! What a run claims in the leader's queue.
+
+use std::collections::BTreeMap;
+
+use daybook_format::queue::{Access, Span};
+use daybook_format::{KeyRange, Space};
+
+use super::Transaction;
+
+/// A claim costs the leader's one thread some microseconds for each span, so past about this many,
+/// neighbours are joined.
+const FEW_SPANS: usize = 256;
+
+impl Transaction {
+    /// What keeps a run like this one from losing, and `rows` for others to update.
+    pub(in crate::client) fn spans(&self, rows: impl IntoIterator<Item = Vec<u8>>) -> Vec<Span> {
+        let guessed = self.guesses().into_iter().map(|guess| KeyRange::single(&guess.key));
+        let reads = self.reads.lock();
+        let mut all: BTreeMap<_, _> =
+            reads.exposed().chain(guessed).map(|range| (range, Access::Read)).collect();
+        for range in self.written_ranges() {
+            all.entry(range).and_modify(|access| *access = Access::Both).or_insert(Access::Write);
+        }
+        all.extend(rows.into_iter().map(|key| (KeyRange::single(&key), Access::Both)));
+        few(all)
+    }
+
+    /// What lets its proposal past those who hold rows.
+    pub(in crate::client) fn write_spans(&self) -> Vec<Span> {
+        few(self.written_ranges().map(|range| (range, Access::Write)).collect())
+    }
+
+    /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does, and
+    /// its writes.
+    pub(in crate::client) fn coarse_spans(&self) -> Vec<Span> {
+        let reads = self.reads.lock().coarse().map(|range| (range, Access::Read)).collect();
+        [few(reads), self.write_spans()].concat()
+    }
+
+    pub(in crate::client) fn has_coarse_reads(&self) -> bool {
+        self.reads.lock().coarse().next().is_some()
+    }
+
+    fn written_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        self.writes.by_key.keys().map(|key| KeyRange::single(key))
+    }
+}
+
+fn few(all: BTreeMap<KeyRange, Access>) -> Vec<Span> {
+    let joined = all.len().div_ceil(FEW_SPANS);
+    let mut spans: Vec<Span> = Vec::new();
+    for (index, (range, access)) in all.into_iter().enumerate() {
+        match spans.last_mut().filter(|_| index % joined != 0) {
+            Some(last) if Space::of(&last.range.start) == Space::of(&range.start) => {
+                last.range.end = range.end.max(std::mem::take(&mut last.range.end));
+                last.access = if last.access == access { access } else { Access::Both };
+            }
+            _ => spans.push(Span { range, access }),
+        }
+    }
+    spans
+}

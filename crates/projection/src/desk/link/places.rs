@@ -1,0 +1,100 @@
+//! This projection's places in the leader's queue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use daybook_format::Time;
+use daybook_format::queue::{Claim, Denial, Grant, News, Note};
+
+use crate::desk::{Reply, Waiter};
+
+/// This tells the leader that the projection lives, and makes up for any note or answer lost.
+const RENEW_EVERY: Duration = Duration::from_millis(100);
+
+type Answer = Result<Grant, Denial>;
+
+#[derive(Default)]
+struct Place {
+    steps: u32,
+    /// For the answer to the last step.
+    waiter: Option<Waiter<Answer>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Places {
+    /// Those that are not known to have ended.
+    live: BTreeMap<u64, Place>,
+    last_number: u64,
+    /// They wait for a link, if there is none.
+    notes: Vec<Note>,
+    renewed: Time,
+}
+
+impl Places {
+    /// Claims must follow in order of opening, so make the first before letting go of the desk.
+    pub fn open(&mut self) -> u64 {
+        self.last_number += 1;
+        self.live.insert(self.last_number, Place::default());
+        self.last_number
+    }
+
+    pub fn is_live(&self, place: u64) -> bool {
+        self.live.contains_key(&place)
+    }
+
+    /// The reply is dropped unanswered if the place ends, as it does at the deadline.
+    pub fn claim(&mut self, place: u64, claim: Claim, deadline: Time) -> Reply<Answer> {
+        let (waiter, reply) = Waiter::until(deadline);
+        if let Some(live) = self.live.get_mut(&place) {
+            self.notes.push(Note::Join { place, step: live.steps, claim });
+            (live.steps, live.waiter) = (live.steps + 1, Some(waiter));
+        }
+        reply
+    }
+
+    pub fn leave(&mut self, place: u64) {
+        self.notes.extend(self.live.remove(&place).map(|_| Note::Leave { place }));
+    }
+
+    pub(super) fn hear(&mut self, place: u64, news: News) {
+        match (news, self.live.get_mut(&place)) {
+            (News::Answer { step, answer }, Some(live)) => {
+                let is_last = live.steps.checked_sub(1) == Some(step);
+                if let Some(waiter) = live.waiter.take_if(|_| is_last) {
+                    waiter.answer(answer);
+                }
+            }
+            _ => drop(self.live.remove(&place)),
+        }
+    }
+
+    pub(super) fn end_all(&mut self) {
+        self.live.clear();
+        self.notes.clear();
+    }
+
+    pub(super) fn expire(&mut self, now: Time) {
+        let is_over =
+            |_: &u64, live: &mut Place| live.waiter.as_ref().is_some_and(|it| !it.is_waiting(now));
+        self.notes
+            .extend(self.live.extract_if(.., is_over).map(|(place, _)| Note::Leave { place }));
+    }
+
+    pub(super) fn renew(&mut self, now: Time) {
+        if now.since(self.renewed) >= RENEW_EVERY {
+            self.renewed = now;
+            self.notes.extend(self.live.iter().map(|(&place, live)| Note::Keep {
+                place,
+                awaited: live.waiter.as_ref().map(|_| live.steps - 1),
+            }));
+        }
+    }
+
+    pub(super) fn has_notes(&self) -> bool {
+        !self.notes.is_empty()
+    }
+
+    pub(super) fn take_notes(&mut self) -> Vec<Note> {
+        std::mem::take(&mut self.notes)
+    }
+}

@@ -1,0 +1,52 @@
+//! `LOCK TABLE`. Readers never wait, so a mode decides only which writers and locks do.
+
+use daybook_catalog::{Catalog, Privileges, RoleId};
+use daybook_projection::Lock;
+use daybook_value::{Result, SqlError, SqlState};
+
+#[derive(Debug)]
+pub struct TableLock {
+    /// Each is a dotted name.
+    pub tables: Vec<Vec<String>>,
+    pub mode: LockMode,
+    pub may_wait: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    /// `ACCESS SHARE`. A snapshot already gives what it asks for.
+    Nothing,
+    Share,
+    Exclusive,
+}
+
+impl TableLock {
+    /// Checks the names and the role's rights, and gives the locks to take.
+    pub fn locks(&self, catalog: &Catalog, today: &Catalog, role: RoleId) -> Result<Vec<Lock>> {
+        let mut locks = Vec::new();
+        for name in &self.tables {
+            let relation = match &name[..] {
+                [name] => catalog.relation(name),
+                [schema, name] if schema == "public" => catalog.relation(name),
+                _ => None,
+            };
+            let relation = relation.ok_or_else(|| {
+                let message = format!("relation \"{}\" does not exist", name.join("."));
+                SqlError::new(SqlState::UNDEFINED_TABLE, message)
+            })?;
+            let (id, name) = (relation.id(), relation.name());
+            if self.mode == LockMode::Nothing {
+                today.check(role, id, name, Privileges::SELECT)?;
+                continue;
+            }
+            if !today.owns(role, id) {
+                let message = format!("must be owner of relation {name}");
+                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
+            let table =
+                relation.as_table().ok_or_else(|| SqlError::unsupported("LOCK of a view"))?;
+            locks.push(Lock::space(table.id, self.mode == LockMode::Exclusive, self.may_wait));
+        }
+        Ok(locks)
+    }
+}

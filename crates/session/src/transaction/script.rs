@@ -1,0 +1,160 @@
+//! A transaction's statements, as the loop in [`daybook_projection::Script`] runs them.
+
+use std::sync::Arc;
+
+use daybook_format::Position;
+use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
+use daybook_value::{Result, SqlError};
+use daybook_write::commit_error;
+
+use super::run::Run;
+use super::{Effect, Order, Work, perform_patiently};
+use crate::errors::is_transient;
+use crate::job::Pace;
+use crate::request;
+use crate::stream::Digest;
+use crate::witness::Event;
+
+/// A long run lets other sessions use the thread after this many statements.
+const STEPS_PER_YIELD: usize = 64;
+
+impl Script for Work {
+    type Error = SqlError;
+
+    fn error(error: CommitError) -> SqlError {
+        commit_error(error)
+    }
+
+    fn parts(&mut self) -> (&mut Attempts, Option<&Transaction>) {
+        (&mut self.attempts, self.run.as_ref().map(|run| &run.txn))
+    }
+
+    async fn replay(&mut self, txn: Transaction) -> Result<()> {
+        self.run = Some(self.next_run(txn)?);
+        self.failure = None;
+        self.perform_steps().await.inspect_err(|_| self.run = None)
+    }
+
+    async fn replay_briefly(&mut self, txn: Transaction) -> Result<bool> {
+        let mut run = self.next_run(txn)?;
+        let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
+        let effects: Option<Vec<Effect>> = effects.collect();
+        let is_plain = run.repeat().is_none() && !self.drawn.deferred.is_pending();
+        let Some(effects) = effects.filter(|_| is_plain) else { return Ok(false) };
+        self.steps.iter_mut().zip(effects).for_each(|(step, effect)| step.result = Ok(effect));
+        self.run = Some(run);
+        Ok(true)
+    }
+
+    fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    /// If the request has an id, the error is recorded first.
+    async fn fail(&mut self) -> Result<()> {
+        let place = self.failure.expect("the run has failed");
+        // With a savepoint to return to, an error is not yet the transaction's outcome.
+        if self.has_savepoint() || self.record_failure(place).await? {
+            return self.steps[place].result.as_ref().map(drop).map_err(Clone::clone);
+        }
+        Ok(())
+    }
+
+    async fn finish(&mut self) -> Result<Finish> {
+        if let Some(repeat) = self.run.as_ref().and_then(Run::repeat) {
+            if let Some(error) = repeat.record.error_of_commit(repeat.answered).cloned() {
+                return Err(self.fail_commit(error));
+            }
+            if repeat.answered < repeat.record.steps.len() {
+                return Err(request::reused(&self.request_id, repeat.position));
+            }
+            if repeat.record.has_follow_up {
+                Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
+            }
+            return Ok(Finish::Held(repeat.position));
+        }
+        if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
+            return Ok(Finish::RunAgain);
+        }
+        let finish = self.propose(self.steps.len()).await?;
+        if let Finish::Committed(at) = finish {
+            self.caller.witness(Event::Commit { at });
+            self.witness_guessed_reads(at);
+        }
+        Ok(finish)
+    }
+
+    async fn begin_fresh(&mut self) -> Result<Transaction> {
+        self.note_rows_taken();
+        self.begin(true).await
+    }
+
+    async fn lock(&mut self) -> Result<bool> {
+        let Self { caller, attempts, run, .. } = self;
+        let txn = &run.as_ref().expect("a run has asked for the locks").txn;
+        *attempts.wait_left() = caller.waits.left();
+        let lock = async { attempts.lock(txn).await.map_err(commit_error) };
+        let is_current = caller.unless_canceled(lock).await;
+        caller.waits.set_left(*attempts.wait_left());
+        is_current
+    }
+}
+
+impl Work {
+    fn next_run(&mut self, txn: Transaction) -> Result<Run> {
+        self.run = None;
+        self.caller.witness(Event::RunAgain);
+        Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))
+    }
+
+    async fn perform_steps(&mut self) -> Result<()> {
+        for place in 0..self.steps.len() {
+            if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
+                tokio::task::yield_now().await;
+            }
+            let result = self.perform_again(place).await;
+            let step = &mut self.steps[place];
+            let is_same = match (&step.result, &result) {
+                (_, Err(error)) if is_transient(error) => return Err(error.clone()),
+                (Ok(before), Ok(now)) => before.is_identical(now),
+                (before, now) => before.as_ref().err() == now.as_ref().err(),
+            };
+            if place < self.seen && !is_same {
+                return Err(commit_error(CommitError::Changed));
+            }
+            step.result = result;
+            if place >= self.seen && step.result.is_err() {
+                self.failure = Some(place);
+                break;
+            }
+        }
+        self.note_catalog();
+        Ok(())
+    }
+
+    async fn perform_again(&mut self, place: usize) -> Result<Effect> {
+        let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
+        if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
+            let repeat = move |run: &mut Run, order: &Order| {
+                let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
+                digest
+                    .repeat(earlier, |sink| run.stream(&order.job, false, sink))
+                    .map(Effect::of_stream)
+            };
+            return self.lend(step.order.clone(), repeat).await;
+        }
+        match run.perform(&step.order, Pace::Brief)? {
+            Some(effect) => Ok(effect),
+            None => self.lend(step.order.clone(), perform_patiently).await,
+        }
+    }
+
+    /// The run's reads were recorded at its snapshot, which does not have the rows that they show.
+    fn witness_guessed_reads(&self, committed: Position) {
+        if self.run.as_ref().is_some_and(|run| run.txn.has_guessed()) {
+            let showing =
+                self.steps.iter().filter(|step| step.result.as_ref().is_ok_and(Effect::shows_rows));
+            showing.for_each(|step| step.order.job.witness_count(Some(committed.previous())));
+        }
+    }
+}
