@@ -145,3 +145,10 @@ the same reading found about privileges.
 | `status` saw nothing wrong after running replicas' markers were deleted | `keeps_marker` was decided once, at start. Writes to the deleted file still succeed | Tests lost markers only while nodes were stopped. It now checks that the file is the one that was opened |
 | It said "All is well" beside "rows agree up to 1421", at 78 million entries | The words meant only that no rule had fired | The tests checked each rule, and never what silence claims. The sentence now states its grounds |
 | A replica that ran, but heard no quorum or was far behind, was `serving` with no advice | Only closed connections were reported | No test asked `status` about a fault that leaves connections open |
+
+## A reader's zone in a view
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| A role with only a view of February set `TimeZone` and saw rows of January | The view is stored as text, and was bound in the reader's settings | No test read a view in another zone than its creator's |
+| After the first fix, `at::date BETWEEN ...` and `extract(month FROM at) = 2` still leaked | That fix pinned constants, as PostgreSQL does. Casts and calls still took the session's zone | Its test was the reported query. An independent check tried others of the kind. Each cast, call, aggregate and frame in a view now carries the zone |

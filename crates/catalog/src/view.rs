@@ -13,7 +13,7 @@ pub struct View {
     pub name: String,
     /// A query, to be bound against [`crate::Catalog::seen_by`].
     pub sql: String,
-    /// The time zone that its constants were written in. Empty, for UTC, if 0.2.0 stored it.
+    /// The time zone that its query works in: its author's. Empty, for UTC, if 0.2.0 stored it.
     #[serde(default)]
     pub zone: String,
     /// One for each column of the query, in order. These names replace the query's.

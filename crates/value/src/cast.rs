@@ -19,10 +19,11 @@ pub enum Coercion {
 }
 
 /// A resolved conversion, modifier included. From `Unknown`, it parses the text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Cast {
     pub from: Type,
     pub to: Type,
+    pub zone: crate::OwnZone,
     coercion: Coercion,
 }
 
@@ -92,7 +93,7 @@ impl Cast {
         // Only an explicit cast to a string differs, by truncating. Others should compare equal.
         let coercion =
             if to.is_string() { coercion.max(Coercion::Assignment) } else { Coercion::Assignment };
-        Ok(Self { from, to, coercion })
+        Ok(Self { from, to, zone: None, coercion })
     }
 
     pub fn exists(from: Type, to: Type, coercion: Coercion) -> bool {
@@ -131,6 +132,7 @@ impl Cast {
     /// NULL stays NULL.
     #[inline]
     pub fn apply(&self, value: Value, context: &Context) -> Result<Value> {
+        let context = &context.in_zone(&self.zone);
         guarded(value.own_bytes(), || {
             apply_modifier(convert(value, self.from, self.to, context)?, self.to, self.coercion)
         })

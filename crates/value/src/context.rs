@@ -1,5 +1,6 @@
 //! What a function may read besides its arguments.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use crate::{Result, TimeZone, Timestamp, Type};
@@ -12,6 +13,19 @@ pub struct Context {
     pub now: Timestamp,
     /// Without it, `regclass` and its like are read and written as numbers.
     pub names: Option<Arc<dyn ObjectNames>>,
+}
+
+/// The zone that one cast or call works in, whatever the session's is. `None` follows the session.
+pub type OwnZone = Option<TimeZone>;
+
+impl Context {
+    #[inline]
+    pub(crate) fn in_zone(&self, zone: &OwnZone) -> Cow<'_, Self> {
+        match zone {
+            None => Cow::Borrowed(self),
+            Some(zone) => Cow::Owned(Self { zone: zone.clone(), ..self.clone() }),
+        }
+    }
 }
 
 /// The catalog's part in reading and writing `regclass`, `regnamespace` and `regproc`.

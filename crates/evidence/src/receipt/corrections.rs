@@ -31,7 +31,7 @@ static CORRECTIONS: &[Correction] = &[
     Correction { release: "0.3.0", kind: "a cast to \"char\"", signs: &[&["\"char\""]] },
     Correction { release: "0.3.0", kind: "character classes in a regular expression, on text beyond ASCII",
         signs: &[&["~"], &["~*"], &["!~"], &["!~*"], &["similar"], &["substring"], &["regexp_"]] },
-    Correction { release: "0.3.0", kind: "a view with times in its query, made in a zone other than UTC", signs: &[&[A_VIEW]] },
+    Correction { release: "0.3.0", kind: "a view whose query depends on the time zone", signs: &[&[A_VIEW]] },
 ];
 
 impl fmt::Display for Correction {

@@ -221,7 +221,8 @@ impl Binder<'_> {
             ));
         }
         let args = self.bind_exprs(arguments.values.iter().copied())?;
-        let function = Aggregate::resolve(name, &types_of(&args))?;
+        let mut function = Aggregate::resolve(name, &types_of(&args))?;
+        function.zone = self.own_zone(daybook_value::Dependence::Settings);
         if arguments.distinct {
             args.iter().try_for_each(|arg| check_ordered(arg.ty))?;
         }
@@ -268,7 +269,8 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<(SetFunction, Vec<Expr>)> {
         let args = self.bind_exprs(args.iter().copied())?;
-        let function = SetFunction::resolve(name, &types_of(&args))?;
+        let mut function = SetFunction::resolve(name, &types_of(&args))?;
+        function.zone = self.own_zone(function.dependence);
         let args = self.coerce_all(args, function.args.iter().copied())?;
         Ok((function, args))
     }

@@ -69,7 +69,8 @@ impl Binder<'_> {
         if from == to {
             return Ok(expr);
         }
-        let cast = Cast::resolve(from, to, coercion)?;
+        let mut cast = Cast::resolve(from, to, coercion)?;
+        cast.zone = self.own_zone(cast.dependence());
         if cast.is_noop() {
             return Ok(expr);
         }
@@ -77,13 +78,9 @@ impl Binder<'_> {
             && !to.element().unwrap_or(to).is_oid()
         {
             let is_instant = matches!(to.element().unwrap_or(to), Type::TimestampTz(_));
-            let (settings, known) = match self.views.last().and_then(|view| view.zone.clone()) {
-                Some(zone) if is_instant => {
-                    (Context { zone, ..Context::default() }, Dependence::Settings)
-                }
-                _ => (Context::default(), Dependence::Immutable),
-            };
-            match cast.apply(constant.clone(), &settings) {
+            let is_fixed = is_instant && cast.zone.is_some();
+            let known = if is_fixed { Dependence::Settings } else { Dependence::Immutable };
+            match cast.apply(constant.clone(), &Context::default()) {
                 Ok(value) if cast.dependence_for(constant) <= known => {
                     return Ok(Expr::constant(value));
                 }
@@ -92,6 +89,16 @@ impl Binder<'_> {
             }
         }
         Ok(Expr::Cast { cast, input: Box::new(expr) })
+    }
+
+    /// Inside a view, its author's zone, for whatever may depend on one.
+    pub(super) fn own_zone(&self, dependence: Dependence) -> daybook_value::OwnZone {
+        let zone = self.views.iter().rev().find_map(|view| view.zone.as_ref());
+        zone.filter(|_| dependence > Dependence::Immutable).cloned()
+    }
+
+    pub(super) fn zoned(&self, function: Function) -> Function {
+        Function { zone: self.own_zone(function.dependence), ..function }
     }
 
     /// Makes a value of no type text.
@@ -168,7 +175,7 @@ impl Binder<'_> {
             .with_hint("Text sorts by its bytes without COLLATE."));
         }
         let args = self.coerce_all(args, function.args.iter().copied())?;
-        Ok(Typed { ty: function.result, expr: Expr::Call { function, args } })
+        Ok(Typed { ty: function.result, expr: Expr::Call { function: self.zoned(function), args } })
     }
 
     pub(super) fn builtin(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {

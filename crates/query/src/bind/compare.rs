@@ -64,8 +64,15 @@ fn is_row(call: &ast::Function) -> bool {
 }
 
 impl Binder<'_> {
+    fn test(&self, symbol: &str, left: Type, right: Type) -> Result<(Test, [Type; 2])> {
+        Ok(match resolve_test(symbol, left, right)? {
+            (Test::Call(function), types) => (Test::Call(self.zoned(function)), types),
+            comparison => comparison,
+        })
+    }
+
     pub(super) fn compare(&mut self, op: Comparison, left: Typed, right: Typed) -> Result<Expr> {
-        let (test, [left_type, right_type]) = resolve_test(op.symbol(), left.ty, right.ty)?;
+        let (test, [left_type, right_type]) = self.test(op.symbol(), left.ty, right.ty)?;
         let left = self.coerce(left, left_type, Coercion::Implicit)?;
         let right = self.coerce(right, right_type, Coercion::Implicit)?;
         Ok(match test {
@@ -167,7 +174,7 @@ impl Binder<'_> {
             && let Ok(ty) = shared_type("IN", &types).map(Type::base)
             && ty.array().is_some()
         {
-            let (test, [input_type, item_type]) = resolve_test("=", input.ty, ty)?;
+            let (test, [input_type, item_type]) = self.test("=", input.ty, ty)?;
             let input = self.coerce(input, input_type, Coercion::Implicit)?;
             let items = self.coerce_all(items, std::iter::repeat(item_type))?;
             return Ok(quantified(test, false, input, array_of(items)));
@@ -205,7 +212,7 @@ impl Binder<'_> {
         } else {
             array.ty.element().ok_or_else(not_an_array)?
         };
-        let (test, [input_type, element]) = resolve_test(symbol, input.ty, element)?;
+        let (test, [input_type, element]) = self.test(symbol, input.ty, element)?;
         let input = self.coerce(input, input_type, Coercion::Implicit)?;
         let array =
             self.coerce(array, element.array().ok_or_else(not_an_array)?, Coercion::Implicit)?;

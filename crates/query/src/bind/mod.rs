@@ -70,7 +70,7 @@ struct OpenView {
     /// `None` for one of the host's.
     id: Option<Space>,
     catalog: Option<Catalog>,
-    /// What its constants are read in. A reader's own zone must not move the rows that it shows.
+    /// What its query works in. A reader's own zone must not move the rows that it shows.
     zone: Option<TimeZone>,
 }
 

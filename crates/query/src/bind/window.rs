@@ -296,7 +296,7 @@ impl Binder<'_> {
         )?;
         let key =
             self.coerce(Typed { expr: key.expr.clone(), ty }, key_type, Coercion::Implicit)?;
-        Ok(Edge::Range { key, distance, shift })
+        Ok(Edge::Range { key, distance, shift: self.zoned(shift) })
     }
 }
 

@@ -244,7 +244,7 @@ impl Expr {
 
     /// Whether it is the date, in the session's zone, of the `timestamptz` in `slot`.
     pub(crate) fn is_day_of(&self, slot: Slot) -> bool {
-        matches!(self, Self::Cast { cast, input } if cast.to == Type::Date && input.as_slot() == Some(slot))
+        matches!(self, Self::Cast { cast, input } if cast.to == Type::Date && cast.zone.is_none() && input.as_slot() == Some(slot))
     }
 
     pub fn as_const(&self) -> Option<&Value> {

@@ -5,7 +5,7 @@ use super::collection::Collection;
 use super::moments::{ExactMoments, FloatMoments, Statistic};
 use crate::cast::{fit_integer, narrow_float};
 use crate::functions::call::Arg;
-use crate::{Context, Interval, Numeric, Result, SqlError, Type, Value};
+use crate::{Context, Interval, Numeric, OwnZone, Result, SqlError, Type, Value};
 
 /// One group's running state.
 #[derive(Clone, Debug)]
@@ -28,12 +28,14 @@ enum State {
 }
 
 impl Accumulator {
-    pub(super) fn new(kind: Kind) -> Self {
+    pub(super) fn new(kind: Kind, zone: &OwnZone) -> Self {
         let state = match kind {
             Kind::Exact(Statistic::Spread { .. }) => State::Exact(Box::default()),
             Kind::Float(Statistic::Spread { .. }) => State::Float(FloatMoments::default()),
             Kind::IntervalSum | Kind::IntervalMean => State::Interval(Box::default()),
-            Kind::Collect(shape) => State::Collection(Box::new(Collection::new(shape))),
+            Kind::Collect(shape) => {
+                State::Collection(Box::new(Collection::new(shape, zone.clone())))
+            }
             _ => State::Value(Value::Null),
         };
         Self { kind, count: 0, state }

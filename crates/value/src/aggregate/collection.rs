@@ -3,7 +3,7 @@
 use crate::functions::call::Arg;
 use crate::functions::json::{object_key, to_json, to_jsonb};
 use crate::value::check_size;
-use crate::{Context, Json, Result, Text, Value, text};
+use crate::{Context, Json, OwnZone, Result, Text, Value, text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shape {
@@ -19,6 +19,7 @@ pub(super) enum Shape {
 #[derive(Clone, Debug)]
 pub(super) struct Collection {
     shape: Shape,
+    zone: OwnZone,
     /// Each item after its delimiter.
     joined: Vec<u8>,
     /// The length of the first delimiter, which only a merge needs. `None` while `joined` is unused.
@@ -30,9 +31,10 @@ pub(super) struct Collection {
 }
 
 impl Collection {
-    pub fn new(shape: Shape) -> Self {
+    pub fn new(shape: Shape, zone: OwnZone) -> Self {
         Self {
             shape,
+            zone,
             joined: Vec::new(),
             skipped: None,
             items: Vec::new(),
@@ -42,6 +44,7 @@ impl Collection {
     }
 
     pub fn push(&mut self, mut args: &[Value], context: &Context) -> Result<()> {
+        let context = &context.in_zone(&self.zone);
         let first = <&Value>::read(&mut args)?;
         match self.shape {
             Shape::Text | Shape::Bytes if first.is_null() => Ok(()),

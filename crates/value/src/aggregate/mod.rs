@@ -89,6 +89,7 @@ pub struct Aggregate {
     /// The result depends on the order of the rows, so feed one accumulator in a fixed order.
     /// Otherwise any split into accumulators, merged in any order, gives the same bytes.
     pub order_dependent: bool,
+    pub zone: crate::OwnZone,
     kind: Kind,
 }
 
@@ -101,10 +102,10 @@ impl Aggregate {
         let found = AGGREGATES.resolve(name, args, Syntax::Function)?;
         let (name, kind) = (found.signature.name, found.signature.body);
         let order_dependent = matches!(kind, Kind::Float(_) | Kind::Float4Sum | Kind::Collect(_));
-        Ok(Self { name, args: found.args, result: found.result, order_dependent, kind })
+        Ok(Self { name, args: found.args, result: found.result, order_dependent, zone: None, kind })
     }
 
     pub fn start(&self) -> Accumulator {
-        Accumulator::new(self.kind)
+        Accumulator::new(self.kind, &self.zone)
     }
 }

@@ -32,6 +32,12 @@ struct Zone {
     rules: tz::TimeZone,
 }
 
+impl PartialEq for TimeZone {
+    fn eq(&self, other: &Self) -> bool {
+        self.name() == other.name()
+    }
+}
+
 impl TimeZone {
     pub const UTC: Self = Self(None);
 

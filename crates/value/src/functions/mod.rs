@@ -75,6 +75,7 @@ pub struct Function {
     /// If so, any NULL argument makes the result NULL, and `call` must not be called.
     pub strict: bool,
     pub dependence: Dependence,
+    pub zone: crate::OwnZone,
     pub call: ScalarFn,
 }
 
@@ -94,7 +95,15 @@ impl Function {
         let (name, strict, call) =
             (found.signature.name, found.signature.strict, found.signature.body);
         let dependence = found.dependence();
-        Ok(Self { name, args: found.args, result: found.result, strict, dependence, call })
+        Ok(Self {
+            name,
+            args: found.args,
+            result: found.result,
+            strict,
+            dependence,
+            zone: None,
+            call,
+        })
     }
 
     /// Calls the function, minding `strict`.
@@ -107,7 +116,7 @@ impl Function {
             }
             input_bytes += arg.own_bytes();
         }
-        guarded(input_bytes, || (self.call)(args, context))
+        guarded(input_bytes, || (self.call)(args, &context.in_zone(&self.zone)))
     }
 
     /// Whether a call with short arguments can still take long, or give a large result.
@@ -126,6 +135,6 @@ impl Function {
 
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name && self.args == other.args
+        self.name == other.name && self.args == other.args && self.zone == other.zone
     }
 }

@@ -128,6 +128,7 @@ pub struct SetFunction {
     pub args: Vec<Type>,
     pub result: Type,
     pub dependence: Dependence,
+    pub zone: crate::OwnZone,
     strict: bool,
     call: SetFn,
 }
@@ -142,7 +143,15 @@ impl SetFunction {
         let (name, strict, call) =
             (found.signature.name, found.signature.strict, found.signature.body);
         let dependence = found.dependence();
-        Ok(Self { name, args: found.args, result: found.result, dependence, strict, call })
+        Ok(Self {
+            name,
+            args: found.args,
+            result: found.result,
+            dependence,
+            zone: None,
+            strict,
+            call,
+        })
     }
 
     /// The rows, made as they are asked for. A NULL argument gives none.
@@ -151,6 +160,6 @@ impl SetFunction {
         if args.iter().take(needed).any(Value::is_null) {
             return Ok(Box::new(std::iter::empty()));
         }
-        Ok((self.call)(args, context)?.0)
+        Ok((self.call)(args, &context.in_zone(&self.zone))?.0)
     }
 }
