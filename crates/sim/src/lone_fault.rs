@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use daybook_disk::SimDisk;
 use daybook_format::{Position, Term, Time};
 use daybook_projection::ReadAt;
 use rand::Rng;
@@ -31,6 +32,10 @@ enum Fault {
     Isolate,
     Deaf,
     Mute,
+    SlowDisk,
+    FullDisk,
+    /// It is killed, and comes back with nothing.
+    EmptyDisk,
     Slow(Slowness),
 }
 
@@ -79,6 +84,7 @@ impl World {
         self.note(|| format!("{victim:?} is back"));
         self.mend_network();
         self.speed_up(victim);
+        self.mend_disk(victim);
         self.resume(victim);
         self.start(victim);
         clients.waiting.iter_mut().for_each(|request| request.limit = self.bound(LONGEST_WAIT));
@@ -99,7 +105,8 @@ impl World {
         let delay = Duration::from_millis(30) + self.longest_round_trip() * 2;
         let slow = [Slowness::Delay(delay), Slowness::Bandwidth(20_000), Slowness::Starved];
         let slow = Slow(pick(&mut self.rng, &slow));
-        pick(&mut self.rng, &[Kill, PowerLoss, Pause, Isolate, Deaf, Mute, slow, slow, slow, slow])
+        let others = [Kill, PowerLoss, Pause, Isolate, Deaf, Mute, SlowDisk, FullDisk, EmptyDisk];
+        if self.rng.random_ratio(1, 3) { slow } else { pick(&mut self.rng, &others) }
     }
 
     fn begin(&mut self, fault: Fault, victim: Node) {
@@ -113,6 +120,9 @@ impl World {
             }
             Fault::Deaf => self.network.cut.extend(others.map(|it| (it, victim))),
             Fault::Mute => self.network.cut.extend(others.map(|it| (victim, it))),
+            Fault::SlowDisk => self.machine(victim).disk_time = Duration::from_millis(300),
+            Fault::FullDisk => self.fill_disk(victim, 0),
+            Fault::EmptyDisk => self.swap_disk(victim, &SimDisk::new(0), false),
             Fault::Slow(how) => self.slow_down(victim, how),
         }
     }
