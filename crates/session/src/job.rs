@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::engine::Shared;
+use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
 use crate::system::{System, SystemNames};
@@ -86,18 +87,15 @@ impl Job {
             Pace::Brief => source.plan_briefly(catalog)?,
             Pace::Patient => Some(source.plan(catalog)?),
         };
-        if let (Some(planned), false) = (&planned, self.call.accepts_any_columns) {
-            self.check_columns(planned)?;
-        }
-        Ok(planned)
+        planned.iter().try_for_each(|planned| self.check_columns(planned)).map(|()| planned)
     }
 
-    fn check_columns(&self, planned: &Planned) -> Result<()> {
+    pub fn check_columns(&self, planned: &Planned) -> Result<()> {
         let described = self.call.statement.columns().unwrap_or_default();
         let actual = planned.columns.as_deref().unwrap_or_default();
         let same_types =
             || described.iter().map(|c| c.ty.base()).eq(actual.iter().map(|c| c.ty.base()));
-        if std::ptr::eq(described, actual) || same_types() {
+        if self.call.accepts_any_columns || std::ptr::eq(described, actual) || same_types() {
             return Ok(());
         }
         Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
@@ -215,8 +213,20 @@ impl Job {
         params: &[Value],
         work: impl FnOnce(&mut Run<'_>) -> Result<T>,
     ) -> Result<T> {
-        let Target { txn, catalog, drawn, is_alone } = target;
-        check_role(&self.caller, catalog)?;
+        check_role(&self.caller, target.catalog)?;
+        let Some(past) = target.past else { return self.write_with(target, params, None, work) };
+        self.within_catalog(&past.snapshot, target.catalog, Some(&past.catalog), |context| {
+            self.write_with(target, params, Some(&Env::new(&past.snapshot, params, context)), work)
+        })
+    }
+
+    fn write_with<T>(
+        &self,
+        Target { txn, catalog, drawn, is_alone, .. }: Target<'_>,
+        params: &[Value],
+        past: Option<&Env<'_>>,
+        work: impl FnOnce(&mut Run<'_>) -> Result<T>,
+    ) -> Result<T> {
         self.within(&txn.snapshot().clone(), catalog, |context| {
             let mut run = Run {
                 writer: &self.shared().writer,
@@ -228,6 +238,7 @@ impl Job {
                 drawn,
                 alone: is_alone,
                 waits: &self.caller.waits,
+                past,
             };
             context.limits.account().charge(|| work(&mut run))
         })
@@ -246,6 +257,7 @@ pub struct Target<'a> {
     pub catalog: &'a Catalog,
     pub drawn: &'a Drawn,
     pub is_alone: bool,
+    pub past: Option<&'a Past>,
 }
 
 /// A session outlives nothing that its login rested on.

@@ -24,6 +24,7 @@ mod job;
 mod login;
 mod outcome;
 mod pass;
+mod past_insert;
 mod plans;
 mod request;
 mod session;

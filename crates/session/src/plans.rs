@@ -210,7 +210,7 @@ impl Source {
     }
 
     fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
-        let planned = Arc::new(account.charge(|| self.bind(catalog))?);
+        let planned = Arc::new(account.charge(|| self.bind(catalog, None))?);
         if catalog.version() != Position::UNCOMMITTED
             && let Some(surplus) =
                 Surplus::take(account.bytes().saturating_sub(self.memory_bytes()))
@@ -224,12 +224,22 @@ impl Source {
         Ok(planned)
     }
 
-    fn bind(&self, catalog: &Arc<Catalog>) -> Result<Planned> {
+    /// Whether `AS OF` in its text would be about a query inside a write.
+    pub fn is_insert_with_clause(&self) -> bool {
+        self.parsed.at.is_some() && daybook_write::is_insert(&self.parsed.statement)
+    }
+
+    /// The plan of such an insert. It is not kept, and may take long.
+    pub fn plan_from_past(&self, catalog: &Arc<Catalog>, past: &Catalog) -> Result<Arc<Planned>> {
+        self.limits.account().charge(|| self.bind(catalog, Some(past))).map(Arc::new)
+    }
+
+    fn bind(&self, catalog: &Arc<Catalog>, past: Option<&Catalog>) -> Result<Planned> {
         let (statement, declared) = (&self.parsed.statement, self.declared.clone());
         let (plan, parameters, columns);
         let (names, mut uses_names) = (WatchedNames::default(), syntax::mentions_names(&self.sql));
         if self.is_write {
-            let write = daybook_write::Plan::new(statement, catalog, &names, declared)?;
+            let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
             plan = Plan::Write(write);

@@ -124,6 +124,10 @@ impl Call {
         matches!(self.action(), Action::Planned(source) if source.locks_rows)
     }
 
+    pub(crate) fn is_insert_with_clause(&self) -> bool {
+        matches!(self.action(), Action::Planned(source) if source.is_insert_with_clause())
+    }
+
     pub(crate) fn takes_locks(&self) -> bool {
         self.locks_rows() || matches!(self.action(), Action::Command(Command::Lock(_)))
     }

@@ -63,6 +63,7 @@ fn main() -> Result<()> {
             extensions: &NoExtensions,
             drawn: &Drawn::default(),
             alone: false,
+            past: None,
             waits: &WaitBudget::new(WAIT_LIMIT),
         })
     };

@@ -20,6 +20,10 @@ pub fn is_write(statement: &Statement) -> bool {
         || setval::of(statement).is_some()
 }
 
+pub fn is_insert(statement: &Statement) -> bool {
+    matches!(without_with(statement).1, Statement::Insert(_))
+}
+
 /// The parser reads `WITH ... INSERT` and its like as a query.
 fn without_with(statement: &Statement) -> (Option<&ast::With>, &Statement) {
     use ast::SetExpr::{Delete, Insert, Update};
@@ -61,7 +65,18 @@ impl Plan {
         extensions: &dyn Extensions,
         declared: Vec<Option<Type>>,
     ) -> Result<Self> {
-        let mut binder = Binder::new(catalog, extensions, declared);
+        Self::bind(statement, (catalog, None), extensions, declared)
+    }
+
+    /// The same, but with a `past` catalog for the query of an `INSERT`, if that has `AS OF`.
+    /// The plan must then be given [`Run::past`].
+    pub fn bind(
+        statement: &Statement,
+        (catalog, past): (&Arc<Catalog>, Option<&Catalog>),
+        extensions: &dyn Extensions,
+        declared: Vec<Option<Type>>,
+    ) -> Result<Self> {
+        let mut binder = Binder::new(past.unwrap_or(catalog), extensions, declared);
         let (with, statement) = without_with(statement);
         with.into_iter().try_for_each(|with| binder.add_with(with))?;
         let work = match (statement, ddl::command(statement)) {
@@ -70,7 +85,12 @@ impl Plan {
             _ if let Some((query, given)) = setval::of(statement) => {
                 Work::Setval(Box::new(Setval::bind(query, &given, &mut binder)?))
             }
-            _ => Work::Rows(Box::new(Dml::bind(statement, catalog, extensions, &mut binder)?)),
+            _ => Work::Rows(Box::new(Dml::bind(
+                statement,
+                (catalog, past.is_some()),
+                extensions,
+                &mut binder,
+            )?)),
         };
         let bound = binder.finish()?;
         if matches!(work, Work::Schema { .. }) && !bound.parameters.is_empty() {

@@ -25,6 +25,8 @@ pub struct Run<'a> {
     /// Whether this is the only statement of its transaction.
     pub alone: bool,
     pub waits: &'a WaitBudget,
+    /// Where the query of an `INSERT` runs, if it has `AS OF`.
+    pub past: Option<&'a Env<'a>>,
 }
 
 #[derive(Clone, Debug, Default)]

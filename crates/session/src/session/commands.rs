@@ -103,7 +103,7 @@ impl Session {
         let as_of = self.settings().as_of;
         if lock.mode != LockMode::Nothing {
             self.check_writable(as_of.is_some())?;
-            return self.add(call.clone(), Position::ORIGIN, false, false).await;
+            return self.add(call.clone(), Position::ORIGIN, (false, false), None).await;
         }
         let today = self.catalog(false).await?;
         let catalog = match as_of.map(ReadPoint::AsOf) {

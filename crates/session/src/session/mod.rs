@@ -20,6 +20,7 @@ use daybook_format::Position;
 use daybook_projection::LastWrite;
 use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
+use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
 use foldhash::HashMap;
 
@@ -30,6 +31,7 @@ use crate::caller::{Caller, Seat};
 use crate::engine::Shared;
 use crate::errors::is_transient;
 use crate::job::Job;
+use crate::past_insert::Past;
 use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -228,6 +230,9 @@ impl Session {
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
+        if is_past && call.is_insert_with_clause() {
+            return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
+        }
         if call.is_write() || call.locks_rows() {
             self.check_writable(is_past)?;
         }
@@ -237,7 +242,20 @@ impl Session {
         } else if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
             return Box::pin(self.read(call, point)).await;
         }
-        self.add(call, floor.unwrap_or_default(), is_alone, is_last).await
+        self.add(call, floor.unwrap_or_default(), (is_alone, is_last), None).await
+    }
+
+    async fn insert_from_past(
+        &mut self,
+        call: Call,
+        point: Option<ReadPoint>,
+        standing: (bool, bool),
+    ) -> Result<Reply> {
+        self.check_writable(self.settings().as_of.is_some())?;
+        let past = self.snapshot(point).await.and_then(|it| Past::new(self.shared(), it));
+        let floor = past.as_ref().ok().map(|past| past.snapshot.position());
+        let floor = floor.max(self.settings().floor).unwrap_or_default();
+        self.add(call, floor, standing, Some(Arc::new(past))).await
     }
 
     /// Makes a statement part of the transaction.
@@ -245,8 +263,8 @@ impl Session {
         &mut self,
         call: Call,
         floor: Position,
-        is_alone: bool,
-        is_last: bool,
+        (is_alone, is_last): (bool, bool),
+        past: Option<Arc<Result<Past>>>,
     ) -> Result<Reply> {
         let is_command = matches!(call.action(), Action::Command(_));
         let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
@@ -254,7 +272,7 @@ impl Session {
         let work = self.work.get_or_insert_with(begin);
         let is_in_block = self.status != TransactionStatus::Idle;
         match work
-            .add(Order { job, is_alone, is_in_block, fingerprint: None, scopes }, floor)
+            .add(Order { job, is_alone, is_in_block, fingerprint: None, scopes, past }, floor)
             .await?
         {
             Added::Streaming(rows) => {

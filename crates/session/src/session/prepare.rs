@@ -97,7 +97,9 @@ impl Session {
             Ok(planned) => (planned.parameters.clone(), Ok(planned.columns.clone())),
             // Until the arguments come, it is not known which schema applies.
             Err(error)
-                if names_position && !source.is_write && error.code != SqlState::WAIT_LIMIT =>
+                if names_position
+                    && (!source.is_write || source.is_insert_with_clause())
+                    && error.code != SqlState::WAIT_LIMIT =>
             {
                 (source.declared_types(), Err(error))
             }
@@ -129,11 +131,24 @@ impl Session {
             None => self.settings().as_of.map(ReadPoint::AsOf),
         };
         match point {
+            Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_)) if source.is_insert_with_clause() => {
+                Some(self.plan_from_past(source, point).await)
+            }
             Some(point) => Some(self.plan_at(source, Some(point)).await),
             // A short wait for a table that this projection has not heard of yet.
             None if !fits_today => self.plan_today(source, false).await.ok().map(Ok),
             None => None,
         }
+    }
+
+    async fn plan_from_past(
+        &self,
+        source: &Arc<Source>,
+        point: Option<ReadPoint>,
+    ) -> Result<Arc<Planned>> {
+        let past = self.shared().catalogs.of(&self.snapshot(point).await?)?;
+        let (source, today) = (Arc::clone(source), self.catalog(false).await?);
+        self.caller().on_thread(move || source.plan_from_past(&today, &past)).await?
     }
 
     async fn plan_today(&self, source: &Arc<Source>, is_local: bool) -> Result<Arc<Planned>> {

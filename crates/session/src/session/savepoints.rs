@@ -18,7 +18,7 @@ impl Session {
             return Err(doubt.clone());
         }
         self.scopes.nesting.next_portal = self.next_portal;
-        let reply = self.add(call.clone(), Position::ORIGIN, false, false).await?;
+        let reply = self.add(call.clone(), Position::ORIGIN, (false, false), None).await?;
         let newest = self.work.as_ref().and_then(|work| work.saved_scopes());
         let depth = newest.map_or(0, |saved| saved.nesting.depth + 1);
         if let (Command::RollbackTo(_), Some(saved)) = (command, newest) {

@@ -12,6 +12,7 @@ use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
+use crate::past_insert::Past;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::request::{self, Fingerprint, Record};
 use crate::settings::Scopes;
@@ -74,9 +75,15 @@ pub struct Order {
     pub fingerprint: Option<Fingerprint>,
     /// For a command about a savepoint, the session's settings.
     pub scopes: Option<Arc<Scopes>>,
+    /// For an insert with `AS OF`. An error is kept for the run, since a repeat needs no snapshot.
+    pub past: Option<Arc<Result<Past>>>,
 }
 
 impl Order {
+    fn past(&self) -> Option<&Past> {
+        self.past.as_deref()?.as_ref().ok()
+    }
+
     pub fn is_savepoint(&self) -> bool {
         matches!(self.job.call.action(), Action::Command(Command::Savepoint(_)))
     }
@@ -135,7 +142,7 @@ impl Run {
         let job = &order.job;
         match job.call.action() {
             Action::Planned(source) => {
-                let Some(planned) = job.plan(source, &self.catalog, pace)? else { return Ok(None) };
+                let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
                 match &planned.plan {
                     Plan::Write(plan) if pace == Pace::Brief && !plan.is_direct() => Ok(None),
                     Plan::Write(plan) => {
@@ -145,11 +152,12 @@ impl Run {
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);
                             }
-                            let (asked, at) = (
-                                job.call.asking(source).with_sight(&self.sight()),
-                                (self.position(), today),
-                            );
-                            job.witness_read(asked, at, pace == Pace::Patient)?;
+                            let past = order.past().map(|past| past.snapshot.position());
+                            let present = (shows_rows || past.is_none()).then(|| self.position());
+                            for position in past.into_iter().chain(present) {
+                                let asked = job.call.asking(source).with_sight(&self.sight());
+                                job.witness_read(asked, (position, today), pace == Pace::Patient)?;
+                            }
                         }
                         self.write(order, &planned, plan).map(Some)
                     }
@@ -181,6 +189,18 @@ impl Run {
             }
             Action::Command(command) => {
                 self.mark(command, order).map(|outcome| Some(outcome.into()))
+            }
+        }
+    }
+
+    fn plan(&self, order: &Order, source: &Source, pace: Pace) -> Result<Option<Arc<Planned>>> {
+        match order.past.as_deref() {
+            None => order.job.plan(source, &self.catalog, pace),
+            Some(_) if pace == Pace::Brief => Ok(None),
+            Some(Err(error)) => Err(error.clone()),
+            Some(Ok(past)) => {
+                let planned = source.plan_from_past(&self.catalog, &past.catalog)?;
+                order.job.check_columns(&planned).map(|()| Some(planned))
             }
         }
     }
@@ -226,9 +246,9 @@ impl Run {
         }
     }
 
-    pub(super) fn target(&mut self, order: &Order) -> Target<'_> {
+    pub(super) fn target<'a>(&'a mut self, order: &'a Order) -> Target<'a> {
         let Self { txn, catalog, drawn, .. } = self;
-        Target { txn, catalog, drawn, is_alone: order.is_alone }
+        Target { txn, catalog, drawn, is_alone: order.is_alone, past: order.past() }
     }
 
     fn write(

@@ -146,7 +146,7 @@ async fn a_slow_update_of_a_few_rows_commits_in_one_run_beside_writers_of_others
 }
 
 #[tokio::test]
-async fn a_slow_sum_of_changing_rows_fails_alone_and_says_what_to_do() {
+async fn a_slow_sum_of_changing_rows_fails_alone_with_a_hint_that_works() {
     let (cluster, mut slow) = start(Duration::from_millis(1)).await;
     let writers = Writers::start(&cluster, 4, "UPDATE big SET a = a + 1 WHERE k = 1").await;
     say(&mut slow, "SET daybook.wait_limit = '2s'").await;
@@ -156,8 +156,15 @@ async fn a_slow_sum_of_changing_rows_fails_alone_and_says_what_to_do() {
     assert_eq!(error.code.to_string(), "YD003");
     assert!(error.hint.as_ref().is_some_and(|hint| hint.contains("AS OF")), "{error:?}");
     assert!(!take_reached().contains_key("place-taken"));
-    writers.stop().await;
     assert_eq!(say(&mut slow, "SELECT count(*) FROM answers").await, ["| 0"]);
+
+    let at = slow.position().unwrap();
+    let past = format!("{sum} AS OF POSITION {at} RETURNING answer");
+    let expected = say(&mut slow, &format!("SELECT sum(a) FROM big AS OF POSITION {at}")).await;
+    assert_eq!(say(&mut slow, &past).await, expected);
+    let locked = format!("BEGIN; LOCK TABLE big; DELETE FROM answers; {sum}; COMMIT");
+    assert_eq!(say(&mut slow, &locked).await.last().unwrap(), "COMMIT");
+    writers.stop().await;
 }
 
 #[tokio::test]

@@ -57,6 +57,15 @@ macro_rules! stories {
 }
 
 stories!(
-    changes, conflicts, past, positions, privileges, requests, savepoints, settings, statements,
+    changes,
+    conflicts,
+    past,
+    past_inserts,
+    positions,
+    privileges,
+    requests,
+    savepoints,
+    settings,
+    statements,
     truncate
 );

@@ -44,6 +44,10 @@ pub(super) struct Seen {
 }
 
 impl OnConflict {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.update.iter().flat_map(|update| update.assignments.exprs().chain(&update.condition))
+    }
+
     pub fn bind(
         written: &ast::OnInsert,
         rules: &Rules,

@@ -2,7 +2,7 @@
 
 use daybook_catalog::{Privileges, Table};
 use daybook_query::limits::RowBytes;
-use daybook_query::{Env, Plan, TableSlots};
+use daybook_query::{Env, Expr, Plan, TableSlots};
 use daybook_value::{Result, SqlError, Value};
 use sqlparser::ast;
 
@@ -82,6 +82,10 @@ pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dm
     let returning = Returning::bind(insert.returning.as_deref(), slots, scope.binder)?;
     let on_conflict = insert.on.as_ref().map(|on| OnConflict::bind(on, &rules, slots, scope));
     let on_conflict = on_conflict.transpose()?;
+    let mut present = returning.exprs().chain(on_conflict.iter().flat_map(OnConflict::exprs));
+    let is_mixed = scope.is_past && present.any(Expr::has_subquery);
+    refuse_if(is_mixed, "AS OF beside a subquery in ON CONFLICT or RETURNING")?;
+    drop(present);
     let privileges =
         Privileges::INSERT | on_conflict.as_ref().map_or(Privileges::empty(), |on| on.privileges);
     let is_direct = matches!(&source, Source::Values(rows)
@@ -154,7 +158,7 @@ fn bind_source(
         None => check_assignable(&table.columns[place]),
         Some(_) => Ok(()),
     };
-    let Some(values) = plain_values(query) else {
+    let Some(values) = plain_values(query).filter(|_| !scope.is_past) else {
         let types: Vec<_> = given.iter().map(|&place| table.columns[place].ty).collect();
         let plan = scope.binder.query_as(query, &types)?;
         fit(given, plan.columns().len(), is_listed)?;
@@ -229,7 +233,7 @@ impl Insert {
                     }
                     add(&mut slots, staging)
                 };
-                plan.execute(&env, &mut sink).map(drop)
+                plan.execute(run.past.unwrap_or(&env), &mut sink).map(drop)
             }
         }
     }

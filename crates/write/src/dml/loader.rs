@@ -33,7 +33,7 @@ impl Loader {
         extensions: &dyn Extensions,
     ) -> Result<Self> {
         let binder = &mut Binder::new(catalog, extensions, Vec::new());
-        let scope = Scope { catalog, extensions, binder };
+        let scope = Scope { catalog, is_past: false, extensions, binder };
         let rules = scope.rules(table)?;
         let table = &rules.table;
         let mut given = names::places(table, columns.iter().map(identifier))?;

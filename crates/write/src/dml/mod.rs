@@ -59,6 +59,8 @@ enum Verb {
 /// What binding any of them needs.
 struct Scope<'s, 'b> {
     catalog: &'s Catalog,
+    /// Whether the binder's tables are those of an earlier position.
+    is_past: bool,
     extensions: &'s dyn Extensions,
     binder: &'s mut Binder<'b>,
 }
@@ -66,11 +68,11 @@ struct Scope<'s, 'b> {
 impl Dml {
     pub fn bind(
         statement: &Statement,
-        catalog: &Catalog,
+        (catalog, is_past): (&Catalog, bool),
         extensions: &dyn Extensions,
         binder: &mut Binder<'_>,
     ) -> Result<Self> {
-        let scope = &mut Scope { catalog, extensions, binder };
+        let scope = &mut Scope { catalog, is_past, extensions, binder };
         let mut dml = match statement {
             Statement::Insert(insert) => insert::bind(insert, scope),
             Statement::Update(update) => update::bind(update, scope),

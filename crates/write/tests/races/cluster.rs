@@ -166,6 +166,7 @@ impl Open<'_> {
             extensions: &NoExtensions,
             drawn: &self.drawn,
             alone: true,
+            past: None,
             waits: &WaitBudget::new(WAIT_LIMIT),
         })?;
         self.follow_up = outcome.follow_up;
