@@ -27,6 +27,8 @@ class Entry:
     salt: bytes
     #: Where it moves the horizon to, if it does.
     horizon: int | None
+    #: Whether it has no writes.
+    empty: bool
 
 
 class _Reader:
@@ -73,9 +75,10 @@ def decode(data: bytes) -> Entry:
         reader.varint()
         reader.varint()
     actor, request_id, reason, horizon = reader.text(), reader.text(), reader.text(), None
-    if not reader.ended() and reader.take(1) and reader.take(reader.varint()) == HORIZON_KEY:
+    empty = reader.ended()
+    if not empty and reader.take(1) and reader.take(reader.varint()) == HORIZON_KEY:
         horizon = int.from_bytes(reader.take(reader.varint()), "big")
-    return Entry(position, time, kind, actor, request_id, reason, salt, horizon)
+    return Entry(position, time, kind, actor, request_id, reason, salt, horizon, empty)
 
 
 def _leaf(data: bytes) -> bytes:
@@ -98,6 +101,8 @@ class Chain:
         self.hashes, self.times = [digest.hex()], [0]
         #: Clients' entries, by the name that the client gave its write.
         self.tagged: dict[str, list[Entry]] = defaultdict(list)
+        #: Entries that write nothing, and only prove that a client's locks held.
+        self.blank: list[Entry] = []
         #: The horizon that each of these positions set.
         self.horizons: dict[int, int] = {}
         #: The RFC 6962 root at each of `sizes`.
@@ -131,7 +136,9 @@ class Chain:
                 self.roots[size] = reduce(lambda right, left: _node(left, right), subtrees[::-1])
             if entry.horizon is not None:
                 self.horizons[entry.position] = entry.horizon
-            if entry.kind == TRANSACTION and entry.actor:
+            if entry.kind == TRANSACTION and entry.actor and entry.empty and not entry.reason:
+                self.blank.append(entry)
+            elif entry.kind == TRANSACTION and entry.actor:
                 self.tagged[entry.request_id or entry.reason].append(entry)
         self.end = len(self.hashes) - 1
 

@@ -25,6 +25,7 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
     history = History(record, findings)
     for rule in (
         safety.writes,
+        safety.blank_entries,
         safety.retries,
         safety.positions,
         safety.refusals,

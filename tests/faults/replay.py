@@ -14,7 +14,7 @@ from history import DATA_ERRORS, History
 from model import Answer, Model
 from record import OK, Operation
 from retention import Retention
-from statements import STATEMENTS
+from statements import STATEMENTS, takes_locks
 
 
 @dataclass
@@ -57,7 +57,8 @@ def _claims(
         claims.append(
             Claim(operation, last, _starts_alike, Rule.ANSWER, "no state gives these rows")
         )
-    if operation.outcome == "40001":
+    # `timing.queues` judges a transaction that lost its locks.
+    if operation.outcome == "40001" and not takes_locks(operation):
         problem = "no result that the client had seen changed"
         claims.append(Claim(operation, last, _starts_differently, Rule.REFUSAL, problem))
     return claims

@@ -8,7 +8,7 @@ from itertools import pairwise
 from findings import Findings, Rule
 from history import DATA_ERRORS, UNKNOWN, History, Peak
 from record import OK, ROLLED_BACK, Operation, summarize
-from statements import AUDITOR, FIRST_PASSWORD, SETUP
+from statements import AUDITOR, FIRST_PASSWORD, SETUP, takes_locks
 
 
 def writes(history: History, findings: Findings) -> None:
@@ -35,6 +35,18 @@ def writes(history: History, findings: Findings) -> None:
             if attempt.outcome == OK:
                 problem = f"the log has it at {entry.position}:"
                 findings.expect(Rule.SAVED, attempt.position == entry.position, problem, attempt)
+
+
+def blank_entries(history: History, findings: Findings) -> None:
+    """Each has a transaction of its own that only took locks, and was sent before it."""
+    sent = [
+        history.known.before(o.began)
+        for o in history.operations
+        if takes_locks(o) and len(o.steps) == 1 and _may_have_written(o)
+    ]
+    for count, entry in enumerate(history.chain.blank):
+        explained = count < len(sent) and sent[count] < entry.position
+        findings.expect(Rule.ACCOUNTED, explained, "nobody sent", entry)
 
 
 def _may_have_written(attempt: Operation) -> bool:

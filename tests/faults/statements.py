@@ -118,6 +118,10 @@ def is_phased(operation: Operation) -> bool:
     return operation.steps[0].name in _PHASED
 
 
+def takes_locks(operation: Operation) -> bool:
+    return operation.steps[0].name.startswith("lock_")
+
+
 def _seed(table: str, rows: list[str]) -> Statement:
     return Statement(f"INSERT INTO {table} ({TABLES[table]}) VALUES ({'), ('.join(rows)})")
 

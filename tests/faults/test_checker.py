@@ -29,7 +29,7 @@ from record import (
     Step,
     load,
 )
-from statements import AUDITOR, FIRST_PASSWORD
+from statements import AUDITOR, FIRST_PASSWORD, TILLS
 
 SLACK = 30
 Doctor = Callable[[Record], None]
@@ -125,6 +125,12 @@ def entry_without_salt(record: Record) -> None:
 @caught_by(Rule.ACCOUNTED)
 def write_that_nobody_sent(record: Record) -> None:
     record.operations.remove(transfer(record))
+
+
+@caught_by(Rule.ACCOUNTED)
+def blank_entry_that_nobody_sent(record: Record) -> None:
+    lone = [Step("lock_till", [till]) for till in range(TILLS)]
+    record.operations = [o for o in record.operations if len(o.steps) > 1 or o.steps[0] not in lone]
 
 
 @caught_by(Rule.SAVED)

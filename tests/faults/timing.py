@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from findings import Findings, Rule
 from history import History, Peak
 from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation
-from statements import NOTES_AT_ONCE, is_phased
+from statements import NOTES_AT_ONCE, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
 #: The least that `FOR UPDATE` holds its rows.
-LEASE_SECONDS = 0.9
+LEASE_SECONDS = 1.9
 #: A commit may wait a second longer for each this many bytes of its entry.
 BYTES_A_SECOND = 2 << 20
 #: A sample that took this long shows a node that was paused or out of the client's reach.
@@ -101,18 +101,18 @@ def bystanders(history: History, findings: Findings, slack: float) -> None:
 
 
 def queues(history: History, findings: Findings, slack: float) -> None:
-    """Rows read `FOR UPDATE` in one statement do not change, within the lease and one term."""
+    """Within its lease and one term, a transaction that locks loses only by a deadlock."""
     terms = Peak((s.ended, s.term) for group in history.samples.values() for s in group if s.term)
     calm = list(calm_periods(history))
-    for operation in history.operations:
-        locks = [name.startswith("lock_") for name, _ in operation.steps]
-        if operation.style == "batch" or not locks[0] or any(locks[1:]):
-            continue
+    for operation in filter(takes_locks, history.operations):
         began, ended = operation.began - 1 - slack, operation.ended + 1
         undisturbed = any(healed < began and ended < until for healed, until in calm)
         brief = operation.ended - operation.began < LEASE_SECONDS
         if undisturbed and brief and terms.before(began) == terms.before(ended):
-            findings.expect(Rule.QUEUE, operation.outcome != "40001", "lost its turn:", operation)
+            rows = {*operation.steps[0].params, *(params[0] for _, params in operation.steps)}
+            deadlocked = len(rows) > 1 and "deadlock" in operation.message
+            kept = operation.outcome != "40001" or deadlocked
+            findings.expect(Rule.QUEUE, kept, "lost its turn:", operation)
 
 
 def _met_a_late_repair(history: History, operation: Operation) -> bool:
