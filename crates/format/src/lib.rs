@@ -30,7 +30,7 @@ pub use entry::{Body, Entry, Header, Kind, Label, MAX_BODY_BYTES, Op, Salt, Writ
 pub use key::{KeyHash, KeyRange, Space};
 pub use names::{ClusterId, Incarnation, LinkName, LogId, ProjectionId, Term};
 pub use position::Position;
-pub use proposal::{Guess, Proposal, Reads, Refusal};
+pub use proposal::{Proposal, Reads, Refusal, SpeculativeRead};
 pub use proposals::{Proposals, ProposalsBuilder, Proposed, RebaseAt, WriteAt};
 pub use rebase::{Rebase, Step};
 pub use time::{Now, Time, Timestamp};

@@ -16,8 +16,8 @@ impl Position {
     /// Stands for the position of a transaction's own writes until it commits.
     pub const UNCOMMITTED: Self = Self(u64::MAX);
 
-    /// Stands for the position of a row that is a [`crate::Guess`]. It has no stamp.
-    pub const GUESSED: Self = Self(u64::MAX - 1);
+    /// Stands for the position of a row that is a [`crate::SpeculativeRead`]. It has no stamp.
+    pub const SPECULATIVE: Self = Self(u64::MAX - 1);
 
     pub const fn new(position: u64) -> Self {
         Self(position)

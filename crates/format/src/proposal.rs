@@ -13,27 +13,27 @@ pub struct Reads {
     /// Keys of which it saw only that they have a live row, as a foreign key does of its parent.
     /// A later write conflicts only if it leaves the key without one.
     pub live: Vec<Vec<u8>>,
-    pub guesses: Vec<Guess>,
+    pub speculative: Vec<SpeculativeRead>,
 }
 
 /// A row that was read from another proposal, not from the snapshot. It holds only if the key's
 /// latest write is after the snapshot, and left exactly this image.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Guess {
+pub struct SpeculativeRead {
     pub key: Vec<u8>,
     pub image: Bytes,
 }
 
 impl Reads {
     pub fn payload_bytes(&self) -> usize {
-        let guessed = self.guesses.iter().map(|guess| guess.key.len() + guess.image.len());
-        size_of_val(&self.keys[..]) + self.live.iter().map(Vec::len).chain(guessed).sum::<usize>()
+        let images = self.speculative.iter().map(|read| read.key.len() + read.image.len());
+        size_of_val(&self.keys[..]) + self.live.iter().map(Vec::len).chain(images).sum::<usize>()
     }
 }
 
 /// Accepted if no entry after `snapshot`, committed or not, wrote anything in `reads` or
 /// [`crate::key::SCHEMA`], and each row in `rebases` is either unwritten since or rebases.
-/// [`Reads::live`] asks less, and [`Reads::guesses`] ask for a write.
+/// [`Reads::live`] asks less, and [`Reads::speculative`] ask for a write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// Rises within a link. The leader ignores, without a reply, a number that is not above

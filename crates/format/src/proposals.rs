@@ -22,17 +22,17 @@ pub struct ProposalsBuilder {
 impl ProposalsBuilder {
     pub fn push(&mut self, proposal: &Proposal) {
         let Proposal { sequence, snapshot, place, reads, rebases, body } = proposal;
-        let Reads { keys, ranges, live, guesses } = reads;
+        let Reads { keys, ranges, live, speculative } = reads;
         put_varint(&mut self.bytes, *sequence);
         put_varint(&mut self.bytes, snapshot.get());
         self.bytes.push(u8::from(place.is_some()));
         place.iter().for_each(|&place| put_varint(&mut self.bytes, place));
         put_varint(&mut self.bytes, size_of_val(&keys[..]) as u64);
         keys.iter().for_each(|hash| self.bytes.extend_from_slice(&hash.0));
-        if ranges.is_empty() && live.is_empty() && guesses.is_empty() {
+        if ranges.is_empty() && live.is_empty() && speculative.is_empty() {
             put_bytes(&mut self.bytes, &[]);
         } else {
-            self.put_value(&(ranges, live, guesses));
+            self.put_value(&(ranges, live, speculative));
         }
         put_bytes(&mut self.bytes, body);
         put_varint(&mut self.bytes, rebases.len() as u64);
@@ -238,9 +238,9 @@ impl Index {
         let other_reads = match input.bytes()? {
             [] => None,
             bytes => {
-                let (ranges, live, guesses) =
+                let (ranges, live, speculative) =
                     postcard::from_bytes(bytes).map_err(|_| DecodeError::Invalid("reads"))?;
-                Some(Box::new(Reads { keys: Vec::new(), ranges, live, guesses }))
+                Some(Box::new(Reads { keys: Vec::new(), ranges, live, speculative }))
             }
         };
         let body = input.bytes()?;

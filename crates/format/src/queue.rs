@@ -111,7 +111,7 @@ pub struct Grant {
     pub rows: Vec<GrantedRow>,
 }
 
-/// A key's latest update. It may never commit, so it can be read only as a [`crate::Guess`].
+/// A key's latest update. It may never commit, so it can be read only as a [`crate::SpeculativeRead`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantedRow {
     pub key: Vec<u8>,

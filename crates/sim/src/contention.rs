@@ -11,11 +11,11 @@ use crate::world::World;
 
 const CLIENTS: usize = 16;
 /// Each other client may be served this often while one waits: before it as it finds that it has
-/// lost, and as it queues to write, to run in a chain that fails, and to run alone.
+/// lost, and as it queues to write, to run in a group that fails, and to run alone.
 const MOST_SERVED_AHEAD: u32 = 4;
 /// One client's hold takes about this many of the cluster's longest round trips, and this time.
 const HOLD: (u32, Duration) = (3, Duration::from_millis(5));
-/// For the chains whose members stand still.
+/// For the groups whose members stand still.
 const SLACK: Duration = Duration::from_millis(200);
 
 struct Request {

@@ -7,8 +7,8 @@ use daybook_format::codec::Decoder;
 use daybook_format::probe::{planted, reached};
 use daybook_format::queue::{Claim, Grant, GrantedRow};
 use daybook_format::{
-    Body, Guess, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposed, Refusal, Write, WriteAt,
-    key,
+    Body, Header, KeyHash, MAX_BODY_BYTES, Op, Position, Proposed, Refusal, SpeculativeRead, Write,
+    WriteAt, key,
 };
 
 use super::ranges::{RangeSet, WrittenKeys};
@@ -137,7 +137,7 @@ impl Certifier {
         if !ranges.is_empty() {
             self.written.check(snapshot, &ranges)?;
         }
-        self.check_guesses(storage, snapshot, &reads.guesses)?;
+        self.check_speculative(storage, snapshot, &reads.speculative)?;
         self.check_live(storage, snapshot, &reads.live)
     }
 
@@ -172,22 +172,22 @@ impl Certifier {
         })
     }
 
-    /// Refuses unless each guess is its key's latest write, and that came after `snapshot`.
-    fn check_guesses(
+    /// Refuses unless each image is its key's latest write, and that came after `snapshot`.
+    fn check_speculative(
         &self,
         storage: &Storage,
         snapshot: Position,
-        guesses: &[Guess],
+        speculative: &[SpeculativeRead],
     ) -> Result<(), Refusal> {
-        guesses.iter().try_for_each(|Guess { key, image }| {
+        speculative.iter().try_for_each(|SpeculativeRead { key, image }| {
             let Since::Written(with, offset) = self.since(snapshot, KeyHash::of(key)) else {
-                reached("log-guess-unwritten");
+                reached("log-speculation-unwritten");
                 let is_waved_on = planted("guess-of-refused-write");
                 return is_waved_on.then_some(()).ok_or(Refusal::Conflict { with: snapshot });
             };
             if live_image(storage, with, offset, key) != Some(image) && !planted("guess-unchecked")
             {
-                reached("log-guess-wrong");
+                reached("log-speculation-wrong");
                 return Err(Refusal::Conflict { with });
             }
             Ok(())

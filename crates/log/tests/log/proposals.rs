@@ -2,8 +2,8 @@
 
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{
-    Guess, KeyHash, KeyRange, LinkName, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Refusal,
-    Write, key,
+    KeyHash, KeyRange, LinkName, MAX_BODY_BYTES, Op, Position, Proposal, Reads, Refusal,
+    SpeculativeRead, Write, key,
 };
 use daybook_log::Sizes;
 
@@ -200,20 +200,23 @@ fn a_sequence_is_judged_once_and_a_new_link_ends_the_old() {
 }
 
 #[test]
-fn a_guess_holds_only_if_it_is_the_latest_write_and_after_the_snapshot() {
+fn a_speculative_read_holds_only_if_it_is_the_latest_write_and_after_the_snapshot() {
     let (cluster, script) = &mut start(Sizes::default());
     let (key, snapshot) = (full_key(b"row"), script.put(cluster, b"row", b"1"));
-    let guessing = |image: &'static [u8]| {
-        let guesses = vec![Guess { key: key.clone(), image: image.into() }];
-        Proposal { reads: Reads { guesses, ..Reads::default() }, ..reading(&[], &[], snapshot) }
+    let speculation = |image: &'static [u8]| {
+        let speculative = vec![SpeculativeRead { key: key.clone(), image: image.into() }];
+        Proposal { reads: Reads { speculative, ..Reads::default() }, ..reading(&[], &[], snapshot) }
     };
-    assert_eq!(script.propose(cluster, guessing(b"1")), Err(Refusal::Conflict { with: snapshot }));
+    assert_eq!(
+        script.propose(cluster, speculation(b"1")),
+        Err(Refusal::Conflict { with: snapshot })
+    );
     script.propose(cluster, writing(Op::Update, &key, b"2", snapshot)).unwrap();
-    assert!(script.propose(cluster, guessing(b"2")).is_ok());
+    assert!(script.propose(cluster, speculation(b"2")).is_ok());
     let with = script.propose(cluster, writing(Op::Update, &key, b"3", snapshot)).unwrap();
-    assert_eq!(script.propose(cluster, guessing(b"2")), Err(Refusal::Conflict { with }));
+    assert_eq!(script.propose(cluster, speculation(b"2")), Err(Refusal::Conflict { with }));
     let with = script.propose(cluster, writing(Op::Delete, &key, b"3", snapshot)).unwrap();
-    assert_eq!(script.propose(cluster, guessing(b"3")), Err(Refusal::Conflict { with }));
+    assert_eq!(script.propose(cluster, speculation(b"3")), Err(Refusal::Conflict { with }));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::waits::Waits;
 use crate::desk::Verdict;
 use crate::{Ack, Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
 
-/// After this many conflicts, a transaction queues even if there is no chain for it.
+/// After this many conflicts, a transaction queues even if there is no group for it.
 const QUEUE_AFTER: u32 = 2;
 /// A transaction that can queue gets this many runs before it gives up, whatever its limit.
 const LEAST_RUNS: u32 = 4;
@@ -95,9 +95,9 @@ impl Attempts {
         self.is_fresh
     }
 
-    /// Lets a transaction that loses run on guesses at rows in `first_space` and later ones.
+    /// Lets a transaction that loses speculate on rows in `first_space` and later ones.
     /// `None`, the default, is for one that has shown results, or that runs slowly.
-    pub fn set_guessing(&mut self, first_space: Option<Space>) {
+    pub fn set_speculation(&mut self, first_space: Option<Space>) {
         self.queueing.first_space = first_space;
     }
 
@@ -146,8 +146,8 @@ impl Attempts {
         run: &Transaction,
         label: Label<'_>,
     ) -> Result<Finish, CommitError> {
-        if self.queueing.is_guessing && (run.is_spoilt() || !run.has_writes()) {
-            self.stop_guessing(run.is_spoilt());
+        if self.queueing.is_speculating && (run.is_spoilt() || !run.has_writes()) {
+            self.stop_speculating(run.is_spoilt());
             return Ok(Finish::RunAgain);
         }
         if run.has_writes() {
@@ -205,7 +205,7 @@ impl Attempts {
                     self.wait_out_busy(extra, is_bulk).await;
                     Some(snapshot)
                 }
-                Verdict::Refused(Refusal::Held) if run.has_guessed() => None,
+                Verdict::Refused(Refusal::Held) if run.has_speculated() => None,
                 Verdict::Refused(Refusal::Held) => {
                     Box::pin(self.wait_for_holders(run, sending)).await?;
                     Some(snapshot)

@@ -70,7 +70,7 @@ impl Attempts {
             reached("lock-taken");
             self.queueing.locked.extend(spans);
             if planted("granted-row-shown") && !grant.rows.is_empty() {
-                self.take_baton(&view, grant);
+                self.take_permit(&view, grant);
                 return Ok(false);
             }
             if grant.after > run.position() {

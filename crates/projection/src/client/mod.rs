@@ -2,7 +2,6 @@
 
 mod attempts;
 mod evidence;
-mod guessing;
 mod last_write;
 mod locks;
 mod overlay;
@@ -11,6 +10,7 @@ mod read;
 mod read_set;
 mod revalidation;
 mod script;
+mod speculation;
 mod transaction;
 mod waits;
 

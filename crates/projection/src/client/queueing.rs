@@ -1,4 +1,4 @@
-//! One transaction's dealings with the leader's queue, and with the chains that share its places.
+//! One transaction's dealings with the leader's queue, and with the groups that share its places.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,26 +10,26 @@ use daybook_format::{Position, Proposal, Space, Time};
 use daybook_store::{Reader, View};
 
 use super::attempts::Attempts;
-use crate::desk::{Baton, Call, Desk, MAX_RUNNING, Proposed, Seat, Verdict};
+use crate::desk::{Call, Desk, MAX_RUNNING, Permit, Proposed, Seat, Verdict};
 use crate::{Ack, ReadError, Transaction};
 
-/// After this many runs on guesses, a transaction waits for committed rows, which cannot fail it.
-const MAX_GUESSED_RUNS: u32 = 4;
+/// After this many speculative runs, a transaction waits for committed rows, which cannot fail it.
+const MAX_SPECULATIVE_RUNS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Queueing {
-    /// The first space whose rows may be guessed. `None` if none may.
+    /// The first space whose rows may be read speculatively. `None` if none may.
     pub first_space: Option<Space>,
-    guessed_runs: u32,
+    speculative_runs: u32,
     pub place: Option<u64>,
     /// What `place` holds until the transaction ends. If nothing, it is for one proposal.
     pub locked: BTreeSet<Span>,
-    /// Invariant: kept from joining a chain until passing on.
+    /// Invariant: kept from joining a group until passing on.
     seat: Option<Seat>,
     /// For the next run.
-    pub baton: Option<Baton>,
-    /// Whether the current run came from a baton, and has yet to be proposed.
-    pub is_guessing: bool,
+    pub permit: Option<Permit>,
+    /// Whether the current run came from a permit, and has yet to be proposed.
+    pub is_speculating: bool,
 }
 
 /// Why a claim was not granted.
@@ -102,27 +102,28 @@ impl Attempts {
     }
 
     /// Queues for what a run has lost on, so that the next cannot lose in the same way.
-    /// It goes alone only if it `must`, and otherwise only in a chain.
+    /// It goes alone only if it `must`, and otherwise only in a group.
     pub(super) async fn queue(
         &mut self,
         run: &Transaction,
         run_time: Duration,
         must: bool,
     ) -> Result<(), ReadError> {
-        let Queueing { first_space, guessed_runs, .. } = self.queueing;
-        let may_guess = guessed_runs < MAX_GUESSED_RUNS && !self.is_locking() && run.is_small();
-        let first = first_space.filter(|_| may_guess);
+        let Queueing { first_space, speculative_runs, .. } = self.queueing;
+        let may_speculate =
+            speculative_runs < MAX_SPECULATIVE_RUNS && !self.is_locking() && run.is_small();
+        let first = first_space.filter(|_| may_speculate);
         let loser = first.map(|first| run.as_loser(&self.waits.projection.view(), first));
         let (mut work, mut rows) = (run_time.saturating_mul(2), BTreeSet::new());
         if let Some(loser) = loser.transpose()?.flatten() {
             let (now, longest) = (self.waits.now(), self.waits.for_queue());
             let (seat, reply) =
-                self.waits.leave(|desk| desk.chains().join(loser, now, now + longest));
+                self.waits.leave(|desk| desk.groups().join(loser, now, now + longest));
             self.queueing.seat = Some(seat);
             let call = self.waits.wait(reply, now).await;
             let Some(Call::Lead(busy)) = call else {
                 match call {
-                    Some(Call::Run(baton)) => self.queueing.baton = Some(baton),
+                    Some(Call::Run(permit)) => self.queueing.permit = Some(permit),
                     _ => self.unlock(),
                 }
                 return Ok(());
@@ -139,45 +140,45 @@ impl Attempts {
             return Ok(());
         };
         reached("place-taken");
-        let is_guessable = |key: &[u8]| first.is_some_and(|first| Space::of(key) >= Some(first));
-        let others = grant.rows.iter().filter(|row| !is_guessable(&row.key));
+        let may_be_read = |key: &[u8]| first.is_some_and(|first| Space::of(key) >= Some(first));
+        let others = grant.rows.iter().filter(|row| !may_be_read(&row.key));
         let after = others.map(|row| row.position).fold(grant.after, Position::max);
         let Some(view) = self.await_grant(after).await else { return Ok(()) };
         self.floor = self.floor.max(view.tip().position);
         if first.is_some() {
-            self.take_baton(&view, grant);
+            self.take_permit(&view, grant);
         }
         Ok(())
     }
 
-    /// Readies a run on the granted rows, and starts its chain if it leads one.
-    pub(super) fn take_baton(&mut self, view: &View, grant: Grant) {
+    /// Readies a run on the granted rows, and starts its group if it leads one.
+    pub(super) fn take_permit(&mut self, view: &View, grant: Grant) {
         let Some(place) = self.queueing.place else { return };
         let (snapshot, now) = (view.latest(), self.waits.now());
         let newer = grant.rows.into_iter().filter(|row| row.position > snapshot.position());
-        let guesses = Arc::new(newer.map(|row| (row.key, Some(row.image))).collect());
-        let baton = Baton { place, snapshot, guesses };
+        let rows = Arc::new(newer.map(|row| (row.key, Some(row.image))).collect());
+        let permit = Permit { place, snapshot, rows };
         if let Some(seat) = self.queueing.seat {
             self.queueing.place = None;
-            self.waits.leave(|desk| desk.chains().start(seat, baton.clone(), now));
+            self.waits.leave(|desk| desk.groups().start(seat, permit.clone(), now));
         }
-        self.queueing.baton = Some(baton);
+        self.queueing.permit = Some(permit);
     }
 
-    /// Starts a run on guesses, if it has been granted one. Others wait for it, so it must go
-    /// straight to `finish` or `stop_guessing`. Nothing of it may leave unless it commits.
-    pub(super) fn begin_guessing(&mut self) -> Option<Transaction> {
-        let baton = self.queueing.baton.take()?;
-        self.queueing.place = Some(baton.place);
-        self.queueing.guessed_runs += 1;
-        (self.queueing.is_guessing, self.is_fresh, self.begun) = (true, false, self.waits.now());
-        Some(Transaction::chained(baton))
+    /// Starts a speculative run, if it has been granted one. Others wait for it, so it must go
+    /// straight to `finish` or `stop_speculating`. Nothing of it may leave unless it commits.
+    pub(super) fn begin_speculating(&mut self) -> Option<Transaction> {
+        let permit = self.queueing.permit.take()?;
+        self.queueing.place = Some(permit.place);
+        self.queueing.speculative_runs += 1;
+        (self.queueing.is_speculating, self.is_fresh, self.begun) = (true, false, self.waits.now());
+        Some(Transaction::speculative(permit))
     }
 
-    /// Gives up a run from [`Attempts::begin_guessing`].
-    pub(super) fn stop_guessing(&mut self, is_spoilt: bool) {
-        reached("guessed-run-dropped");
-        self.queueing.guessed_runs += if is_spoilt { MAX_GUESSED_RUNS } else { 1 };
+    /// Gives up a run from [`Attempts::begin_speculating`].
+    pub(super) fn stop_speculating(&mut self, is_spoilt: bool) {
+        reached("speculative-run-dropped");
+        self.queueing.speculative_runs += if is_spoilt { MAX_SPECULATIVE_RUNS } else { 1 };
         self.leave_unless_locked();
     }
 
@@ -219,11 +220,11 @@ impl Attempts {
 
 impl Queueing {
     fn leave(&mut self, desk: &mut Desk, writes: Proposed, now: Time) {
-        let (place, is_guessing) = (self.place.take(), std::mem::take(&mut self.is_guessing));
-        self.baton = None;
+        let (place, is_speculating) = (self.place.take(), std::mem::take(&mut self.is_speculating));
+        self.permit = None;
         self.locked.clear();
-        // A running chain's place is the chain's to leave.
-        if let Some(place) = place.filter(|_| !is_guessing || self.seat.is_none()) {
+        // A running group's place is the group's to leave.
+        if let Some(place) = place.filter(|_| !is_speculating || self.seat.is_none()) {
             desk.places().leave(place);
         }
         if let Some(seat) = self.seat.take() {

@@ -2,7 +2,7 @@
 //!
 //! The first run is on whatever snapshot the projection has, which may be stale. If the
 //! transaction reaches its commit before any result is wanted, the leader's check is the only one
-//! needed. A run on guesses is stale too. Every other run is on a *fresh* snapshot, one that holds
+//! needed. A speculative run is stale too. Every other run is on a *fresh* snapshot, one that holds
 //! all that was acknowledged before the transaction began, and only then may a result or an error
 //! leave early. A run that changes a result which has left ends the transaction.
 
@@ -29,7 +29,7 @@ pub trait Script {
     /// Refuses with [`CommitError::Changed`] if a result that the client has seen differs.
     async fn replay(&mut self, run: Transaction) -> Result<(), Self::Error>;
 
-    /// The same for a run on guesses, which must not wait for anything. Returns false, and keeps
+    /// The same for a speculative run, which must not wait for anything. Returns false, and keeps
     /// nothing of the run, if any statement fails or is slow.
     async fn replay_briefly(&mut self, run: Transaction) -> Result<bool, Self::Error>;
 
@@ -56,7 +56,8 @@ pub trait Script {
     async fn run_again(&mut self) -> Result<(), Self::Error> {
         let was_stale = !self.parts().0.is_fresh;
         let fresh = self.begin_fresh().await?;
-        let is_same = |run: &Transaction| run.position() == fresh.position() && !run.has_guessed();
+        let is_same =
+            |run: &Transaction| run.position() == fresh.position() && !run.has_speculated();
         if !(was_stale && self.parts().1.is_some_and(is_same)) {
             self.replay(fresh).await?;
         }
@@ -69,8 +70,8 @@ pub trait Script {
             && attempts.must_lock(run)
             && !self.lock().await?
         {
-            let run = match self.parts().0.queueing.baton.take() {
-                Some(baton) => Transaction::chained(baton),
+            let run = match self.parts().0.queueing.permit.take() {
+                Some(permit) => Transaction::speculative(permit),
                 None => self.begin_fresh().await?,
             };
             self.replay(run).await?;
@@ -78,12 +79,10 @@ pub trait Script {
         Ok(())
     }
 
-    /// Runs again until there is no error, or one that is final.
+    /// After a fresh run: runs again until there is no error, or one that is final.
     async fn settle(&mut self) -> Result<(), Self::Error> {
         while self.has_failed() {
-            if self.parts().0.is_fresh || planted("stale-error-shown") {
-                self.fail().await?;
-            }
+            self.fail().await?;
             self.run_again().await?;
         }
         Ok(())
@@ -91,7 +90,7 @@ pub trait Script {
 
     /// Makes every result so far final, so that it may leave before the commit.
     async fn confirm(&mut self) -> Result<(), Self::Error> {
-        match self.parts().0.is_fresh {
+        match self.parts().0.is_fresh || planted("stale-result-shown") {
             true => self.take_locks().await?,
             false => self.run_again().await?,
         }
@@ -114,11 +113,11 @@ pub trait Script {
 
 /// Makes the run that follows a lost one.
 async fn recover<S: Script + ?Sized>(script: &mut S) -> Result<(), S::Error> {
-    if let Some(run) = script.parts().0.begin_guessing() {
+    if let Some(run) = script.parts().0.begin_speculating() {
         if script.replay_briefly(run).await? {
             return Ok(());
         }
-        script.parts().0.stop_guessing(false);
+        script.parts().0.stop_speculating(false);
     }
     script.run_again().await?;
     script.settle().await

@@ -1,7 +1,7 @@
 //! The desk: the state that clients and the driver share, under one briefly held lock.
 
-mod chains;
 mod commit_points;
+mod groups;
 mod link;
 mod plea;
 mod roll_call;
@@ -17,10 +17,10 @@ use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Ti
 use daybook_store::View;
 
 use crate::{Config, Effect, Failure, State};
-use chains::Chains;
-pub(crate) use chains::{Baton, Call, Guesses, Loser, MAX_RUNNING, Proposed, Seat};
 pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
+use groups::Groups;
+pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
 use link::Link;
 pub(crate) use link::{Places, Verdict};
 use plea::Plea;
@@ -50,7 +50,7 @@ pub(crate) struct Desk {
     round_trip: RoundTrip,
     link: Link,
     plea: Plea,
-    chains: Chains,
+    groups: Groups,
     roll_call: RollCall,
     /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
     repairing: bool,
@@ -81,7 +81,7 @@ impl Desk {
             round_trip: RoundTrip::default(),
             link: Link::new(config.process),
             plea: Plea::default(),
-            chains: Chains::default(),
+            groups: Groups::default(),
             positions: BTreeMap::new(),
             queries: BTreeMap::new(),
             next_number: config.process >> 1,
@@ -167,13 +167,13 @@ impl Desk {
         self.link.places()
     }
 
-    pub fn chains(&mut self) -> &mut Chains {
-        &mut self.chains
+    pub fn groups(&mut self) -> &mut Groups {
+        &mut self.groups
     }
 
-    /// Ends a member's part in its chain. The next may then run on its `writes`.
+    /// Ends a member's part in its group. The next may then run on its `writes`.
     pub fn pass_on(&mut self, seat: Seat, writes: Proposed, now: Time) {
-        if let Some(place) = self.chains.pass_on(seat, writes, now) {
+        if let Some(place) = self.groups.pass_on(seat, writes, now) {
             self.places().leave(place);
         }
     }
@@ -225,7 +225,7 @@ impl Desk {
     pub fn expire(&mut self, now: Time) {
         self.commit_points.expire(now);
         self.roll_call.expire(now);
-        self.chains.expire(now);
+        self.groups.expire(now);
         self.link.expire(now, self.commit_points.complete_at());
         self.positions.retain(|_, waiter| waiter.is_waiting(now));
         self.queries.retain(|_, waiter| waiter.is_waiting(now));
@@ -366,7 +366,7 @@ impl Desk {
         }
         let never = Time(u64::MAX);
         self.commit_points.expire(never);
-        self.chains = Chains::default();
+        self.groups = Groups::default();
         self.link.expire(never, None);
         self.positions.clear();
         self.queries.clear();

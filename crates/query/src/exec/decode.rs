@@ -198,10 +198,10 @@ impl Decoder {
         env: &Env,
     ) -> Result<()> {
         let slots = scan.slots;
-        if version.position == Position::GUESSED
+        if version.position == Position::SPECULATIVE
             && (self.position || self.time || self.label || self.op)
         {
-            // This fails, and tells the transaction that it must do without guesses.
+            // This fails, and tells the transaction that it must do without speculating.
             env.reader.stamp(version.position)?;
         }
         if self.position {

@@ -18,8 +18,8 @@ use crate::request::{self, Fingerprint, Record, StoredEffect};
 use crate::settings::Settings;
 use crate::{Call, Outcome};
 
-/// A run on guesses never yields, and others wait for it.
-const MAX_GUESSING_STEPS: usize = 32;
+/// A speculative run never yields, and others wait for it.
+const MAX_SPECULATIVE_STEPS: usize = 32;
 
 /// An error, once the transaction has been brought in line with it.
 pub struct Aborted {
@@ -59,9 +59,9 @@ impl Work {
         self.choose_late_row();
         let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
-        let is_brief = !self.is_long && self.steps.len() <= MAX_GUESSING_STEPS;
-        let may_guess = is_brief && self.seen == 0 && self.failure.is_none();
-        self.attempts.set_guessing(may_guess.then_some(spaces::FIRST_USER));
+        let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
+        let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
+        self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
         let run = self.run.as_mut().expect("a run has begun");
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);

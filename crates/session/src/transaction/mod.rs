@@ -298,7 +298,7 @@ impl Work {
     /// The position of the state that the results are true of.
     fn read_position(&self) -> Option<Position> {
         let run = self.run.as_ref()?;
-        if run.txn.has_guessed() {
+        if run.txn.has_speculated() {
             self.position.map(Position::previous)
         } else {
             Some(run.position())

@@ -79,7 +79,7 @@ impl Script for Work {
         let finish = self.propose(self.steps.len()).await?;
         if let Finish::Committed(at) = finish {
             self.caller.witness(Event::Commit { at });
-            self.witness_guessed_reads(at);
+            self.witness_speculative_reads(at);
         }
         Ok(finish)
     }
@@ -150,8 +150,8 @@ impl Work {
     }
 
     /// The run's reads were recorded at its snapshot, which does not have the rows that they show.
-    fn witness_guessed_reads(&self, committed: Position) {
-        if self.run.as_ref().is_some_and(|run| run.txn.has_guessed()) {
+    fn witness_speculative_reads(&self, committed: Position) {
+        if self.run.as_ref().is_some_and(|run| run.txn.has_speculated()) {
             let showing =
                 self.steps.iter().filter(|step| step.result.as_ref().is_ok_and(Effect::shows_rows));
             showing.for_each(|step| step.order.job.witness_count(Some(committed.previous())));

@@ -1,10 +1,10 @@
 //! Sessions on a cluster in one process.
 
 mod catalogs;
-mod chains;
 mod concurrency;
 mod copy;
 mod cursors;
+mod groups;
 mod limits;
 mod locks;
 mod long_work;

@@ -18,7 +18,7 @@ use crate::check::Checker;
 use crate::profile::up_to;
 use crate::world::{Stopwatch, Surroundings, World};
 
-/// How long some clients stand still in a chain: enough for its time to run out.
+/// How long some clients stand still in a group: enough for its time to run out.
 const DAWDLING: Duration = Duration::from_millis(55);
 
 /// How a client behaves around its statements.
@@ -177,7 +177,7 @@ impl Client {
         let Manner { shown_early, begins_fresh, token, thinking } = self.manner;
         let ack = if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord };
         self.attempts.set_ack(ack);
-        self.attempts.set_guessing((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
+        self.attempts.set_speculation((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
         let run = match begins_fresh {
             true => self.attempts.begin_fresh(token).await?,
             false => self.attempts.begin(token).await?,

@@ -14,10 +14,11 @@ const FEW_SPANS: usize = 256;
 impl Transaction {
     /// What keeps a run like this one from losing, and `rows` for others to update.
     pub(in crate::client) fn spans(&self, rows: impl IntoIterator<Item = Vec<u8>>) -> Vec<Span> {
-        let guessed = self.guesses().into_iter().map(|guess| KeyRange::single(&guess.key));
+        let uncommitted =
+            self.speculative_reads().into_iter().map(|read| KeyRange::single(&read.key));
         let reads = self.reads.lock();
         let mut all: BTreeMap<_, _> =
-            reads.exposed().chain(guessed).map(|range| (range, Access::Read)).collect();
+            reads.exposed().chain(uncommitted).map(|range| (range, Access::Read)).collect();
         for range in self.written_ranges() {
             all.entry(range).and_modify(|access| *access = Access::Both).or_insert(Access::Write);
         }

@@ -1,7 +1,7 @@
 //! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
 
-mod chained;
 mod claims;
+mod speculative;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -16,9 +16,9 @@ use daybook_format::{
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View, Watch};
 use parking_lot::Mutex;
 
-use super::guessing::Guessing;
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
+use super::speculation::Speculation;
 use crate::{LastWrite, Lock, TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
@@ -27,8 +27,8 @@ const WRITE_FRAME_BYTES: usize = 8;
 /// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
 /// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
 ///
-/// In a grant or a chain, a key's row may be a guess, at [`Position::GUESSED`]. Whoever needs more of such a
-/// row than its value must ask for its stamp, which fails.
+/// In a speculative run, a key's row may be at [`Position::SPECULATIVE`]. Whoever needs more of
+/// such a row than its value must ask for its stamp, which fails.
 ///
 /// A write is not a read. Whoever calls `insert`, `update` or `delete` must have read something
 /// that proves the key absent or present: the key itself, or the row that an index key is for.
@@ -39,7 +39,7 @@ pub struct Transaction {
     horizon: Position,
     reads: Mutex<ReadSet>,
     writes: Writes,
-    guessing: Option<Box<Mutex<Guessing>>>,
+    speculation: Option<Box<Mutex<Speculation>>>,
     locks: Vec<Lock>,
 }
 
@@ -102,7 +102,7 @@ impl Transaction {
             horizon,
             reads: Mutex::default(),
             writes,
-            guessing: None,
+            speculation: None,
             locks: Vec::new(),
         }
     }
@@ -170,14 +170,14 @@ impl Transaction {
         own.map(|(key, write)| (key.clone(), write.op != Op::Delete)).collect()
     }
 
-    /// A copy with the same reads and writes. It must not be in a chain.
+    /// A copy with the same reads and writes. It must not be in a group.
     pub fn fork(&self) -> Self {
-        assert!(self.guessing.is_none(), "a run in a chain is never copied");
+        assert!(self.speculation.is_none(), "a run in a group is never copied");
         Self {
             snapshot: self.snapshot.clone(),
             reads: Mutex::new(self.reads.lock().clone()),
             writes: self.writes.clone(),
-            guessing: None,
+            speculation: None,
             locks: self.locks.clone(),
             ..*self
         }
@@ -200,23 +200,23 @@ impl Transaction {
     }
 
     fn read_key(&self, key: &[u8], kind: ReadKind) -> Result<Option<Version>> {
-        let (own, guess) = (self.writes.by_key.get(key), self.guess(key));
-        // A guess is never a peek, so nothing computed from one is rebased.
-        if guess.is_none() {
+        let (own, uncommitted) = (self.writes.by_key.get(key), self.uncommitted(key));
+        // A speculative read is never a peek, so nothing computed from one is rebased.
+        if uncommitted.is_none() {
             self.reads.lock().add_key(key, if own.is_some() { ReadKind::Whole } else { kind });
         }
-        let Some(Pending { op, value, .. }) = own else { return self.or_stored(guess, key) };
+        let Some(Pending { op, value, .. }) = own else { return self.or_stored(uncommitted, key) };
         let position = Position::UNCOMMITTED;
         Ok((*op != Op::Delete).then(|| Version { position, op: *op, value: value.clone() }))
     }
 
-    fn guess(&self, key: &[u8]) -> Option<Version> {
-        let value = self.guessing.as_ref()?.lock().take(key)?;
-        Some(Version { position: Position::GUESSED, op: Op::Update, value })
+    fn uncommitted(&self, key: &[u8]) -> Option<Version> {
+        let value = self.speculation.as_ref()?.lock().take(key)?;
+        Some(Version { position: Position::SPECULATIVE, op: Op::Update, value })
     }
 
-    fn or_stored(&self, guess: Option<Version>, key: &[u8]) -> Result<Option<Version>> {
-        guess.map_or_else(|| self.snapshot.get(key), |guess| Ok(Some(guess)))
+    fn or_stored(&self, uncommitted: Option<Version>, key: &[u8]) -> Result<Option<Version>> {
+        uncommitted.map_or_else(|| self.snapshot.get(key), |uncommitted| Ok(Some(uncommitted)))
     }
 
     /// Writes a key that has no live row.
@@ -264,9 +264,9 @@ impl Transaction {
                 return Ok(());
             }
             // History must show the row that had committed, not one that never did.
-            Some(_) => {
-                self.or_stored(self.guess(&key), &key)?.map_or_else(|| old.into(), |row| row.value)
-            }
+            Some(_) => self
+                .or_stored(self.uncommitted(&key), &key)?
+                .map_or_else(|| old.into(), |row| row.value),
             None => old.into(),
         };
         Ok(self.write(key, Pending { op: Op::Delete, value, rebase: None })?)
@@ -333,7 +333,10 @@ impl Transaction {
             sequence: 0,
             snapshot: self.position(),
             place: None,
-            reads: Reads { guesses: self.guesses(), ..self.reads.lock().for_leader(is_rebased) },
+            reads: Reads {
+                speculative: self.speculative_reads(),
+                ..self.reads.lock().for_leader(is_rebased)
+            },
             rebases: rebases.collect(),
             body: body.into(),
         })
@@ -365,14 +368,14 @@ impl Transaction {
     /// Whether the reads, known to be true at `since`, are still true at the view's tip.
     pub(super) fn holds_in(&self, view: &View, since: Position) -> Result<bool> {
         // Below the horizon, the evidence of a change may have been cleaned up.
-        if since < view.horizon() || since < view.schema_changed() || self.has_guessed() {
+        if since < view.horizon() || since < view.schema_changed() || self.has_speculated() {
             return Ok(false);
         }
         Ok(since == view.tip().position || !self.reads.lock().written_since(view, since)?)
     }
 
     fn record(&self, range: &KeyRange, watch: Option<&MakeWatch<'_>>) {
-        self.guessing.iter().for_each(|guessing| guessing.lock().note_scan(range));
+        self.speculation.iter().for_each(|speculation| speculation.lock().note_scan(range));
         match watch {
             _ if planted("index-keys-unchecked") => {}
             Some(watch) => self.reads.lock().add_watched(range, watch),
@@ -449,8 +452,8 @@ impl Reader for Transaction {
     }
 
     fn stamp(&self, position: Position) -> Result<Stamp> {
-        if let (Some(guessing), Position::GUESSED) = (&self.guessing, position) {
-            guessing.lock().is_spoilt = true;
+        if let (Some(speculation), Position::SPECULATIVE) = (&self.speculation, position) {
+            speculation.lock().is_spoilt = true;
         }
         self.snapshot.stamp(position)
     }

@@ -1,5 +1,5 @@
 //! Transactions that the leader cannot rebase, racing for one row. Every session is on the test's
-//! thread, so that it can tell that they met in chains.
+//! thread, so that it can tell that they met in groups.
 
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ async fn race(cluster: &Cluster, script: fn(usize) -> String) -> Vec<Told> {
     }
     let mut told: Vec<_> = clients.join_all().await.into_iter().flatten().collect();
     told.sort_by_key(|told| told.position);
-    assert!(take_reached().contains_key("guess-taken"), "no chain formed");
+    assert!(take_reached().contains_key("speculative-read"), "no group formed");
     told
 }
 
@@ -83,7 +83,7 @@ async fn updates_that_do_not_commute_take_effect_in_the_order_of_their_positions
 }
 
 #[tokio::test]
-async fn a_rows_stamp_is_never_guessed() {
+async fn a_rows_stamp_is_never_speculative() {
     let (cluster, mut admin) = start().await;
     let mut before = admin.position().unwrap().get();
     let told = race(&cluster, |number| {
@@ -107,7 +107,7 @@ async fn a_rows_stamp_is_never_guessed() {
 }
 
 #[tokio::test]
-async fn errors_and_no_ops_in_a_chain_are_true_of_committed_rows() {
+async fn errors_and_no_ops_in_a_group_are_true_of_committed_rows() {
     let (cluster, mut admin) = start().await;
     say(&mut admin, "UPDATE t SET n = 100").await;
     let told = race(&cluster, |number| {
@@ -140,7 +140,7 @@ async fn a_member_that_fails_leaves_no_trace_in_those_after_it() {
 }
 
 #[tokio::test]
-async fn a_repeated_request_in_a_chain_writes_once() {
+async fn a_repeated_request_in_a_group_writes_once() {
     let (cluster, mut admin) = start().await;
     let mut told = race(&cluster, |number| {
         let id = number / 4;
@@ -155,7 +155,7 @@ async fn a_repeated_request_in_a_chain_writes_once() {
 }
 
 #[tokio::test]
-async fn the_read_log_has_a_position_at_which_each_chained_read_is_true() {
+async fn the_read_log_has_a_position_at_which_each_speculative_read_is_true() {
     let (cluster, mut admin) = start().await;
     cluster.deliver();
     let told = race(&cluster, |number| {

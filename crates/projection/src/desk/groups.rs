@@ -1,7 +1,7 @@
-//! Chains: this projection's transactions that have lost on one row, and share a place.
+//! Groups: this projection's transactions that have lost on one row, and share a place.
 //!
-//! The first takes the place. They then run one after another on one snapshot, each guessing that
-//! the rows proposed before it will commit. The leader checks every guess, so nothing here bears
+//! The first takes the place. They then run one after another on one snapshot, each assuming that
+//! the rows proposed before it will commit. The leader checks every such read, so nothing here bears
 //! on safety.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,38 +15,38 @@ use daybook_store::{Reader, Snapshot};
 
 use super::waiter::{Reply, Waiter};
 
-/// No member starts after a chain has run this long, so that projections are served fairly.
+/// No member starts after a group has run this long, so that projections are served fairly.
 pub(crate) const MAX_RUNNING: Duration = Duration::from_millis(50);
-/// Nor once it has proposed this much. The leader must still have each guessed row in memory.
+/// Nor once it has proposed this much. The leader must still have each row so read in memory.
 const MAX_BYTES: usize = 1 << 20;
 /// The most rows that a place covers for the members after its first.
 const MAX_BUSY_ROWS: usize = 64;
 
-/// Keys written after the snapshot, each with its image if that may be guessed.
-pub(crate) type Guesses = BTreeMap<Vec<u8>, Option<Bytes>>;
-/// One member's part of [`Guesses`].
+/// Keys written after the snapshot, each with its image if that may be read speculatively.
+pub(crate) type Uncommitted = BTreeMap<Vec<u8>, Option<Bytes>>;
+/// One member's part of [`Uncommitted`].
 pub(crate) type Proposed = Vec<(Vec<u8>, Option<Bytes>)>;
 
-/// A member's chain, and its number. Whoever has one must pass on, whether called or not.
+/// A member's group, and its number. Whoever has one must pass on, whether called or not.
 #[derive(Clone, Copy)]
 pub(crate) struct Seat(KeyHash, u64);
 
-/// Leave to run on guesses.
+/// Leave to run speculatively.
 #[derive(Clone)]
-pub(crate) struct Baton {
+pub(crate) struct Permit {
     pub place: u64,
     pub snapshot: Snapshot,
-    pub guesses: Arc<Guesses>,
+    pub rows: Arc<Uncommitted>,
 }
 
 /// What a member is to do when its time has come.
 pub(crate) enum Call {
-    /// Take a place, which also covers these rows for the others, and start the chain.
+    /// Take a place, which also covers these rows for the others, and start the group.
     Lead(BTreeSet<Vec<u8>>),
-    Run(Baton),
+    Run(Permit),
 }
 
-/// A transaction that has lost, as a chain needs to know it.
+/// A transaction that has lost, as a group needs to know it.
 pub(crate) struct Loser {
     /// It would lose again on an older snapshot.
     pub floor: Position,
@@ -62,7 +62,7 @@ struct Member {
 }
 
 #[derive(Default)]
-struct Chain {
+struct Group {
     /// The member that has been called, and has yet to pass on.
     called: u64,
     waiting: VecDeque<Member>,
@@ -70,42 +70,42 @@ struct Chain {
 }
 
 struct Running {
-    baton: Baton,
+    permit: Permit,
     began: Time,
     bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Chains {
-    by_row: BTreeMap<KeyHash, Chain>,
+pub(crate) struct Groups {
+    by_row: BTreeMap<KeyHash, Group>,
     last_number: u64,
 }
 
-impl Chains {
+impl Groups {
     /// Queues a transaction behind the most others that it can.
     pub fn join(&mut self, loser: Loser, now: Time, deadline: Time) -> (Seat, Reply<Call>) {
         let ranked = loser.rows.iter().map(|(key, written)| {
             let row = KeyHash::of(key);
-            (self.by_row.get(&row).map(|chain| chain.waiting.len()), *written, row)
+            (self.by_row.get(&row).map(|group| group.waiting.len()), *written, row)
         });
         let (others, _, row) = ranked.max().expect("a loser has a row");
         self.last_number += 1;
         let (number, (waiter, reply)) = (self.last_number, Waiter::until(deadline));
-        let chain = self.by_row.entry(row).or_default();
-        chain.waiting.push_back(Member { number, thread: thread::current().id(), loser, waiter });
-        if others.is_none() && !chain.call_leader(now) {
+        let group = self.by_row.entry(row).or_default();
+        group.waiting.push_back(Member { number, thread: thread::current().id(), loser, waiter });
+        if others.is_none() && !group.call_leader(now) {
             self.by_row.remove(&row);
         }
         (Seat(row, number), reply)
     }
 
     /// Takes over the place of the member that was called to lead. That member runs first.
-    pub fn start(&mut self, Seat(row, _): Seat, baton: Baton, now: Time) {
-        let Some(chain) = self.by_row.get_mut(&row) else { return };
-        chain.running = Some(Running { baton, began: now, bytes: 0 });
+    pub fn start(&mut self, Seat(row, _): Seat, permit: Permit, now: Time) {
+        let Some(group) = self.by_row.get_mut(&row) else { return };
+        group.running = Some(Running { permit, began: now, bytes: 0 });
         // Waking another thread takes longer than a member's run.
         let mut threads = vec![thread::current().id()];
-        chain.waiting.make_contiguous().sort_by_cached_key(|member| {
+        group.waiting.make_contiguous().sort_by_cached_key(|member| {
             threads.iter().position(|&known| known == member.thread).unwrap_or_else(|| {
                 threads.push(member.thread);
                 threads.len() - 1
@@ -115,33 +115,33 @@ impl Chains {
 
     /// Calls the next member, if it was this one's time. Returns a place that is finished with.
     pub fn pass_on(&mut self, Seat(row, number): Seat, writes: Proposed, now: Time) -> Option<u64> {
-        let chain = self.by_row.get_mut(&row).filter(|chain| chain.called == number)?;
-        if chain.call_runner(writes, now) {
+        let group = self.by_row.get_mut(&row).filter(|group| group.called == number)?;
+        if group.call_runner(writes, now) {
             return None;
         }
-        let finished = chain.running.take();
-        if !chain.call_leader(now) {
+        let finished = group.running.take();
+        if !group.call_leader(now) {
             self.by_row.remove(&row);
         }
-        finished.map(|running| running.baton.place)
+        finished.map(|running| running.permit.place)
     }
 
     pub fn expire(&mut self, now: Time) {
-        for chain in self.by_row.values_mut() {
-            chain.waiting.retain(|member| member.waiter.is_waiting(now));
+        for group in self.by_row.values_mut() {
+            group.waiting.retain(|member| member.waiter.is_waiting(now));
         }
     }
 }
 
-impl Chain {
+impl Group {
     fn call_runner(&mut self, writes: Proposed, now: Time) -> bool {
-        let Some(Running { baton, began, bytes }) = &mut self.running else { return false };
+        let Some(Running { permit, began, bytes }) = &mut self.running else { return false };
         for (key, image) in writes {
             *bytes += key.len() + image.as_ref().map_or(0, Bytes::len);
-            Arc::make_mut(&mut baton.guesses).insert(key, image);
+            Arc::make_mut(&mut permit.rows).insert(key, image);
         }
         let has_room = *bytes < MAX_BYTES && now.since(*began) < MAX_RUNNING;
-        let (snapshot, call) = (baton.snapshot.position(), Call::Run(baton.clone()));
+        let (snapshot, call) = (permit.snapshot.position(), Call::Run(permit.clone()));
         self.call(call, now, |loser| has_room && loser.floor <= snapshot)
     }
 
