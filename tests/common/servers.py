@@ -69,7 +69,8 @@ def postgres() -> Iterator[str]:
 
         def run(program: str, *arguments: str) -> None:
             command = [str(programs / program), "-D", f"{folder}/data", *arguments]
-            subprocess.run(command, check=True, user=user, cwd=folder, stdout=subprocess.DEVNULL)
+            env, quiet = os.environ | {"HOME": folder}, subprocess.DEVNULL
+            subprocess.run(command, check=True, user=user, cwd=folder, env=env, stdout=quiet)
 
         run("initdb", "--no-sync", "--username=admin", "--auth=trust", "--locale=C.UTF-8")
         # Only a socket in the private folder, since it asks for no password.

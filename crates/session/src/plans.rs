@@ -298,6 +298,6 @@ fn query_of<'a>(
             }
             Ok((query, Some(explain)))
         }
-        _ => Err(SqlError::unsupported(syntax::opening_words(sql))),
+        _ => Err(syntax::refusal(sql)),
     }
 }

@@ -44,7 +44,7 @@ pub fn put(row: &mut Vec<u8>, ty: Type, value: &Value) -> Result<()> {
         (Type::Uuid, Value::Uuid(uuid)) => row::put_cell(row, Some(uuid)),
         (Type::Bytea, Value::Bytes(bytes)) => row::put_cell(row, Some(bytes)),
         (Type::Jsonb, Value::Jsonb(json)) => row::put_cell(row, Some(json.to_string().as_bytes())),
-        _ if ty.is_storable() => return Err(value.mistyped(ty)),
+        _ if ty.is_keyable() => return Err(value.mistyped(ty)),
         _ => {
             let mut bytes = Vec::new();
             binary::write(&mut bytes, ty, value);
@@ -133,7 +133,8 @@ pub fn get_into(ty: Type, bytes: &[u8], place: &mut Value) -> Result<()> {
 /// Whether every cell and key of type `from` is, unchanged, the same value of type `to`.
 pub fn widens_in_place(from: Type, to: Type) -> bool {
     let loses_key_scale = crate::key::round_trips(from) && !crate::key::round_trips(to);
-    from.is_integer() == to.is_integer()
+    from.is_keyable()
+        && from.is_integer() == to.is_integer()
         && crate::cast::keeps_every_value(from, to)
         && fixed_scale(from) == fixed_scale(to)
         && !loses_key_scale

@@ -141,7 +141,7 @@ fn put_json(key: &mut Vec<u8>, json: &Json) {
     }
 }
 
-/// Reads one part of a storable type from the front of `key`.
+/// Reads one part of a keyable type from the front of `key`.
 #[inline]
 pub fn take(key: &mut &[u8], ty: Type) -> Result<Value> {
     let mut input = Decoder(key);
@@ -261,5 +261,5 @@ fn take_json(input: &mut Decoder<'_>, depth: usize) -> Result<Json> {
 /// Whether [`take`] gives back the identical value. If not (unconstrained `numeric` and `jsonb`
 /// lose trailing zeros, and `char` its padding), it gives an equal one, and the row must hold the column too.
 pub fn round_trips(ty: Type) -> bool {
-    ty.is_storable() && !matches!(ty, Type::Numeric(None) | Type::Jsonb | Type::Bpchar(_))
+    ty.is_keyable() && !matches!(ty, Type::Numeric(None) | Type::Jsonb | Type::Bpchar(_))
 }

@@ -29,7 +29,7 @@ pub use context::{Context, Dependence, ObjectNames, OwnZone};
 pub use datetime::{Date, Interval, TimeOfDay, TimeZone, Timestamp};
 pub use error::{ErrorFields, Result, SqlError, SqlState};
 pub use functions::{
-    Function, ScalarFn, SetFunction, like_prefix, quote_identifier, quote_literal,
+    Function, KEYWORDS, ScalarFn, SetFunction, like_prefix, quote_identifier, quote_literal,
 };
 pub use json::Json;
 pub use layout::{Column, Layout};

@@ -92,7 +92,7 @@ fn cells_and_keys_read_back() {
         let ty = ty(name);
         for (_, value) in ladder(name, rungs) {
             assert!(first_cell(ty, &row_of(ty, &value)).is_identical(&value), "{value:?}");
-            if ty.is_storable() {
+            if ty.is_keyable() {
                 let bytes = key_of(&value).repeat(2);
                 let mut rest = bytes.as_slice();
                 key::skip(&mut rest, ty).unwrap();

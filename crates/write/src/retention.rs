@@ -144,11 +144,12 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     let Some(period) = period(&latest)? else { return Ok(()) };
     let pace = ((expiry(wall, period)?.0 - wall.0) / 100).clamp(PACE_MICROS.0, PACE_MICROS.1);
     let recently = Timestamp(wall.0 - pace);
-    // Every projection runs this. The first to move the horizon spares the others.
-    let moved = latest.get(key::HORIZON)?.map_or(Position::ORIGIN, |found| found.position);
-    if latest.stamp(moved)?.time > recently || expired(&latest, &latest, wall)?.is_none() {
+    // It waits until an entry is overdue by a whole step. Every projection runs this, and the
+    // first to move the horizon spares the others.
+    if expired(&latest, &latest, recently)?.is_none() {
         return Ok(());
     }
+    let found = horizon(&latest)?;
     if latest.view().time() < recently {
         let Some(now) = clock_after(writer, recently, STEP_WAIT_LIMIT).await? else {
             return Ok(());
@@ -157,9 +158,9 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     }
     let label = Label { reason: "retention", ..Label::default() };
     let moving = writer.transact(latest.position(), label, STEP_WAIT_LIMIT, |txn| {
-        let last_moved = txn.get(key::HORIZON)?.map_or(Position::ORIGIN, |found| found.position);
+        let is_unmoved = horizon(txn)? == found;
         match expired(txn, txn.snapshot(), txn.snapshot().view().time())? {
-            Some(to) if last_moved == moved => set_horizon(txn, to),
+            Some(to) if is_unmoved => set_horizon(txn, to),
             _ => Ok(()),
         }
     });

@@ -134,6 +134,14 @@ impl Binder<'_> {
             _ => {}
         }
         let args = arguments.plain(&name)?;
+        if builtin
+            && name.starts_with("pg_")
+            && name.contains("advisory_")
+            && name.contains("_lock")
+        {
+            return Err(SqlError::unsupported("an advisory lock")
+                .with_hint("Use SELECT ... FOR UPDATE on a row, or LOCK TABLE."));
+        }
         if builtin && matches!(name.as_str(), "nextval" | "currval" | "lastval" | "setval") {
             return Err(SqlError::unsupported(format_args!("{name} here")).with_hint(
                 "Make nextval a column's whole default, and read its values with RETURNING. \

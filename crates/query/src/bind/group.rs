@@ -12,7 +12,7 @@ use crate::tree::{Grouping, Node};
 use crate::{Expr, Slots, identifier};
 
 fn has_spellings(ty: Type) -> bool {
-    !ty.is_storable() || !key::round_trips(ty)
+    !ty.is_keyable() || !key::round_trips(ty)
 }
 
 impl Binder<'_> {

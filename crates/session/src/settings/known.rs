@@ -225,7 +225,8 @@ fn read_only(settings: &mut Settings, value: &str) -> Result<Text> {
 /// Every table is in `public`, so any path with that in it finds the same ones. An empty
 /// one is for scripts that name the schema every time.
 fn search_path(_: &mut Settings, value: &str) -> Result<Text> {
-    match value.trim_matches('"').is_empty()
+    // Tools set the first two before they qualify every name.
+    match ["", "pg_catalog"].contains(&value.trim_matches('"'))
         || value.split(',').any(|schema| schema.trim().trim_matches('"') == "public")
     {
         true => Ok(value.into()),

@@ -155,6 +155,7 @@ impl Command {
                     .with_hint("Read daybook.changes(position) to follow what is written."));
             }
             b"lock" => lock(words)?,
+            b"do" => return Err(super::refusal("DO")),
             b"copy" => copy::parse(words)?,
             _ => return Ok(None),
         };

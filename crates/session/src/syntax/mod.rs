@@ -9,6 +9,8 @@ mod words;
 
 use std::borrow::Cow;
 
+use daybook_value::SqlError;
+
 pub use command::{Command, Operand, SettingCall, SettingUse};
 pub use lexer::split;
 pub use lift::{Lifted, lift};
@@ -70,8 +72,21 @@ pub fn mentions_names(sql: &str) -> bool {
     })
 }
 
-/// Enough of a statement to name its kind in an error, such as `CREATE FUNCTION`.
-pub fn opening_words(sql: &str) -> String {
+/// Refuses a statement by its first two words, with a way round if there is one.
+pub fn refusal(sql: &str) -> SqlError {
     let words = lexer::Lexer::new(sql).take(2).filter(|token| token.kind == lexer::Kind::Word);
-    words.map(|token| token.text.to_ascii_uppercase()).collect::<Vec<_>>().join(" ")
+    let words: Vec<_> = words.map(|token| token.text.to_ascii_uppercase()).collect();
+    let error = SqlError::unsupported(words.join(" "));
+    error.with_hint(match words.last().map_or("", String::as_str) {
+        "TYPE" | "DOMAIN" => {
+            "Use a plain type with a check, such as text CHECK (mood IN ('a', 'b'))."
+        }
+        "DATABASE" => "A cluster has one database. `daybook up` starts another cluster.",
+        "SCHEMA" => "Every table is in the schema public.",
+        "EXTENSION" => "There are none. gen_random_uuid() is built in.",
+        "DO" | "FUNCTION" | "PROCEDURE" | "TRIGGER" => {
+            "Send the statements from the application. history() shows every change."
+        }
+        _ => "docs/schema.md and docs/sql.md list the statements.",
+    })
 }

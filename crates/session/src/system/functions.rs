@@ -73,6 +73,22 @@ pub(super) const SETTINGS: SystemTable = SystemTable {
     },
 };
 
+/// Only those that must be quoted to be names.
+pub(super) const KEYWORDS: SystemTable = SystemTable {
+    schema: "pg_catalog",
+    name: "pg_get_keywords",
+    parameters: Some(&[]),
+    columns: &[("word", Type::Text)],
+    rows: |_, _, _, emit| {
+        for word in daybook_value::KEYWORDS.split(' ') {
+            if !emit(&[word.into()])? {
+                break;
+            }
+        }
+        Ok(())
+    },
+};
+
 fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
     Ok(Value::text(&system.job.caller.name))
 }

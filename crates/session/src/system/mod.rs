@@ -40,6 +40,7 @@ struct SystemTable {
 
 static TABLES: &[SystemTable] = &[
     functions::SETTINGS,
+    functions::KEYWORDS,
     sessions::ACTIVITY,
     log::LOG,
     log::APPLIED,

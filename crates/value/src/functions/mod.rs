@@ -25,7 +25,7 @@ mod time_reading;
 use std::sync::LazyLock;
 
 pub use self::like::like_prefix;
-pub use self::quote::{quote_identifier, quote_literal};
+pub use self::quote::{KEYWORDS, quote_identifier, quote_literal};
 use self::resolve::{Registry, Syntax};
 pub use self::set::SetFunction;
 use crate::value::guarded;

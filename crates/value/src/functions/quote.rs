@@ -8,7 +8,7 @@ use crate::value::check_size;
 use crate::{Context, Result, SqlError, SqlState, Type, Value, text};
 
 /// The keywords that cannot stand everywhere as a name.
-const KEYWORDS: &str = "\
+pub const KEYWORDS: &str = "\
     all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
     boolean both case cast char character check coalesce collate collation column concurrently \
     constraint create cross current_catalog current_date current_role current_schema \

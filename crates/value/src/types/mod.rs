@@ -231,6 +231,13 @@ impl Type {
     /// Whether a table may have a column of this type.
     pub fn is_storable(self) -> bool {
         use Type::*;
+        let one = self.element().unwrap_or(self);
+        one.is_keyable() || matches!(one, Float4 | Float8 | Time(_) | Interval | Json)
+    }
+
+    /// Whether such a column may be part of a key or an index.
+    pub fn is_keyable(self) -> bool {
+        use Type::*;
         self.is_integer()
             || matches!(self, Bool | Numeric(_) | Text | Varchar(_) | Uuid | Bytea | Jsonb)
             || matches!(self, Bpchar(_) | Date | Timestamp(_) | TimestampTz(_))

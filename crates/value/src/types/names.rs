@@ -24,7 +24,8 @@ impl Type {
             }
             let element = Self::parse(element)?;
             if element != element.base() {
-                return Err(SqlError::unsupported(format_args!("an array of {element}")));
+                return Err(SqlError::unsupported(format_args!("an array of {element}"))
+                    .with_hint(format!("Use {}[].", element.base())));
             }
             return element.array().ok_or_else(|| undefined(&name));
         }
@@ -39,7 +40,9 @@ impl Type {
     }
 
     fn named(words: &str) -> Result<Self> {
-        let words = words.strip_prefix("pg_catalog.").unwrap_or(words);
+        let in_catalog = |schema| words.strip_prefix(schema);
+        let words =
+            ["pg_catalog.", "\"pg_catalog\"."].into_iter().find_map(in_catalog).unwrap_or(words);
         match words {
             "int" => return Ok(Self::Int4),
             "decimal" | "dec" => return Ok(Self::NUMERIC),
@@ -52,7 +55,7 @@ impl Type {
             Self::all().find(|ty| ty.catalog_name() == bare || ty.info().sql_name == words);
         listed.ok_or_else(|| {
             if words.starts_with("interval ") || ABSENT.split(',').any(|absent| absent == bare) {
-                SqlError::unsupported(format_args!("type {bare}"))
+                SqlError::unsupported(format_args!("type {bare}")).with_hint("Use text.")
             } else {
                 undefined(bare)
             }

@@ -302,7 +302,8 @@ fn loses_nothing(from: Type, to: Type) -> bool {
         (_, Type::Numeric(to)) => from.integer_range().is_some_and(|(_, greatest)| {
             to.is_none_or(|to| whole_digits(to) > greatest.ilog10() as i32)
         }),
-        (Type::TimestampTz(_), _) => false,
+        (Type::Float4, Type::Float8) | (Type::Time(_), Type::Time(None)) => true,
+        _ if matches!(from.element().unwrap_or(from), Type::TimestampTz(_)) => false,
         (_, to) => to == Type::Text || to == Type::VARCHAR,
     }
 }
@@ -350,10 +351,9 @@ fn serial_type(written: &ast::DataType) -> Option<Type> {
 fn storable_type(written: &ast::DataType) -> Result<Type> {
     let ty = type_from(written)?;
     if !ty.is_storable() {
-        return Err(SqlError::unsupported(format_args!("a column of type {ty}")).with_hint(
-            "Use text, varchar, char, smallint, integer, bigint, boolean, numeric, date, timestamp, \
-             timestamptz, uuid, bytea or jsonb.",
-        ));
+        return Err(
+            SqlError::unsupported(format_args!("a column of type {ty}")).with_hint("Use text.")
+        );
     }
     Ok(ty)
 }

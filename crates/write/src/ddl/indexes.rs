@@ -55,8 +55,12 @@ impl Wanted {
                 return Err(SqlError::unsupported(format_args!("indexing {column}"))
                     .with_hint("Keep the value in a column of its own, and index that."));
             };
+            let ty = table.columns[names::place(table, &identifier(name))?].ty;
+            if !ty.is_keyable() {
+                return Err(SqlError::unsupported(format_args!("a key or an index on type {ty}"))
+                    .with_hint("Store the value as numeric, text or jsonb."));
+            }
             if let Some(class) = operator_class {
-                let ty = table.columns[names::place(table, &identifier(name))?].ty;
                 classes.insert(columns.len(), class_name(class, ty)?);
             }
             if *sort == Some(ast::OrderBySort::Desc) {

@@ -58,6 +58,18 @@ fn the_horizon_follows_an_idle_log_s_clock_as_far_as_the_holds_allow() {
 }
 
 #[test]
+fn advancing_the_horizon_by_hand_does_not_hold_back_expiry() {
+    let (cluster, [_, late]) = with_history();
+    cluster.ok("CALL daybook.set_retention('10 milliseconds')");
+    let mut horizons = (0..1200).map(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        cluster.ok("CALL daybook.advance_horizon(0)");
+        step(&cluster, Duration::ZERO)
+    });
+    assert!(horizons.any(|horizon| horizon >= late));
+}
+
+#[test]
 fn a_projection_s_wrong_clock_expires_nothing() {
     let (cluster, _) = with_history();
     let year = Duration::from_secs(365 * 86_400);
