@@ -49,8 +49,9 @@ pub struct Fetch<S, W> {
     least_rate: f64,
     stream: Option<Stream<W>>,
     failed: BTreeSet<S>,
-    /// How long a source may owe bytes, beyond three round trips. It doubles with each source
-    /// that is left so, since the parcel may be large, or every disk slow.
+    /// How long a source may owe bytes, beyond three round trips. It doubles with each live
+    /// source that is left so, since the parcel may be large, or every disk slow, and with the last
+    /// source, since all may be distant.
     patience: Duration,
     least_patience: Duration,
     resting_until: Time,
@@ -118,7 +119,9 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         // One that does not even say that it is reading gets less time.
         if waited(fed_at) >= self.patience || waited(stream.heard_at) >= self.least_patience * 2 {
             reached("fetch-source-fell-silent");
-            self.patience = MAX_PATIENCE.min(self.patience * 2);
+            if stream.is_answered() || sources.last() == Some(&source) {
+                self.patience = MAX_PATIENCE.min(self.patience * 2);
+            }
             self.pass_over(source);
         } else if stream.gap_since.is_some_and(|since| waited(since) >= REORDERING) {
             reached("fetch-piece-lost");

@@ -69,6 +69,10 @@ impl<W: Clone> Stream<W> {
         }
     }
 
+    pub fn is_answered(&self) -> bool {
+        self.want.is_none()
+    }
+
     pub fn is_between_parcels(&self) -> bool {
         self.parcel.is_empty()
     }

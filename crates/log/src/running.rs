@@ -103,10 +103,13 @@ impl Running {
                 self.feeds.follow(core.now.time, client, feed, after)
             }
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
-            (ToLog::Pull(pull), _) if core.me.confirmed => {
+            (ToLog::Pull(mut pull), _) => {
+                // An unconfirmed replica says that it has nothing, which is quicker than silence.
+                if let Some(wanted) = pull.want.as_mut().filter(|_| !core.me.confirmed) {
+                    wanted.last = wanted.after;
+                }
                 self.loans.hear(core.now.time, Borrower::Client(client), pull)
             }
-            (ToLog::Pull(_), _) => {}
             (ToLog::Query { ask, query: Query::Entries { after, last } }, _) => {
                 if core.me.confirmed && after <= last && last <= core.storage.commit() {
                     self.answer_with_entries(client, ask, after, last);

@@ -55,6 +55,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         keys: cluster.number("rows").unwrap_or(calm.keys),
         rebuild_backlog: cluster.number("rebuild_backlog").unwrap_or(calm.rebuild_backlog),
         donor_rate: cluster.number("donor_rate"),
+        feed_from_leader: cluster.text("feed") == Some("leader"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
         ..calm
     }
