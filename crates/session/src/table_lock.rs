@@ -45,7 +45,7 @@ impl TableLock {
             }
             let table =
                 relation.as_table().ok_or_else(|| SqlError::unsupported("LOCK of a view"))?;
-            locks.push(Lock::space(table.id, self.mode == LockMode::Exclusive, self.may_wait));
+            locks.push(Lock::space(table.space(), self.mode == LockMode::Exclusive, self.may_wait));
         }
         Ok(locks)
     }
