@@ -6,16 +6,17 @@ use std::{fs, io};
 use crate::BackupError;
 use crate::place::failed;
 
-/// Copies, durably, the files of `source` that each of `targets` lacks. They are not links, so
-/// that damage to one node's file is never another's.
-pub fn to_all(source: &Path, targets: &[PathBuf]) -> Result<(), BackupError> {
+/// In each group, durably copies the files of the first folder to the others that lack them. They
+/// are not links, so that damage to one node's file is never another's.
+pub fn spread(groups: &[&[PathBuf]]) -> Result<(), BackupError> {
+    let pairs = groups.iter().flat_map(|group| group[1..].iter().map(|target| (&group[0], target)));
     std::thread::scope(|scope| {
-        let start = |target| {
-            scope.spawn(move || {
-                to_one(source, target).map_err(failed("fill", Path::display(target)))
+        let threads: Vec<_> = pairs
+            .map(|(source, target)| {
+                scope
+                    .spawn(move || to_one(source, target).map_err(failed("fill", target.display())))
             })
-        };
-        let threads: Vec<_> = targets.iter().map(PathBuf::as_path).map(start).collect();
+            .collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("copying does not panic"))
     })
 }

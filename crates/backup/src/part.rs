@@ -12,8 +12,8 @@ use crate::{BackupError, Damage, PART_BYTES};
 const COMPRESSION_LEVEL: i32 = 3;
 /// A part closes at the first stretch that fills it, and a stretch may hold the largest entry.
 const MAX_ENTRIES_BYTES: usize = PART_BYTES + 2 * MAX_BODY_BYTES;
-/// Readers get a part in stretches of about this size.
-const STRETCH_BYTES: usize = 1 << 20;
+/// Readers get a part in stretches of about this size, which is that of a log's blocks.
+const STRETCH_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -120,6 +120,10 @@ impl Part {
         let entries = std::mem::replace(entries, rest).slice(0..length);
         self.stretches.push(Stretch { before, entries, after });
         Some(after)
+    }
+
+    pub fn entries_bytes(&self) -> usize {
+        self.stretches.iter().map(|stretch| stretch.entries.len_bytes()).sum()
     }
 
     /// The first entries of `after + 1..=last`. The part must cover or end at `after`.

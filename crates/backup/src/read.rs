@@ -1,6 +1,7 @@
 //! Reading a backup. Nothing leaves a part before the whole of it has been checked.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 
@@ -14,10 +15,12 @@ use parking_lot::Mutex;
 use crate::audit::Audit;
 use crate::file::{self, HEAD, Head, part_after, part_name};
 use crate::part::{Header, Part};
-use crate::{BackupError, Damage, Place};
+use crate::{BackupError, Damage, PART_BYTES, Place};
 
-/// Each holds one part. Four keep ahead of a replay.
-const MAX_READERS: usize = 4;
+/// In a restore, each takes about 150 MiB.
+const MAX_READERS: usize = 12;
+/// A backup that is run often has millions of small parts.
+const GROUP_BYTES: u64 = 8 << 20;
 
 /// The parts that were there when it was opened. A writer may add more meanwhile.
 pub(crate) struct Parts {
@@ -81,39 +84,75 @@ impl Parts {
         Ok(())
     }
 
-    /// Visits the parts that hold `after + 1..=last` in order, each checked as by [`Parts::load`].
-    /// Several threads read ahead.
-    pub fn for_each(
+    /// Goes through the parts that hold `after + 1..=last`, some megabytes of them at a time.
+    /// Several threads read such groups ahead and `prepare` them. `visit` then gets the results in
+    /// order, once the parts have been checked as by [`Parts::load`].
+    pub fn for_each<T: Send>(
         &self,
         mut after: Position,
         last: Position,
-        mut visit: impl FnMut(&Part) -> Result<(), BackupError>,
+        prepare: impl Fn(&[Arc<Part>]) -> Result<T, BackupError> + Sync,
+        mut visit: impl FnMut(T) -> Result<(), BackupError>,
     ) -> Result<(), BackupError> {
-        let starts: Vec<_> = self.listed.range(after..last.max(after)).map(|it| *it.0).collect();
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let readers = cores.min(MAX_READERS);
+        let groups = self.groups(after..last.max(after));
+        let read = |starts: &Vec<Position>| {
+            let (mut parts, mut bytes) = (Vec::new(), 0);
+            for &start in starts {
+                let part = self.fetch(start).ok()?;
+                bytes += part.entries_bytes();
+                parts.push(part);
+                // Entries may compress a thousandfold.
+                if bytes > 2 * PART_BYTES {
+                    break;
+                }
+            }
+            let is_whole = parts.is_sorted_by(|a, b| a.header.after == b.header.before);
+            is_whole.then(|| (prepare(&parts), parts))
+        };
+        let readers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_READERS);
         std::thread::scope(|scope| {
             let start_reader = |first| {
-                let ((fetched, queue), starts) = (sync_channel(0), &starts);
-                let mut own = starts.iter().skip(first).step_by(readers);
-                scope.spawn(move || {
-                    own.try_for_each(|&start| fetched.send(self.fetch(start))).is_ok()
-                });
+                let ((done, queue), read) = (sync_channel(0), &read);
+                let mut own = groups.iter().skip(first).step_by(readers);
+                scope.spawn(move || own.all(|group| done.send(read(group)).is_ok()));
                 queue
             };
             let queues: Vec<_> = (0..readers).map(start_reader).collect();
-            let mut ahead = starts.iter().zip(queues.iter().cycle());
+            let mut ahead = groups.iter().zip(queues.iter().cycle()).peekable();
             while after < last {
-                let part = match ahead.next().filter(|(start, _)| **start == after) {
-                    Some((_, queue)) => queue.recv().expect("a reader sends each of its parts")?,
-                    None => self.fetch(after)?,
+                let group = ahead.next_if(|(starts, _)| starts[0] <= after);
+                let ready = group.and_then(|(_, queue)| queue.recv().expect("a reader goes on"));
+                // Whatever is amiss is read part by part, which names the first fault.
+                let (prepared, parts) = match ready {
+                    Some((prepared, parts)) if parts[0].header.before.position == after => {
+                        (prepared, parts)
+                    }
+                    _ => self.fetch(after).map(|part| vec![part]).map(|it| (prepare(&it), it))?,
                 };
-                self.admit(&part)?;
-                visit(&part)?;
-                after = part.header.after.position;
+                for part in parts {
+                    self.admit(&part)?;
+                    after = part.header.after.position;
+                }
+                visit(prepared?)?;
             }
             Ok(())
         })
+    }
+
+    /// The listed parts that start in a range, by the positions that they follow.
+    fn groups(&self, range: Range<Position>) -> Vec<Vec<Position>> {
+        let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), GROUP_BYTES);
+        for (&start, &size) in self.listed.range(range) {
+            bytes = bytes.saturating_add(size);
+            match groups.last_mut() {
+                Some(group) if bytes <= GROUP_BYTES => group.push(start),
+                _ => {
+                    groups.push(vec![start]);
+                    bytes = size;
+                }
+            }
+        }
+        groups
     }
 
     /// No other part starts inside this one, and the head points nowhere in it but to its end.
@@ -156,7 +195,7 @@ impl Parts {
     /// Checks, in order, every part that is still unchecked up to `last`.
     pub fn audit_to(&self, last: Position) -> Result<(), BackupError> {
         let audited = self.audit.lock().tip.position;
-        self.for_each(audited, last, |_| Ok(()))
+        self.for_each(audited, last, |_| Ok(()), Ok)
     }
 
     /// The part that holds `position`, which must be from 1 to the last.

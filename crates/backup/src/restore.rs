@@ -1,27 +1,24 @@
 //! Founding a cluster whose log starts with a backup's entries.
 //!
-//! The backup is read once. One log and one store are made from it side by side, and then copied.
+//! The backup is read once. One log and one store are made from it, on many threads, and then copied.
 
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Instant;
 
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
-use daybook_evidence::replay_into;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Body, ClusterId, Label, Position, Tip};
+use daybook_format::{Body, ClusterId, Label, Position, Time, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_proof::PublicKeys;
+use daybook_store::{Loader, Options};
 
 use crate::live::checkpoint_keys;
 use crate::part::Part;
 use crate::place::failed;
 use crate::read::Parts;
 use crate::{BackupError, Place, copy};
-
-/// Stretches, of about a megabyte each, that may wait for the log's maker and for the store's.
-const QUEUE: usize = 64;
 
 /// A backup, the keys that go with it and a position in it.
 pub struct Restore {
@@ -79,7 +76,7 @@ impl Restore {
         self.old.settings.clone()
     }
 
-    /// Writes the new cluster, calling `progress` after each part. The first `replayed` projections
+    /// Writes the new cluster, calling `progress` as it goes. The first `replayed` projections
     /// get their stores too. After an error `home` has no `cluster.toml`, and the next attempt
     /// clears what is left.
     pub fn run(
@@ -102,78 +99,45 @@ impl Restore {
 
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
             let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });
-            tip = std::thread::scope(|scope| {
-                let [(to_log, for_log), (to_store, for_store)] =
-                    [(); 2].map(|()| sync_channel(QUEUE));
-                let makers = [
-                    scope.spawn(|| self.make_logs(for_log, log, genesis, &logs)),
-                    scope.spawn(|| self.make_stores(for_store, &stores)),
-                ];
-                let read = self.read_into([to_log, to_store], progress);
-                makers.into_iter().try_for_each(|maker| maker.join().expect("a maker panicked"))?;
-                read
-            })?;
-            Ok::<_, BackupError>(())
+            tip = self.make(log, genesis, &stores[0], progress)?;
+            copy::spread(&[&logs, &stores])
         };
         let config = daybook_node::found(home, layout, settings, Some(&self.old_home), write)?;
         Ok(Restored { config, from, tip })
     }
 
-    /// Returns the last entry's tip.
-    fn read_into(
+    /// Makes one replica's log and one projection's store. Returns the last old entry's tip.
+    fn make(
         &self,
-        queues: [SyncSender<Stretch>; 2],
+        log: Arc<dyn Disk>,
+        genesis: Genesis<'_>,
+        store: &Path,
         mut progress: impl FnMut(Position),
     ) -> Result<Tip, BackupError> {
-        let mut tip = Tip::ORIGIN;
-        self.parts.for_each(Position::ORIGIN, self.position, |part| {
-            part.header.check_signature(&self.keys)?;
-            for stretch in self.wanted_of(part) {
+        let store = RealDisk::new(store).map_err(failed("open", store.display()))?;
+        let loader = Loader::new(Arc::new(store), Options::default())?;
+        let mut builder = LogBuilder::new(log, Sizes::default())?;
+        let (mut tip, started) = (Tip::ORIGIN, Instant::now());
+        let prepare = |parts: &[Arc<Part>]| {
+            parts.iter().try_for_each(|part| part.header.check_signature(&self.keys))?;
+            let stretches: Vec<_> = parts.iter().flat_map(|part| self.wanted_of(part)).collect();
+            // They keep their compressed form for the builder.
+            stretches.iter().for_each(|stretch| _ = stretch.entries.packed());
+            let run = loader.make_run(&stretches)?;
+            loader.merge(Time::default() + started.elapsed())?;
+            Ok((stretches, run))
+        };
+        self.parts.for_each(Position::ORIGIN, self.position, prepare, |(stretches, run)| {
+            for stretch in stretches {
+                builder.append_checked(&stretch)?;
                 tip = stretch.after;
-                // The maker's own error is the one that is shown.
-                let mut sends = queues.iter().map(|queue| queue.send(stretch.clone()));
-                sends.try_for_each(|sent| sent.map_err(failed("pass on", "the entries")))?;
             }
+            loader.append(run)?;
             progress(tip.position);
             Ok(())
         })?;
+        builder.finish(genesis)?;
         Ok(tip)
-    }
-
-    /// Makes the first replica's log, and copies it. It stops short if the entries do.
-    fn make_logs(
-        &self,
-        stretches: Receiver<Stretch>,
-        disk: Arc<dyn Disk>,
-        genesis: Genesis<'_>,
-        folders: &[PathBuf],
-    ) -> Result<(), BackupError> {
-        let mut builder = LogBuilder::new(disk, Sizes::default())?;
-        for stretch in stretches {
-            let tip = builder.append(&stretch.entries)?;
-            assert_eq!(tip, stretch.after, "the restored log left the backup's chain");
-            if tip.position == self.position {
-                builder.finish(genesis)?;
-                return copy::to_all(&folders[0], &folders[1..]);
-            }
-        }
-        Ok(())
-    }
-
-    /// The same for the projections' stores.
-    fn make_stores(
-        &self,
-        stretches: Receiver<Stretch>,
-        folders: &[PathBuf],
-    ) -> Result<(), BackupError> {
-        let disk = RealDisk::new(&folders[0]).map_err(failed("open", folders[0].display()))?;
-        let store = replay_into(Arc::new(disk), || Ok::<_, BackupError>(stretches.recv().ok()))?;
-        if store.view().tip().position < self.position {
-            return Ok(());
-        }
-        store.flush()?;
-        drop(store);
-        copy::to_all(&folders[0], &folders[1..])
     }
 
     fn wanted_of(&self, part: &Part) -> Vec<Stretch> {

@@ -13,4 +13,4 @@ pub mod verify;
 mod words;
 
 pub use copy::{LogCopy, LogFolder};
-pub use replay::{Replay, ReplayError, replay_into};
+pub use replay::{Replay, ReplayError};

@@ -74,14 +74,37 @@ impl LogBuilder {
         Ok(self.summary.tip)
     }
 
+    /// The same for a stretch whose entries and chain the caller has checked. If it is large enough
+    /// it becomes a block as it is, in the compressed form that it may already have.
+    pub fn append_checked(&mut self, stretch: &Stretch) -> Result<(), LogError> {
+        let after = self.summary.tip.position;
+        if stretch.before != self.summary.tip {
+            return Err(LogError::Forked { position: after });
+        }
+        if stretch.entries.len_bytes() < self.sizes.block_bytes / 2 {
+            return self.append(&stretch.entries).map(drop);
+        }
+        self.write_block(self.sizes.segment_bytes)?;
+        for entry in stretch.entries.entries() {
+            let header = entry.and_then(Header::decode);
+            self.note(&header.map_err(|source| LogError::BadEntries { after, source })?.0);
+        }
+        (self.summary.tip, self.block_before) = (stretch.after, stretch.after);
+        self.write(stretch.clone(), self.sizes.segment_bytes)
+    }
+
+    fn note(&mut self, header: &Header) {
+        self.summary.roster.record(header.position, &header.kind);
+        (self.summary.term, self.summary.time) = (header.term, header.time);
+    }
+
     fn add(&mut self, entry: &[u8]) -> Result<(), DecodeError> {
-        let (header, summary) = (Entry::decode(entry)?.header, &mut self.summary);
-        if header.position != summary.tip.position.next() {
+        let header = Entry::decode(entry)?.header;
+        if header.position != self.summary.tip.position.next() {
             return Err(DecodeError::Invalid("entry position"));
         }
-        summary.roster.record(header.position, &header.kind);
-        summary.tip = summary.tip.extend(entry);
-        (summary.term, summary.time) = (header.term, header.time);
+        self.note(&header);
+        self.summary.tip = self.summary.tip.extend(entry);
         self.block.push(entry);
         Ok(())
     }
@@ -94,6 +117,10 @@ impl LogBuilder {
     /// Writes the gathered entries, and seals the segment if it then has `seal_bytes` of them.
     fn write_block(&mut self, seal_bytes: usize) -> Result<(), LogError> {
         let block = self.take_block();
+        self.write(block, seal_bytes)
+    }
+
+    fn write(&mut self, block: Stretch, seal_bytes: usize) -> Result<(), LogError> {
         if !block.entries.is_empty() {
             let (draft, bytes) = match &mut self.draft {
                 Some(draft) => draft,

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use daybook_format::{KeyHash, Op, Position, Time};
+use daybook_lock::Mutex;
 
 use crate::keys::SortItem;
 use crate::layout::Layout;
@@ -92,17 +93,29 @@ impl Flusher {
             self.job = Some(job);
             return Ok(());
         }
-        let run = Run::new(RunMeta::whole(job.span), job.output.writer.cut()?);
-        assert_eq!(job.tally, sealed.tally, "{:?} differs from its entries", job.span);
+        let run = job.finish(sealed.tally)?;
         let bytes = run.tables.iter().map(|table| table.meta.file.bytes).sum();
         store.commit(|layout| {
-            assert_eq!(layout.head.tip.position.next(), job.span.first, "runs must be adjacent");
+            assert_eq!(
+                layout.head.tip.position.next(),
+                run.meta.span.first,
+                "runs must be adjacent"
+            );
             layout.head = sealed.head;
             layout.runs.push(Arc::new(run));
         })?;
         store.counters.flushed_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.sealed = None;
         Ok(())
+    }
+
+    /// Writes a run that is no part of the tail. It holds `shared` only to choose the dictionary.
+    pub fn run_apart(shared: &Mutex<Self>, store: &Shared, sealed: Sealed) -> Result<Run> {
+        let versions = Versions::new(sealed.segments);
+        let dictionary = shared.lock().dictionary(store, &versions)?;
+        let mut job = Job::new(store, versions, dictionary, &mut Vec::new());
+        while job.write_some(store.options.step_versions)? {}
+        job.finish(sealed.tally)
     }
 
     /// Flushes keep to one dictionary, so that merges can copy their values.
@@ -274,6 +287,12 @@ impl Job {
             self.write_stamps()?;
         }
         Ok(self.unstamped <= self.span.last)
+    }
+
+    /// `due` is the tally that its entries gave.
+    fn finish(mut self, due: Tally) -> Result<Run> {
+        assert_eq!(self.tally, due, "{:?} differs from its entries", self.span);
+        Ok(Run::new(RunMeta::whole(self.span), self.output.writer.cut()?))
     }
 
     fn write_stamps(&mut self) -> Result<()> {

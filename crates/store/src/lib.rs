@@ -17,6 +17,7 @@ mod gaps;
 mod heap;
 mod keys;
 mod layout;
+mod load;
 mod memory;
 mod merge;
 mod options;
@@ -38,6 +39,7 @@ mod view;
 
 pub use error::{Result, StoreError};
 pub use folder::FileId;
+pub use load::{Loaded, Loader};
 pub use options::Options;
 pub use reader::{Cursor, Getter, Reader, SameRow, Stamp, Version, VersionRef, Watch};
 pub use snapshot::Snapshot;

@@ -157,7 +157,7 @@ fn view_of(layout: Arc<Layout>) -> View {
 
 /// Cloning shares the store.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>);
 
 impl fmt::Debug for Store {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -7,6 +7,7 @@ mod faults;
 mod format_1;
 mod fuzz;
 mod harness;
+mod load;
 mod lull;
 mod model;
 mod transfer;
