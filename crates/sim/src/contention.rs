@@ -59,13 +59,14 @@ impl World {
             (rng.random_range(0..rows), rng.random_range(0..rows), rng.random());
         let (put, lock) = (Put { row, note, open: true }, |row| Lock { row, may_wait: true });
         let own = Put { row: 1000 + client as u32, note, open: true };
-        let (statements, shown_early) = match rng.random_range(0..8) {
+        let (statements, shown_early) = match rng.random_range(0..9) {
             0 | 1 => (vec![Bump { row, note }], 0),
             2 => (vec![put], 0),
             3 => (vec![put, Add { from: row, to: other }], 0),
             4 => (vec![Get(row), own], 0),
             5 => (vec![Scan(row), own], 0),
             6 => (vec![lock(row), put], 1),
+            7 => (vec![lock(other), put, lock(row)], 0),
             _ => (vec![lock(row.min(other)), lock(row.max(other))], 2),
         };
         let (via, manner) =

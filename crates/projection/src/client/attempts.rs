@@ -210,12 +210,13 @@ impl Attempts {
                     Box::pin(self.wait_for_holders(run, sending)).await?;
                     Some(snapshot)
                 }
-                Verdict::Refused(Refusal::Lapsed) if self.is_locking() => {
-                    return Err(CommitError::Lapsed);
+                Verdict::Refused(Refusal::Lapsed) => {
+                    self.lose_locks(CommitError::Lapsed)?;
+                    Some(snapshot)
                 }
-                Verdict::Refused(Refusal::Lapsed) | Verdict::Lost => Some(snapshot),
+                Verdict::Lost => Some(snapshot),
             };
-            let Some(position) = holds_at else {
+            let Some(position) = holds_at.filter(|_| !self.must_lock(run)) else {
                 return Box::pin(self.conflicted(run, run_time + sending)).await;
             };
             self.waits.go_on(Awaited::Leader)?;
@@ -234,7 +235,9 @@ impl Attempts {
         match self.claim(self.brief_claim(run.write_spans(), sending), self.waits.for_queue()).await
         {
             Ok(_) => Ok(()),
-            Err(Unmet::Denied(Denial::Taken | Denial::Deadlock)) => Err(CommitError::Deadlock),
+            Err(Unmet::Denied(Denial::Taken | Denial::Deadlock)) => {
+                self.lose_locks(CommitError::Deadlock)
+            }
             Err(Unmet::Ended) => self.after_lost_place().await,
         }
     }
@@ -266,7 +269,7 @@ impl Attempts {
         if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left.is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
-        if !is_long {
+        if !is_long && !self.must_lock(run) {
             self.queue(run, run_time, self.conflicts >= QUEUE_AFTER).await?;
         }
         Ok(Finish::RunAgain)

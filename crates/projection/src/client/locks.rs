@@ -60,7 +60,10 @@ impl Attempts {
             let granted = match self.claim(claim, self.waits.left).await {
                 Ok(grant) => self.await_grant(grant.after).await.map(|view| (grant, view)),
                 Err(Unmet::Denied(Denial::Taken)) => return Err(CommitError::Locked),
-                Err(Unmet::Denied(Denial::Deadlock)) => return Err(CommitError::Deadlock),
+                Err(Unmet::Denied(Denial::Deadlock)) => {
+                    self.lose_locks(CommitError::Deadlock)?;
+                    continue;
+                }
                 Err(Unmet::Ended) => None,
             };
             let Some((grant, view)) = granted else {
@@ -96,21 +99,33 @@ impl Attempts {
         })
     }
 
+    /// Call when results leave. From then on the transaction commits only with the locks that it has.
+    pub fn rely_on_locks(&mut self) {
+        self.queueing.is_relied_on = self.is_locking();
+    }
+
+    /// Lets go of any locks, so that they can be taken again, or refuses if it is too late for that.
+    pub(super) fn lose_locks(&mut self, cause: CommitError) -> Result<(), CommitError> {
+        if self.queueing.is_relied_on {
+            return Err(cause);
+        }
+        self.unlock();
+        Ok(())
+    }
+
     /// Refuses unless the transaction can simply take another place.
     pub(super) async fn after_lost_place(&mut self) -> Result<(), CommitError> {
         self.waits.go_on(Awaited::Queue)?;
-        if self.is_locking() {
-            return Err(CommitError::Lapsed);
-        }
+        self.lose_locks(CommitError::Lapsed)?;
         // A full queue answers at once.
         self.waits.try_applied(Position::UNCOMMITTED, TICK).await;
         Ok(())
     }
 
-    /// Ends a transaction that has written nothing. If it has locks, an empty entry in its place
-    /// proves that they held to the end, which no leader can know without a quorum.
+    /// Ends a transaction that has written nothing. If it has relied on locks, an empty entry in
+    /// its place proves that they held to the end, which no leader can know without a quorum.
     pub async fn finish_locks(&mut self, label: Label<'_>) -> Result<(), CommitError> {
-        while self.is_locking() {
+        while self.queueing.is_relied_on {
             let empty = Transaction::new(self.waits.projection.view().latest());
             if self.propose(&empty, label).await? != Finish::RunAgain {
                 break;

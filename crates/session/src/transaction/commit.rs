@@ -141,13 +141,11 @@ impl Work {
 
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
-        let has_shown = self.seen > 0;
+        self.confirm().await?;
+        let Self { caller, settings, attempts, .. } = self;
+        let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
+        attempts.finish_locks(label).await.map_err(commit_error)?;
         self.release(released).await?;
-        if has_shown {
-            let Self { caller, settings, attempts, .. } = self;
-            let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
-            attempts.finish_locks(label).await.map_err(commit_error)?;
-        }
         match self.run.as_ref().and_then(|run| run.repeat()) {
             // Its reads were answered from the record of a transaction that went on to write.
             Some(repeat) if repeat.answered > 0 => {

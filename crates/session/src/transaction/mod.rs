@@ -273,6 +273,7 @@ impl Work {
 
     /// Gives the results that have not been seen, up to the first error. They must be final.
     fn hand_over(&mut self, released: &mut Vec<Outcome>, has_committed: bool) {
+        self.attempts.rely_on_locks();
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         for step in &self.steps[self.seen..] {
             let Ok(effect) = &step.result else { break };

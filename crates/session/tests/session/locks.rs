@@ -111,6 +111,26 @@ async fn of_two_in_a_deadlock_one_fails_and_the_other_commits() {
 }
 
 #[tokio::test]
+async fn transactions_that_have_shown_nothing_run_again_after_a_deadlock() {
+    let (cluster, [mut admin, _]) = start().await;
+    let mut clients = JoinSet::new();
+    for client in 0..CLIENTS {
+        let (mut session, k) = (cluster.session(client, "admin").await, client % 2);
+        let sql = format!(
+            "SELECT k FROM t WHERE k = {k} FOR UPDATE; UPDATE t SET v = v + 1 WHERE k = 1 - {k}"
+        );
+        clients.spawn(async move {
+            for _ in 0..ROUNDS {
+                assert_eq!(say(&mut session, &sql).await, [format!("| {k}"), "UPDATE 1".into()]);
+            }
+        });
+    }
+    clients.join_all().await;
+    let total = say(&mut admin, "SELECT sum(v) FROM t").await;
+    assert_eq!(total, [format!("| {}", CLIENTS * ROUNDS)]);
+}
+
+#[tokio::test]
 async fn a_locked_table_makes_its_writers_wait_and_nobody_else() {
     let (_cluster, [mut owner, mut other]) = start().await;
     assert_eq!(say(&mut owner, "BEGIN; LOCK TABLE t IN SHARE MODE").await, ["BEGIN", "LOCK TABLE"]);

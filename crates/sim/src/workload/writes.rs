@@ -88,6 +88,7 @@ struct Session {
     outputs: Outputs,
     /// How many of the outputs the client has been shown.
     seen: usize,
+    has_shown: bool,
     dawdled: Duration,
     /// The rows that it was shown locked, and from which moment to which it relied on that.
     locks: (Vec<u32>, Range<u64>),
@@ -211,6 +212,8 @@ impl Client {
         let (at, checker) = (run.as_ref().expect("it has run").position(), self.checker.borrow());
         checker.transactions.shown(self.number, sent, at, outputs, &checker.model);
         *seen = outputs.len();
+        self.session.has_shown = true;
+        self.attempts.rely_on_locks();
     }
 
     fn check(
@@ -258,7 +261,10 @@ impl Client {
             Outcome::Conflict | Outcome::WaitLimit => {
                 stopwatch.expect_at_least(self.wait_limit, outcome.name());
             }
-            Outcome::Changed => assert!(self.session.seen > 0, "40001, with nothing seen"),
+            Outcome::Changed | Outcome::Lapsed | Outcome::Deadlock if !self.session.has_shown => {
+                panic!("a transaction that had shown nothing was {}", outcome.name())
+            }
+            Outcome::Changed => {}
             Outcome::Lapsed | Outcome::Deadlock | Outcome::Locked => {
                 assert!(run.as_ref().is_some_and(Transaction::has_locks), "it asked for no lock");
             }
