@@ -17,8 +17,8 @@ async function connect(later) {
       ...later,
     },
   });
-  /** @type {EntitySchema<{id: number, kg: number, written: Date, patient: {id: number}}>} */
-  const rx = new EntitySchema({
+  /** @type {import("typeorm").EntitySchemaOptions<import("typeorm").ObjectLiteral>} */
+  const rx = {
     name: "rx",
     columns: {
       id: { type: Number, primary: true, generated: true },
@@ -27,8 +27,8 @@ async function connect(later) {
     },
     relations: { patient: { type: "many-to-one", target: "patient", onDelete: "CASCADE" } },
     indices: [{ columns: ["written"] }],
-  });
-  const entities = [patient, rx];
+  };
+  const entities = [patient, new EntitySchema(rx)];
   const db = new DataSource({ type: "postgres", url: url.href, ssl, entities, synchronize: true });
   await db.initialize();
   assert.deepEqual((await db.driver.createSchemaBuilder().log()).upQueries, []);
