@@ -161,6 +161,11 @@ impl<'a> Schema<'a> {
         self.holder(oid).filter(|relation| oid_of(relation.id()) == oid)
     }
 
+    /// How the sequence with this OID counts.
+    pub fn identity(self, oid: Oid) -> Option<Identity> {
+        self.tables().flat_map(sequences).find(|it| it.oid() == oid).map(|it| it.identity)
+    }
+
     pub(crate) fn index(self, oid: Oid) -> Option<(&'a Table, Cow<'a, Index>)> {
         let space = space_of(oid);
         let table = self.catalog.tables().find(|table| table.places_of(space).is_some())?;

@@ -84,9 +84,7 @@ impl OwnCounters {
                 shared(run, catalog, identity.counter, largest.clamp(1, LARGEST_BLOCK))?
             }
         };
-        let first = identity.restart.unwrap_or(identity.start);
-        let value = i128::from(first) + i128::from(ordinal) * i128::from(identity.increment);
-        let value = i64::try_from(value).ok().filter(|value| (least..=greatest).contains(value));
+        let value = value_of(identity, ordinal).filter(|value| (least..=greatest).contains(value));
         value.map(Value::Int).ok_or_else(|| {
             let message = format!("column \"{}\" reached its maximum, {greatest}", column.name);
             SqlError::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
@@ -112,6 +110,20 @@ impl OwnCounters {
     pub fn save(&self, txn: &mut Transaction) -> Result<()> {
         self.0.iter().try_for_each(|&(counter, count)| write(txn, counter, count))
     }
+}
+
+fn value_of(identity: Identity, ordinal: u64) -> Option<i64> {
+    let first = i128::from(identity.restart.unwrap_or(identity.start));
+    (first + i128::from(ordinal) * i128::from(identity.increment)).try_into().ok()
+}
+
+/// The greatest value that has been reserved, or passed over by a restart.
+pub fn last_reserved(reader: &dyn Reader, identity: Identity) -> Result<Option<i64>> {
+    let is_made = reader.get(&key(identity.counter))?.is_some();
+    Ok(match if is_made { read(reader, identity.counter)? } else { 0 } {
+        0 => identity.restart.and_then(|next| next.checked_sub(identity.increment)),
+        count => value_of(identity, count - 1),
+    })
 }
 
 fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
@@ -177,7 +189,7 @@ fn key(counter: Space) -> Vec<u8> {
     [spaces::IDENTITIES.prefix(), counter.prefix()].concat()
 }
 
-fn read(txn: &Transaction, counter: Space) -> Result<u64> {
+fn read(txn: &dyn Reader, counter: Space) -> Result<u64> {
     let count = txn.get(&key(counter))?.and_then(|found| found.value[..].try_into().ok());
     Ok(u64::from_be_bytes(count.ok_or(DecodeError::Invalid("identity counter"))?))
 }

@@ -28,7 +28,7 @@ mod writer;
 
 pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, check_deferred};
 pub use errors::{commit_error, read_error, write_error};
-pub use identity::Drawn;
+pub use identity::{Drawn, last_reserved};
 pub use plan::{Plan, is_insert, is_write};
 pub use run::{Outcome, Run};
 pub use wait_budget::WaitBudget;

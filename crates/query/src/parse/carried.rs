@@ -8,7 +8,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::respell::is_word;
 
-const TAGS: [&str; 2] = ["ALTER SEQUENCE", "SET CONSTRAINTS"];
+const TAGS: [&str; 3] = ["ALTER SEQUENCE", "ALTER TABLE", "SET CONSTRAINTS"];
 
 /// One such statement.
 pub struct Carried<'a> {
@@ -17,10 +17,9 @@ pub struct Carried<'a> {
 }
 
 pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
-    let opens = |tag: &&str| {
-        tokens.len() > 2 && tag.split(' ').zip(&*tokens).all(|(word, token)| is_word(token, word))
-    };
-    let Some(tag) = TAGS.into_iter().find(opens) else { return };
+    let opens = |tag: &&str| tokens.len() > 2 && starts_with(tokens, tag);
+    let is_lacking = |tag: &&str| *tag != "ALTER TABLE" || alters_identity(tokens);
+    let Some(tag) = TAGS.into_iter().find(opens).filter(is_lacking) else { return };
     let spelt = |token: &TokenWithSpan| match &token.token {
         Token::Word(word) if word.quote_style.is_some() => {
             format!("\"{}\"", word.value.replace('"', "\"\""))
@@ -32,6 +31,20 @@ pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
     let name = Token::make_word(tag, Some('"'));
     let call = [Token::make_keyword("CALL"), name, Token::LParen, rest, Token::RParen];
     *tokens = call.map(TokenWithSpan::wrap).into();
+}
+
+/// Whether it has `ALTER [COLUMN] c`, and then `RESTART`, `DROP IDENTITY` or `SET GENERATED`.
+fn alters_identity(tokens: &[TokenWithSpan]) -> bool {
+    (2..tokens.len()).filter(|&at| is_word(&tokens[at], "alter")).any(|at| {
+        let has_noun = tokens.get(at + 1).is_some_and(|next| is_word(next, "column"));
+        let change = tokens.get(at + 2 + usize::from(has_noun)..).unwrap_or_default();
+        ["restart", "drop identity", "set generated"].iter().any(|words| starts_with(change, words))
+    })
+}
+
+fn starts_with(tokens: &[TokenWithSpan], words: &str) -> bool {
+    let mut tokens = tokens.iter();
+    words.split(' ').all(|word| tokens.next().is_some_and(|token| is_word(token, word)))
 }
 
 impl<'a> Carried<'a> {

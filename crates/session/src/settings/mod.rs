@@ -165,6 +165,11 @@ fn find(name: &str) -> Option<(usize, &'static Known)> {
 }
 
 fn unrecognized(name: &str) -> SqlError {
+    // It is the first thing that pg_dump asks for and cannot have.
+    if name == "synchronize_seqscans" {
+        return SqlError::unsupported("pg_dump, which sets synchronize_seqscans,")
+            .with_hint("Use `daybook export` or `daybook backup`, or postgres_fdw.");
+    }
     let message = format!("unrecognized configuration parameter \"{name}\"");
     SqlError::new(SqlState::UNDEFINED_OBJECT, message)
 }

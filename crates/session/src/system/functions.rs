@@ -51,6 +51,11 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
         })
     },
     SystemFunction { may_block: true, ..function("gen_random_uuid", &[], Type::Uuid, random_uuid) },
+    function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |system, args| {
+        let identity = args[0].as_int().and_then(|oid| system.schema().identity(oid));
+        let last = identity.map(|it| daybook_write::last_reserved(system.snapshot, it));
+        Ok(last.transpose()?.flatten().into())
+    }),
     sessions::CANCEL,
     sessions::TERMINATE,
     evidence::CHECKPOINT,

@@ -12,6 +12,7 @@ mod constraints;
 mod create_table;
 mod drop;
 mod grants;
+mod identities;
 mod indexes;
 mod past_entries;
 mod roles;
@@ -132,6 +133,7 @@ impl Editor<'_, '_> {
                 self.comment(*object_type, object_name, comment.as_deref())
             }
             Statement::Call(_) if let Some(carried) = Carried::of(statement) => match carried.tag {
+                "ALTER TABLE" => self.alter_identity(&carried),
                 "ALTER SEQUENCE" => self.alter_sequence(&carried),
                 _ => dml::set_constraints(self.run, self.before, &carried),
             },

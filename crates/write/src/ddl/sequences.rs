@@ -87,14 +87,18 @@ fn name_in(text: &str) -> Result<String> {
     names::in_public(&parts.into())
 }
 
-fn whole_number(parser: &mut Parser<'_>) -> Result<i64, ParserError> {
-    number(&parser.parse_number()?).map_err(|error| ParserError::ParserError(error.message.clone()))
+/// Reads what follows `RESTART`.
+pub(super) fn restart_value(parser: &mut Parser<'_>) -> Result<Option<i64>, ParserError> {
+    if !parser.parse_keyword(Keyword::WITH) && parser.peek_token() == Token::EOF {
+        return Ok(None);
+    }
+    let value = number(&parser.parse_number()?);
+    value.map(Some).map_err(|error| ParserError::ParserError(error.message.clone()))
 }
 
 fn change(parser: &mut Parser<'_>) -> Result<Change, ParserError> {
     Ok(if parser.parse_keyword(Keyword::RESTART) {
-        let has_value = parser.parse_keyword(Keyword::WITH) || parser.peek_token() != Token::EOF;
-        Change::Restart(has_value.then(|| whole_number(parser)).transpose()?)
+        Change::Restart(restart_value(parser)?)
     } else if parser.parse_keywords(&[Keyword::OWNER, Keyword::TO]) {
         Change::Owner(parser.parse_owner()?)
     } else if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use daybook_catalog::{Catalog, ForeignKey, Timing};
+use daybook_catalog::{Catalog, ForeignKey, Table, Timing};
 use daybook_format::Space;
 use daybook_query::Carried;
 use daybook_value::{Result, SqlError, SqlState};
@@ -24,8 +24,23 @@ pub struct Deferred(Mutex<State>);
 #[derive(Debug, Default)]
 struct State {
     modes: DeferredModes,
-    /// Keys that were missing while rows pointed at them, by the table of those rows.
-    missing: BTreeMap<Space, BTreeSet<Vec<u8>>>,
+    /// Keys that were missing while rows pointed at them, without their space.
+    missing: BTreeMap<Link, BTreeSet<Vec<u8>>>,
+}
+
+/// What no later statement can change about a foreign key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Link {
+    child: Space,
+    cells: Vec<u16>,
+    parent: Space,
+}
+
+impl Link {
+    fn of(child: &Table, foreign: &ForeignKey) -> Self {
+        let cells = foreign.columns.iter().map(|&place| child.columns[place].cell).collect();
+        Self { child: child.id, cells, parent: foreign.parent }
+    }
 }
 
 /// What `SET CONSTRAINTS` has said: whether to defer.
@@ -62,11 +77,12 @@ impl Deferred {
     }
 
     /// Takes a violation for later, if its constraint is deferred.
-    pub(super) fn accepts(&self, child: Space, foreign: &ForeignKey, parent_key: &[u8]) -> bool {
+    pub(super) fn accepts(&self, child: &Table, foreign: &ForeignKey, parent_key: &[u8]) -> bool {
         let mut state = self.0.lock();
         let defers = state.modes.defers(foreign);
         if defers {
-            state.missing.entry(child).or_default().insert(parent_key.to_vec());
+            let keys = state.missing.entry(Link::of(child, foreign)).or_default();
+            keys.insert(parent_key[Space::PREFIX_BYTES..].to_vec());
         }
         defers
     }
@@ -79,11 +95,13 @@ pub fn check_deferred(run: &Run<'_>, catalog: &Catalog) -> Result<()> {
 
 fn check(run: &Run<'_>, catalog: &Catalog, is_due: impl Fn(&ForeignKey) -> bool) -> Result<()> {
     let missing = run.drawn.deferred.0.lock().missing.clone();
-    for (child, keys) in missing {
+    for (link, keys) in missing {
         run.env().check()?;
-        let Some(child) = catalog.table_by_id(child) else { continue };
-        for foreign in child.foreign_keys.iter().filter(|foreign| is_due(foreign)) {
-            let own = keys.iter().filter(|key| Space::of(key) == Some(foreign.parent_key));
+        let Some(child) = catalog.table_by_id(link.child) else { continue };
+        for foreign in
+            child.foreign_keys.iter().filter(|it| is_due(it) && Link::of(child, it) == link)
+        {
+            let own = keys.iter().map(|key| [&foreign.parent_key.prefix()[..], key].concat());
             foreign::require_parents_of_children(run, catalog, child, foreign, own)?;
         }
     }

@@ -73,17 +73,17 @@ pub(super) fn key_over(space: Space, places: &[usize], row: &[Value]) -> Option<
 }
 
 /// Refuses if one of these keys is missing while a row points at it.
-pub(super) fn require_parents_of_children<'k>(
+pub(super) fn require_parents_of_children(
     run: &Run<'_>,
     catalog: &Catalog,
     child: &Arc<Table>,
     foreign: &ForeignKey,
-    keys: impl Iterator<Item = &'k Vec<u8>>,
+    keys: impl Iterator<Item = Vec<u8>>,
 ) -> Result<()> {
     let mut missing = Departures::new();
     for key in keys {
-        if !run.txn.exists(key)? {
-            missing.insert(key.clone(), None);
+        if !run.txn.exists(&key)? {
+            missing.insert(key, None);
         }
     }
     let referrer = Referrer { child: Arc::clone(child), foreign: foreign.clone() };
@@ -146,7 +146,7 @@ pub(super) fn settle(
     for (child, keys) in required {
         for (number, key) in keys {
             let foreign = &child.foreign_keys[number];
-            if !run.txn.exists(&key)? && !run.drawn.deferred.accepts(child.id, foreign, &key) {
+            if !run.txn.exists(&key)? && !run.drawn.deferred.accepts(&child, foreign, &key) {
                 return Err(no_parent(run, catalog, &child, foreign, &key));
             }
         }
@@ -203,7 +203,7 @@ fn require_no_children(
     let parent = catalog.table_by_id(referrer.foreign.parent).expect("a foreign key has a parent");
     referrer.for_each_child(run, &gone, |_, _, key| {
         let is_restricted = referrer.action(&gone[key]) == Action::Restrict;
-        if !is_restricted && run.drawn.deferred.accepts(referrer.child.id, &referrer.foreign, key) {
+        if !is_restricted && run.drawn.deferred.accepts(&referrer.child, &referrer.foreign, key) {
             return Ok(());
         }
         let (name, child) = (&referrer.foreign.name, &referrer.child.name);
