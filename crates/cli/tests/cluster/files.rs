@@ -119,10 +119,23 @@ async fn a_large_load_reports_its_first_duplicate() {
 
 #[tokio::test]
 async fn no_row_is_lost_or_loaded_twice_when_the_importer_a_projection_and_the_log_die() {
+    load_through_deaths("t.csv", &numbers(20_000), "import --table t --part-rows 20 t.csv").await;
+}
+
+#[tokio::test]
+async fn nor_is_a_row_of_a_dump() {
+    let rows = numbers(20_000).replace("n,note\n", "").replace(',', "\t");
+    let dump = format!(
+        "--\n-- PostgreSQL database dump\nSET row_security = off;\n\
+         COPY public.t (n, note) FROM stdin;\n{rows}\\.\n-- PostgreSQL database dump complete\n"
+    );
+    load_through_deaths("t.sql", &dump, "import --part-rows 20 t.sql").await;
+}
+
+async fn load_through_deaths(name: &str, text: &str, import: &str) {
     let mut cluster = Cluster::up(1, 2).await;
     cluster.sql("proj2", "CREATE TABLE t (n INTEGER, note TEXT)").await;
-    save(&cluster, "t.csv", &numbers(20_000));
-    let import = "import --table t --part-rows 20 t.csv";
+    save(&cluster, name, text);
     let await_rows = async |cluster: &Cluster, least: u32| {
         let sql = format!("SELECT 1 FROM t HAVING count(*) >= {least}");
         until("rows", async || cluster.sql("proj2", &sql).await.rows.pop()).await;
