@@ -33,3 +33,19 @@ threads and disk, which a link's own round trip would not.
 | Doubling while the path is clear | The queue peaked at 6.6 ms at 250 MB/s | No: times 1.5 |
 | Calling the path clear at the least budget, where the base is taken afresh | At 60 Mbit/s, half of it live, the budget doubled every other round and the queue reached 14 ms | No |
 | 2 ms above the base, 30 ms below the least rate | Over 90% of what is left at 60 Mbit/s, at 2 Gbit/s and across 50 ms (`crates/fetch/tests/path.rs`) | Yes |
+
+## What fresh seeds found
+
+The rewrite passed its scenarios and 300 fixed seeds. The first 16,000 fresh ones gave six failures, none of safety.
+Each passed or broke promise 5's bound by wasting part of its one spare second.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A projection gained 80 entries every 220 ms | A full store ended the fetch and forgot its sources. Each restart asked a dead replica first. | A full store only withholds budget. What is in flight is applied, up to one and a half times the store's limit. |
+| Nothing happened for 3 s after a donor was removed | Once a copy had won, replaying stopped, and a donor gets 3 s because another has other files. | After 300 ms of silence replaying resumes beside the copy, and they are compared again. |
+| `40003` for a write on a serving projection | A copy ended after replaying had passed it. It was rightly not installed, but the writes in flight were given up as if it had been. | Nothing is given up, and a copy ends once an emptied store serves. |
+| 600 ms before the first byte, with two of five replicas down | Patience doubled for each silent source: 200 ms, then 400. | It doubles only for a source that had answered, and after the last. A replica that commits wait for asks the leader first. |
+| The same on real processes, after six disks were emptied | Unconfirmed replicas ignored a projection's pulls. | They refuse. `blank-sources` took 425 ms with only the change above. |
+
+Considered for dead sources, and not built: leaving out peers whose pings have stopped. A replica that has just started has
+heard from few peers, so it would go to the leader in the very case that must spare it.

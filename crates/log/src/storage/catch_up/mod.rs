@@ -158,7 +158,8 @@ impl Storage {
         let taken = queue.back().map(|it| it.after).or(refill.as_ref().map(|it| it.tip));
         let after = taken.map_or(self.commit, |tip| tip.position);
         let mut sources = self.config.sources();
-        sources.sort_by_key(|&peer| peer == far.leader);
+        // While commits wait for this replica, the leader is idle, and the one peer known to be up.
+        sources.sort_by_key(|&peer| (peer == far.leader) != far.is_needed);
         let demand = Demand {
             sources: &sources,
             least_rate: if far.is_needed {
