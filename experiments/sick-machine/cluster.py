@@ -35,7 +35,7 @@ class Cluster:
         self._wiring = Lock()
         devices = [self._plug(stack, host) for host in self.hosts]
         run(f"rustc -O --edition 2024 {HERE}/src/main.rs -o {folder}/switch")
-        run(f"cc -shared -fPIC {HERE}/../../tests/faults/slow_disk.c -o {folder}/slow_disk.so")
+        run(f"cc -shared -fPIC {HERE}/slow_disk.c -o {folder}/slow_disk.so")
         self._switch = stack.enter_context(
             subprocess.Popen(
                 [folder / "switch", *map(str, devices)],

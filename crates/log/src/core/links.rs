@@ -86,8 +86,14 @@ impl Links {
         self.summary
     }
 
-    pub fn round_trip(&self, peer: LogId) -> Option<Duration> {
-        self.links[peer.index()].round_trips.level()
+    pub fn round_trip(&self, now: Time, peer: LogId) -> Option<Duration> {
+        self.links[peer.index()].round_trips.level(self.overdue(now, peer))
+    }
+
+    /// How late that peer's next ping is already. Its round trip will be no shorter.
+    pub fn overdue(&self, now: Time, peer: LogId) -> Duration {
+        let silence = self.links[peer.index()].heard.map(|heard| now.since(heard.at));
+        silence.unwrap_or_default().saturating_sub(self.timing.ping + TICK)
     }
 
     /// How long `leader` may be silent.
@@ -220,7 +226,7 @@ impl Links {
         // With itself, a leader needs one fewer than a majority.
         let of_quorum = |times| ranked(times, core.config.majority() - 1);
         let quorum_round_trip =
-            of_quorum(fit().filter_map(|it| this.round_trip(it.member.id)).collect());
+            of_quorum(fit().filter_map(|it| this.round_trip(now, it.member.id)).collect());
         let distances = this.links.iter().filter_map(|link| link.distance).collect();
         let could_lead = !leads && core.counts(core.member()) && !core.storage.is_stalled();
         let others = fit().filter(|it| !it.ping.leads).map(|it| it.ping.quorum_round_trip);

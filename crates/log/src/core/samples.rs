@@ -23,14 +23,15 @@ impl Recent {
 
     /// What three of the last seven reach, or both of the last two. Unlike a mean, it is not moved by
     /// one long stall. Unlike a median, it sees a process that is prompt whenever it gets to run,
-    /// and rises soon when a full link makes samples rare.
-    pub fn level(&self) -> Option<Duration> {
+    /// and rises soon when a full link makes samples rare. For the same reason the next sample
+    /// counts before it comes, as `next_at_least`.
+    pub fn level(&self, next_at_least: Duration) -> Option<Duration> {
         let mut samples = self.samples;
         let latest = |back| self.count.checked_sub(back).map(|index| self.samples[index % RECENT]);
         let samples = &mut samples[..self.count.min(RECENT)];
         samples.sort_unstable();
         let third_highest = samples.get(samples.len().saturating_sub(3)).copied();
-        third_highest.max(latest(1).min(latest(2)))
+        third_highest.max(latest(1).min(latest(2).max(Some(next_at_least))))
     }
 }
 
@@ -73,14 +74,26 @@ mod tests {
     #[test]
     fn a_level_follows_a_lasting_change_and_ignores_a_stall() {
         let mut recent = Recent::default();
-        assert_eq!(recent.level(), None);
+        assert_eq!(recent.level(Duration::MAX), None);
         let mut after = |samples: &[u64]| {
             samples.iter().for_each(|&millis| recent.record(Duration::from_millis(millis)));
-            recent.level().unwrap().as_millis()
+            recent.level(Duration::ZERO).unwrap().as_millis()
         };
         assert_eq!(after(&[1, 1, 1, 1, 1, 1, 900]), 1);
         assert_eq!(after(&[1, 30, 30]), 30);
         assert_eq!(after(&[1, 1, 1, 30, 1, 30, 1, 30, 1]), 30);
+    }
+
+    #[test]
+    fn silence_raises_a_level_only_after_a_long_sample() {
+        let (mut recent, millis) = (Recent::default(), Duration::from_millis);
+        (0..RECENT).for_each(|_| recent.record(millis(1)));
+        assert_eq!(recent.level(millis(90)), Some(millis(1)));
+        recent.record(millis(30));
+        assert_eq!(
+            [0, 20, 90].map(|it| recent.level(millis(it))),
+            [1, 20, 30].map(millis).map(Some)
+        );
     }
 
     #[test]

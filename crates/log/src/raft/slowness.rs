@@ -131,7 +131,8 @@ impl Slowness {
             // A long queue did not build in an instant, and it keeps the evidence waiting too.
             None => {
                 let usual = core.config.timing.ping * PINGS_TO_COMPLAIN;
-                usual - core.links.round_trip(leader).unwrap_or_default().min(usual / 2)
+                let queue = core.links.round_trip(now, leader).unwrap_or_default();
+                usual - queue.max(core.links.overdue(now, leader)).min(usual / 2)
             }
             Some(_) => SPELL * 2,
         };
@@ -165,6 +166,7 @@ fn is_slow(core: &Core, replica: LogId) -> bool {
     if replica == core.config.id {
         return core.links.is_poorly_placed();
     }
-    let times = core.links.round_trip(replica).zip(core.links.summary().best_round_trip);
+    let times =
+        core.links.round_trip(core.now.time, replica).zip(core.links.summary().best_round_trip);
     times.is_some_and(|(theirs, best)| is_clearly_slower(theirs, best))
 }
