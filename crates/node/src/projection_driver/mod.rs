@@ -292,7 +292,10 @@ impl ProjectionDriver {
                 }
                 None
             }
-            Event::Busy(Peer::Log(log), limit) => Some(Input::LogBusy(log, limit)),
+            Event::Busy(Peer::Log(log), limit) => {
+                self.shedding.excuse(limit);
+                Some(Input::LogBusy(log, limit))
+            }
             Event::Disconnected(Peer::Log(log)) => Some(Input::LogDisconnected(log)),
             _ => None,
         }

@@ -214,6 +214,12 @@ impl Attempts {
                     self.lose_locks(CommitError::Lapsed)?;
                     Some(snapshot)
                 }
+                // A new leader would refuse the old snapshot, a round trip later.
+                Verdict::Lost if !self.is_locking() && !run.has_speculated() => {
+                    self.waits.go_on(Awaited::Leader)?;
+                    let view = self.waits.try_applied(snapshot, Duration::ZERO).await;
+                    view.map_or(Ok(Some(snapshot)), |view| self.advanced(run, &view, snapshot))?
+                }
                 Verdict::Lost => Some(snapshot),
             };
             let Some(position) = holds_at.filter(|_| !self.must_lock(run)) else {
