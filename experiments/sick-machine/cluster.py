@@ -131,9 +131,9 @@ class Cluster:
         return max((int(term), str(name)) for term, name in standings)[1]
 
     def find(self, who: str) -> list[str]:
-        """`leader`, `follower`, `site` (the leader's), or a name."""
+        """`leader`, `follower`, a site such as `site2`, or a name."""
         leader = self.leader()
-        if who == "site":
-            return [node for node in self.hosts[:-1] if self.site(node) == self.site(leader)]
+        if who.startswith("site"):
+            return [node for node in self.hosts[:-1] if who == f"site{self.site(node) + 1}"]
         follower = next(log for log in reversed(self.logs) if log != leader)
         return [{"leader": leader, "follower": follower}.get(who, who)]

@@ -82,7 +82,13 @@ def rebuild(cluster: Cluster, node: str, seconds: float, _: float) -> None:
             sleep(0.1)
 
 
+def lead(cluster: Cluster, node: str, *_: float) -> None:
+    """No fault: it chooses where the next one finds the leader."""
+    command = f"{cluster.server} lead {node} --config {cluster.folder}/db"
+    run(f"ip netns exec {cluster.namespace('load')} {command}")
+
+
 FAULTS: dict[str, Callable[[Cluster, str, float, float], None]] = {
     fault.__name__: fault
-    for fault in (kill, pause, cut, power, delay, cap, starve, disk, empty, rebuild)
+    for fault in (kill, pause, cut, power, delay, cap, starve, disk, empty, rebuild, lead)
 }
