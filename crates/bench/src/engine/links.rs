@@ -17,6 +17,9 @@ use crate::pg::Connection;
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// Between starting two threads. Clearing a new thread's memory costs about half a login.
 const THREAD_GAP: Duration = Duration::from_millis(5);
+/// For one lane. With hundreds, a small load machine's lanes stood still, and so did the clients
+/// that had lost nothing.
+const MOST_THREADS: usize = 8;
 
 /// One pharmacy or auditor.
 pub struct Link {
@@ -135,6 +138,9 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 fn start_threads(bells: Receiver<()>, dials: Receiver<Dial>) -> io::Result<()> {
     let dials = Arc::new(Mutex::new(dials));
     for () in bells {
+        while Arc::strong_count(&dials) > MOST_THREADS {
+            thread::sleep(THREAD_GAP);
+        }
         let dials = dials.clone();
         let mut waiting = std::iter::from_fn(move || dials.lock().ok()?.try_recv().ok());
         if let Some(first) = waiting.next() {
