@@ -33,6 +33,8 @@ pub struct Sequence {
     pub start: i64,
     pub increment: i64,
     pub restart: Option<i64>,
+    /// The table and the cell of the column that it is dropped with.
+    pub owned_by: Option<(Space, u16)>,
 }
 
 impl Table {

@@ -100,7 +100,12 @@ impl Session {
         self.cursors.get(name).map(|cursor| &*cursor.rows.layout().columns)
     }
 
+    /// An error closes the cursor, since rows may have been lost with it.
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
+        self.take_rows(name, count, is_move).await.inspect_err(|_| self.close_cursor(name))
+    }
+
+    async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
         let rows = &mut self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?.rows;
         if is_move {

@@ -131,6 +131,7 @@ impl Editor<'_, '_> {
         table.checks.retain(|check| !reading.contains(check));
         table.remove_column(place);
         self.catalog.put_relation(table);
+        self.drop_disowned_sequences();
         self.mend_views(id, &change, cascade, |view| super::views::may_name(view, id, cell))
     }
 

@@ -147,9 +147,14 @@ impl Editor<'_, '_> {
             Op::SetDefault { .. } | Op::DropDefault if is_identity => {
                 return Err(SqlError::unsupported("changing the default of an identity column"));
             }
-            Op::SetDefault { value } => self.set_default(column, value)?,
+            Op::SetDefault { value } => {
+                self.release_sequence(&mut table, place)?;
+                self.catalog.put_relation(table.clone());
+                self.set_default(&mut table.columns[place], value)?;
+            }
             Op::DropDefault => {
-                (column.default, column.identity, column.sequence) = (None, None, None)
+                column.default = None;
+                self.release_sequence(&mut table, place)?;
             }
             Op::AddGenerated { generated_as, sequence_options } => {
                 let kind = generated_as.map_or(Numbering::ByDefault, Numbering::from);
@@ -182,7 +187,6 @@ impl Editor<'_, '_> {
         if let Some(name) = sequences::named_by_default(default) {
             return self.take_sequence(column, name);
         }
-        (column.identity, column.sequence) = (None, None);
         column.default = Some(stored_text(default, parse_expr)?);
         column.default_zone = self.zone();
         bind_default(&self.catalog, self.run.extensions, column).map(drop)

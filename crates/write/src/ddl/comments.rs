@@ -23,7 +23,7 @@ impl Editor<'_, '_> {
             }
             other => {
                 return Err(SqlError::unsupported(format_args!("COMMENT ON {other}"))
-                    .with_hint("Tables and their columns take comments."));
+                    .with_hint("Tables and columns take comments. pg_dump has --no-comments."));
             }
         };
         self.require_owner(table.id, &table.name)?;

@@ -64,6 +64,7 @@ impl Editor<'_, '_> {
             self.drop_references(|foreign| foreign.parent == *id, change, cascade)?;
             self.mend_views(*id, change, cascade, |_| true)?;
         }
+        self.drop_disowned_sequences();
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! becomes that column's identity, under the same name.
 
 use daybook_catalog::{Column, Identity, Relation, Sequence, Table};
+use daybook_format::Space;
 use daybook_query::{Carried, identifier};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, SequenceOptions};
@@ -13,7 +14,7 @@ use sqlparser::tokenizer::Token;
 
 use super::{Editor, already_exists};
 use crate::errors::refuse_if;
-use crate::names;
+use crate::{last_reserved, names};
 
 /// What the name of a sequence stands for.
 enum Found {
@@ -126,9 +127,9 @@ impl Editor<'_, '_> {
             return self.skip_if(if_not_exists, already_exists(&name));
         }
         let (start, increment, owner) = read_options(options)?;
-        owner.into_iter().try_for_each(|owner| self.column_named(owner).map(drop))?;
+        let owned_by = owner.map(|column| self.cell_named(column)).transpose()?;
         let id = self.new_relation(&name)?;
-        self.catalog.put_relation(Sequence { id, name, start, increment, restart: None });
+        self.catalog.put_relation(Sequence { id, name, start, increment, restart: None, owned_by });
         Ok(())
     }
 
@@ -160,8 +161,11 @@ impl Editor<'_, '_> {
                 self.catalog.put_relation(*table);
                 Ok(())
             }
-            // It goes with the column that takes it as a default.
-            (Change::OwnedBy(column), Found::Unused(_)) => self.column_named(&column).map(drop),
+            (Change::OwnedBy(column), Found::Unused(sequence)) => {
+                let owned_by = Some(self.cell_named(&column)?);
+                self.catalog.put_relation(Sequence { owned_by, ..sequence });
+                Ok(())
+            }
             (Change::OwnedBy(column), Found::InUse(table, place)) => {
                 let (other, other_place) = self.column_named(&column)?;
                 refuse_if((other.id, other_place) != (table.id, place), "moving a sequence")
@@ -220,11 +224,7 @@ impl Editor<'_, '_> {
 
     /// Makes the sequence that a default names this column's identity.
     pub(super) fn take_sequence(&mut self, column: &mut Column, name: &str) -> Result<()> {
-        let name = name_in(name)?;
-        if column.sequence.as_ref() == Some(&name) {
-            return Ok(());
-        }
-        let Found::Unused(sequence) = self.own_sequence(&name)? else {
+        let Found::Unused(sequence) = self.own_sequence(&name_in(name)?)? else {
             return Err(SqlError::unsupported("a sequence that two columns share")
                 .with_hint("Give each column an identity, with its own START WITH."));
         };
@@ -232,13 +232,47 @@ impl Editor<'_, '_> {
             !column.ty.is_integer(),
             "nextval as the default of a column that is no integer",
         )?;
-        let Sequence { id, name, start, increment, restart } = sequence;
+        let Sequence { id, name, start, increment, restart, owned_by: _ } = sequence;
         self.catalog.remove_relation(id);
         let counter = self.new_counter()?;
         let identity =
             Identity { counter, always: false, is_serial: true, start, increment, restart };
         (column.identity, column.sequence, column.default) = (Some(identity), Some(name), None);
         Ok(())
+    }
+
+    /// Takes a serial column's default away. Its sequence stays, and would go on where it was.
+    pub(super) fn release_sequence(&mut self, table: &mut Table, place: usize) -> Result<()> {
+        let column = &mut table.columns[place];
+        let (Some(identity), Some(name)) = (column.identity.take(), column.sequence.take()) else {
+            return Ok(());
+        };
+        let Identity { start, increment, .. } = identity;
+        let restart =
+            last_reserved(&*self.run.txn, identity)?.map(|it| it.saturating_add(increment));
+        let (id, owned_by) = (self.catalog.new_space(), Some((table.id, column.cell)));
+        self.catalog.access_mut(id).owner = self.catalog.owner(table.id);
+        self.catalog.put_relation(Sequence { id, name, start, increment, restart, owned_by });
+        Ok(())
+    }
+
+    /// Drops the unused sequences whose columns have gone.
+    pub(super) fn drop_disowned_sequences(&mut self) {
+        let exists = |(table, cell)| {
+            let table = self.catalog.table_by_id(table);
+            table.is_some_and(|table| table.columns.iter().any(|column| column.cell == cell))
+        };
+        let disowned = self.catalog.relations().filter_map(|relation| match relation {
+            Relation::Sequence(it) if !it.owned_by.is_none_or(exists) => Some(it.id),
+            _ => None,
+        });
+        for id in disowned.collect::<Vec<_>>() {
+            self.catalog.remove_relation(id);
+        }
+    }
+
+    fn cell_named(&self, name: &ast::ObjectName) -> Result<(Space, u16)> {
+        self.column_named(name).map(|(table, place)| (table.id, table.columns[place].cell))
     }
 
     /// As `setval`. Unless `is_called`, the next value is `value` itself.
