@@ -122,4 +122,7 @@ class Model:
                 return Answer(next(codes, str(error)), results, False)
             count = len(rows) if cursor.description else cursor.rowcount
             results.append(summarize(count if STATEMENTS[name].counts else 0, rows))
-        return Answer(OK, results, self._changes() != changes)
+        wrote = self._changes() != changes
+        if wrote and self._db.execute("PRAGMA foreign_key_check (lines)").fetchone():
+            return Answer("23503", results, False)
+        return Answer(OK, results, wrote)

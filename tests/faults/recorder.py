@@ -9,9 +9,11 @@ import json
 import multiprocessing
 import os
 import signal
+import socket
 import threading
 import time
 import traceback
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,33 +21,50 @@ import workload
 from administration import administrators
 from cashiers import cashiers
 from client import Connection, Failure, cells
+from ordering import orderers
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
 from statements import AUDITOR, CLERK, FIRST_PASSWORD, SCHEMA, SETUP, TABLES, TRACE
 from stocktaking import stocktakers
 
 SAMPLE_SECONDS = 0.05
+#: TCP would send a lost SYN again only after a second, and nothing would be seen meanwhile.
+CONNECT_SECONDS, CONNECT_TRIES = 0.2, 5
 LOG_PAGE = 5_000
 #: How long to wait for the read log's last batches.
 READ_LOG_SECONDS = 30
 
 
-def health(address: str) -> dict[str, Any]:
-    """A node's /health, or nothing if it gives no answer in a second."""
-    connection = http.client.HTTPConnection(address, timeout=1)
+def _connect(address: str) -> tuple[float, socket.socket]:
+    """A connection, and when the try that made it began."""
+    host, port = address.rsplit(":", 1)
+    for _ in range(CONNECT_TRIES):
+        with suppress(TimeoutError):
+            return time.monotonic(), socket.create_connection((host, int(port)), CONNECT_SECONDS)
+    raise TimeoutError
+
+
+def _timed_health(address: str) -> tuple[float, dict[str, Any]]:
+    began, connection = time.monotonic(), http.client.HTTPConnection(address)
     try:
+        began, connection.sock = _connect(address)
+        connection.sock.settimeout(1)
         connection.request("GET", "/health")
-        return dict(json.loads(connection.getresponse().read()))
+        return began, dict(json.loads(connection.getresponse().read()))
     except (OSError, http.client.HTTPException, ValueError):
-        return {}
+        return began, {}
     finally:
         connection.close()
 
 
+def health(address: str) -> dict[str, Any]:
+    """A node's /health, or nothing if it gives no answer in a second."""
+    return _timed_health(address)[1]
+
+
 def watch(address: str, out: Writer, stop: threading.Event) -> None:
     while not stop.wait(SAMPLE_SECONDS):
-        began = time.monotonic()
-        page = health(address)
+        began, page = _timed_health(address)
         out.write(
             Sample(
                 address,
@@ -157,7 +176,8 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
         workload.crowd(shared, f"w{number}", options.rate / 3, options.seed)
     elif number == options.processes + 1:
         jobs = stocktakers(shared, f"w{number}", options.rate / 6, options.seed)
-        workload.run_all(jobs + cashiers(shared, f"w{number}.till", options.seed))
+        jobs += cashiers(shared, f"w{number}.till", options.seed)
+        workload.run_all(jobs + orderers(shared, f"w{number}.order", options.seed))
     else:
         logins = Writer(options.out, "clerk")
         administrators(shared, f"w{number}", logins, options.seed)

@@ -10,6 +10,8 @@ DIALS, MODULUS = 2, 1_000_003
 #: With this many rows, a constraint or an index is built in several entries.
 DOSES, WARDS, FORMS = 5_000, 20, 6
 STOCK, KINDS, TILLS = 1_000, 200, 3
+#: With this many rows, `TRUNCATE` replaces the table's storage.
+PALLETS = 1_100
 AUDITOR = "auditor"
 #: A role with no privileges, whose password keeps changing.
 CLERK, FIRST_PASSWORD = "clerk", "first"
@@ -19,6 +21,7 @@ SETUP = "setup"
 TRACE = "traced"
 
 _FORM_COLUMNS = "(id BIGINT PRIMARY KEY, value BIGINT NOT NULL)"
+_DEFERRED = "DEFERRABLE INITIALLY DEFERRED"
 SCHEMA = [
     "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL CHECK (balance >= 0))",
     "CREATE TABLE counters (id BIGINT PRIMARY KEY, n BIGINT NOT NULL, status TEXT NOT NULL)",
@@ -37,6 +40,10 @@ SCHEMA = [
     "CREATE TABLE stock (id BIGINT PRIMARY KEY, kind BIGINT, shelf BIGINT, amount BIGINT)",
     "CREATE INDEX stock_by_shelf ON stock (shelf)",
     "CREATE TABLE tallies (id BIGINT PRIMARY KEY, x BIGINT NOT NULL)",
+    "CREATE TABLE orders (id BIGINT PRIMARY KEY)",
+    f"CREATE TABLE lines (id BIGINT PRIMARY KEY, parent BIGINT REFERENCES orders {_DEFERRED})",
+    "CREATE TABLE pallets (id BIGINT PRIMARY KEY, bay BIGINT)",
+    "CREATE INDEX pallets_by_bay ON pallets (bay)",
     "CREATE TABLE tills (id BIGINT PRIMARY KEY, x BIGINT NOT NULL)",
     f"CREATE TABLE forms {_FORM_COLUMNS}",
     f"CREATE TABLE drafts {_FORM_COLUMNS}",
@@ -56,6 +63,9 @@ TABLES = {
     "stock": "id, kind, shelf, amount",
     "tallies": "id, x",
     "tills": "id, x",
+    "orders": "id",
+    "lines": "id, parent",
+    "pallets": "id, bay",
     "wards": "id",
     "doses": "id, mg, ward, code",
 }
@@ -309,6 +319,18 @@ STATEMENTS = {
     "lock_till": _for_update("SELECT x FROM tills WHERE id = $1"),
     "lock_tills": _for_update("SELECT id, x FROM tills WHERE id IN ($1, $2) ORDER BY id"),
     "ring_up": Statement(f"UPDATE tills SET x = (x * 3 + $2) % {MODULUS} WHERE id = $1"),
+    "open_order": Statement("INSERT INTO orders (id) VALUES ($1) ON CONFLICT DO NOTHING"),
+    "close_order": Statement("DELETE FROM orders WHERE id = $1"),
+    "add_line": Statement("INSERT INTO lines (id, parent) VALUES ($1, $2) ON CONFLICT DO NOTHING"),
+    "drop_lines": Statement("DELETE FROM lines WHERE parent = $1"),
+    "load_pallets": Statement(
+        "INSERT INTO pallets (id, bay) SELECT id, (id + $1) % 50 FROM doses"
+        f" WHERE id < {PALLETS} ON CONFLICT DO NOTHING"
+    ),
+    "move_pallet": Statement("UPDATE pallets SET bay = $2 WHERE id = $1"),
+    "truncate_pallets": _call("TRUNCATE pallets", "DELETE FROM pallets"),
+    "pallets": Statement("SELECT count(*), sum(bay * id), max(_position) FROM pallets {at}"),
+    "pallets_in": _in_key_order("SELECT id FROM pallets {at} WHERE bay = $1"),
     "checkpoint": Statement(
         "SELECT split_part(note, chr(10), 2), split_part(note, chr(10), 3)"
         " FROM daybook.checkpoint() AS note",
