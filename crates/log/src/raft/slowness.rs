@@ -120,7 +120,7 @@ impl Slowness {
         }
     }
 
-    fn judge(&mut self, core: &Core, leader: LogId) {
+    fn judge(&mut self, core: &mut Core, leader: LogId) {
         let now = core.now.time;
         let is_slow = is_slow(core, leader) && !core.links.carries_large_entry(now);
         let fresh = Spell { is_slow, from: now, commit: core.storage.commit() };
@@ -143,7 +143,9 @@ impl Slowness {
         let load = spell.load(core);
         let is_as_loaded = |trial: &Trial| load >= trial.load / 2 && trial.deposed != leader;
         if !is_slow {
-            self.trial.take_if(|trial| load >= trial.load * 3 / 4);
+            if self.trial.take_if(|trial| load >= trial.load * 3 / 4).is_some() {
+                core.links.forget_leader_gaps();
+            }
         } else if self.trial.as_ref().is_some_and(is_as_loaded) {
             reached("log-slowness-put-down-to-load");
             self.complaint = None;
