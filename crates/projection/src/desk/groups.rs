@@ -19,8 +19,12 @@ use super::waiter::{Reply, Waiter};
 pub(crate) const MAX_RUNNING: Duration = Duration::from_millis(50);
 /// Nor once it has proposed this much. The leader must still have each row so read in memory.
 const MAX_BYTES: usize = 1 << 20;
+/// An empty group stays this long, so that its clients' next transactions meet in it again.
+const LINGER: Duration = Duration::from_millis(100);
 /// The most rows that a place covers for the members after its first.
 const MAX_BUSY_ROWS: usize = 64;
+/// A place is taken before most of its members have joined, so it covers what earlier ones lost on.
+const PLACES_PER_BUSY_ROW: u8 = 4;
 
 /// Keys written after the snapshot, each with its image if that may be read speculatively.
 pub(crate) type Uncommitted = BTreeMap<Vec<u8>, Option<Bytes>>;
@@ -57,14 +61,17 @@ pub(crate) struct Loser {
 struct Member {
     number: u64,
     thread: ThreadId,
-    loser: Loser,
+    floor: Position,
     waiter: Waiter<Call>,
 }
 
 #[derive(Default)]
 struct Group {
     /// The member that has been called, and has yet to pass on.
-    called: u64,
+    called: Option<u64>,
+    /// The rows that members have lately lost on, each with how many more places are to cover it.
+    busy: BTreeMap<Vec<u8>, u8>,
+    last_call: Time,
     waiting: VecDeque<Member>,
     running: Option<Running>,
 }
@@ -88,13 +95,19 @@ impl Groups {
             let row = KeyHash::of(key);
             (self.by_row.get(&row).map(|group| group.waiting.len()), *written, row)
         });
-        let (others, _, row) = ranked.max().expect("a loser has a row");
+        let (.., row) = ranked.max().expect("a loser has a row");
         self.last_number += 1;
         let (number, (waiter, reply)) = (self.last_number, Waiter::until(deadline));
         let group = self.by_row.entry(row).or_default();
-        group.waiting.push_back(Member { number, thread: thread::current().id(), loser, waiter });
-        if others.is_none() && !group.call_leader(now) {
-            self.by_row.remove(&row);
+        for (key, _) in loser.rows {
+            if group.busy.len() < MAX_BUSY_ROWS || group.busy.contains_key(&key) {
+                group.busy.insert(key, PLACES_PER_BUSY_ROW);
+            }
+        }
+        let floor = loser.floor;
+        group.waiting.push_back(Member { number, thread: thread::current().id(), floor, waiter });
+        if group.called.is_none() {
+            group.call_leader(now);
         }
         (Seat(row, number), reply)
     }
@@ -115,21 +128,20 @@ impl Groups {
 
     /// Calls the next member, if it was this one's time. Returns a place that is finished with.
     pub fn pass_on(&mut self, Seat(row, number): Seat, writes: Proposed, now: Time) -> Option<u64> {
-        let group = self.by_row.get_mut(&row).filter(|group| group.called == number)?;
+        let group = self.by_row.get_mut(&row).filter(|group| group.called == Some(number))?;
         if group.call_runner(writes, now) {
             return None;
         }
         let finished = group.running.take();
-        if !group.call_leader(now) {
-            self.by_row.remove(&row);
-        }
+        group.call_leader(now);
         finished.map(|running| running.permit.place)
     }
 
     pub fn expire(&mut self, now: Time) {
-        for group in self.by_row.values_mut() {
+        self.by_row.retain(|_, group| {
             group.waiting.retain(|member| member.waiter.is_waiting(now));
-        }
+            group.called.is_some() || now.since(group.last_call) < LINGER
+        });
     }
 }
 
@@ -142,28 +154,23 @@ impl Group {
         }
         let has_room = *bytes < MAX_BYTES && now.since(*began) < MAX_RUNNING;
         let (snapshot, call) = (permit.snapshot.position(), Call::Run(permit.clone()));
-        self.call(call, now, |loser| has_room && loser.floor <= snapshot)
+        self.next(now, |floor| has_room && floor <= snapshot).map(|it| it.answer(call)).is_some()
     }
 
-    fn call_leader(&mut self, now: Time) -> bool {
+    fn call_leader(&mut self, now: Time) {
         self.waiting.make_contiguous().sort_unstable_by_key(|member| member.number);
-        let mut rows = BTreeSet::new();
-        for (key, _) in self.waiting.iter().flat_map(|member| &member.loser.rows) {
-            if rows.len() < MAX_BUSY_ROWS && !rows.contains(key) {
-                rows.insert(key.clone());
-            }
+        if let Some(leader) = self.next(now, |_| true) {
+            leader.answer(Call::Lead(self.busy.keys().cloned().collect()));
+            self.busy.values_mut().for_each(|places| *places -= 1);
+            self.busy.retain(|_, places| *places > 0);
         }
-        self.call(Call::Lead(rows), now, |_| true)
     }
 
-    /// Returns whether the first member that still waits suits the call, and so was given it.
-    fn call(&mut self, call: Call, now: Time, suits: impl Fn(&Loser) -> bool) -> bool {
+    /// Calls the first member that still waits, if its floor suits.
+    fn next(&mut self, now: Time, suits: impl Fn(Position) -> bool) -> Option<Waiter<Call>> {
         while self.waiting.pop_front_if(|member| !member.waiter.is_waiting(now)).is_some() {}
-        let Some(member) = self.waiting.pop_front_if(|member| suits(&member.loser)) else {
-            return false;
-        };
-        self.called = member.number;
-        member.waiter.answer(call);
-        true
+        let member = self.waiting.pop_front_if(|member| suits(member.floor));
+        (self.called, self.last_call) = (member.as_ref().map(|member| member.number), now);
+        member.map(|member| member.waiter)
     }
 }
