@@ -3,6 +3,8 @@
 //! Any message may be lost, delayed, duplicated or reordered. The transport authenticates
 //! the sender.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::pull::{Piece, Pull, WantedEntries};
@@ -27,6 +29,8 @@ pub enum ToLog {
     Propose { link: Position, proposals: Proposals },
     /// To the leader, about this link's places in its queue.
     Queue { link: Position, notes: Vec<Note> },
+    /// To the leader: a large proposal follows, and may keep this link silent for so much longer.
+    Excuse { link: Position, silence: Duration },
     /// To the leader: a commit point confirmed by a quorum after this message arrived.
     AskCommit { ask: u64 },
     /// To the leader: append an entry, if its clock is past `after` and its last entry is not.

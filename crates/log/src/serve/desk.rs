@@ -133,6 +133,7 @@ impl Desk {
             ToLog::Queue { link, notes } => {
                 notes.into_iter().for_each(|note| self.queue.hear(core, client, link, note))
             }
+            ToLog::Excuse { link, silence } => self.queue.excuse(link, core.now.time, silence),
             ToLog::Behind { link } if is_ours(link) => {
                 self.links.entry(link).and_modify(|link| link.brake.plead(core.now.time));
             }

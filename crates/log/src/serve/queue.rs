@@ -19,6 +19,7 @@ use crate::core::Core;
 
 /// Past this many spans in all, a claim ends its place.
 const MAX_QUEUED_SPANS: usize = 1 << 18;
+const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_millis(10);
 
 /// A link, and a place's number on it.
@@ -175,6 +176,11 @@ impl Queue {
         tell(core, client, name, News::Ended);
     }
 
+    pub fn excuse(&mut self, link: Position, now: Time, silence: Duration) {
+        let own = self.places.values_mut().filter(|place| place.name.0 == link);
+        own.for_each(|place| place.heard = now + silence.min(LONGEST_EXCUSE));
+    }
+
     pub fn end_link(&mut self, link: Position) {
         let own = self.tickets.range((link, 0)..=(link, u64::MAX)).map(|(_, &ticket)| ticket);
         own.collect::<Vec<_>>().into_iter().for_each(|ticket| self.remove(ticket));
@@ -211,7 +217,10 @@ impl Queue {
     pub fn advance(&mut self, core: &mut Core, certifier: &Certifier) {
         let now = core.now.time;
         if !self.places.is_empty() && now.since(self.swept) >= SWEEP_EVERY {
-            self.swept = now;
+            // This replica's own pause is not the others' silence.
+            if now.since(std::mem::replace(&mut self.swept, now)) >= LONGEST_SILENCE / 4 {
+                self.places.values_mut().for_each(|place| place.heard = place.heard.max(now));
+            }
             self.sweep(core);
         }
         while let Some(ticket) = self.hopeful.pop_first() {

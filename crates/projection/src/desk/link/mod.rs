@@ -26,6 +26,8 @@ pub(crate) use places::Places;
 const REOPEN_EVERY: Duration = Duration::from_millis(100);
 /// A proposal is presumed lost if a commit point asked for this much later does not hold it.
 const LOST_AFTER: Duration = Duration::from_millis(250);
+/// The least rate at which a large proposal can reach the leader without costing the link its places.
+const SLOW_BYTES_PER_SECOND: usize = 6 << 20;
 /// One message of proposals grows no further once it has this many bytes.
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -138,6 +140,10 @@ impl Link {
             {
                 self.sent.insert(proposal.sequence, (now, waiter));
                 proposals.push(&proposal);
+            }
+            let seconds = (proposals.len_bytes() / SLOW_BYTES_PER_SECOND) as u64;
+            if seconds > 0 {
+                send(ToLog::Excuse { link: open.position, silence: Duration::from_secs(seconds) });
             }
             send(ToLog::Propose { link: open.position, proposals: proposals.finish() });
         }
