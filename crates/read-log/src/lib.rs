@@ -4,6 +4,7 @@
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
 
+mod safe;
 mod sheet;
 mod spool;
 
@@ -26,8 +27,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use zstd::bulk::Compressor;
 
+pub use self::safe::Ticket;
 use self::spool::Spool;
-pub use self::spool::Ticket;
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
 const LINGER: Duration = Duration::from_millis(200);
@@ -42,7 +43,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Outlive {
     Process,
-    /// The caller then waits with [`ReadLog::wait_until_safe`].
+    /// The caller then waits with [`ReadLog::is_soon_safe`].
     PowerCut,
 }
 
@@ -146,19 +147,24 @@ impl ReadLog {
         ticket
     }
 
-    /// Returns once a record that was added to outlive a power cut is synced or committed.
+    /// Whether a record that was added to outlive a power cut is safe within the time that a sound
+    /// disk needs. If not, go on to [`ReadLog::wait_until_safe`].
+    pub async fn is_soon_safe(&self, ticket: Ticket) -> bool {
+        match self.spool.as_ref().and_then(|spool| spool.safe().wait_for(ticket)) {
+            Some(safe) => timeout(SYNC_PATIENCE, safe).await == Ok(Ok(())),
+            None => true,
+        }
+    }
+
+    /// Hurries the commit of such a record, and returns once it is synced or committed.
     pub async fn wait_until_safe(&self, ticket: Ticket) {
-        let Some(spool) = self.spool.as_ref().filter(|spool| !spool.is_safe(ticket)) else {
+        let Some(safe) = self.spool.as_ref().and_then(|spool| spool.safe().wait_for(ticket)) else {
             return;
-        };
-        let committed = async {
-            sleep(SYNC_PATIENCE).await;
-            self.wait_for_commit(ticket).await;
         };
         tokio::select! {
             biased;
-            () = spool.wait_until_safe(ticket) => {}
-            () = committed => {}
+            Ok(()) = safe => {}
+            () = self.wait_for_commit(ticket) => {}
         }
     }
 
@@ -209,7 +215,7 @@ impl ReadLog {
             self.waiting_bytes.fetch_sub(bytes, Relaxed);
             self.committed.send_replace(last);
             if let Some(spool) = self.spool.clone() {
-                spool.mark_safe(last);
+                spool.safe().raise(last);
                 spawn_blocking(move || spool.release(sequence));
             }
         }

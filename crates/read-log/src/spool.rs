@@ -10,16 +10,12 @@ use std::sync::{Arc, mpsc};
 
 use daybook_disk::{Disk, File};
 use daybook_lock::Mutex;
-use tokio::sync::watch;
 
+use super::safe::{Safe, Ticket};
 use super::sheet::Sheet;
 
 /// One batch is being filled while another commits.
 const SPARES: usize = 2;
-
-/// Names a record, and so all before it. Records count from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
 
 pub struct Spool {
     shared: Arc<Shared>,
@@ -32,8 +28,7 @@ struct Shared {
     unwritten: Mutex<Unwritten>,
     /// Taken before `unwritten`, and never held during a sync.
     sheets: Mutex<Sheets>,
-    /// Invariant: every record up to this one is synced or committed.
-    safe: watch::Sender<Ticket>,
+    safe: Safe,
 }
 
 #[derive(Default)]
@@ -95,17 +90,8 @@ impl Spool {
         _ = self.wake.try_send(());
     }
 
-    pub fn is_safe(&self, ticket: Ticket) -> bool {
-        *self.shared.safe.borrow() >= ticket
-    }
-
-    pub async fn wait_until_safe(&self, ticket: Ticket) {
-        _ = self.shared.safe.subscribe().wait_for(|safe| *safe >= ticket).await;
-    }
-
-    /// The records up to `last` are in the log.
-    pub fn mark_safe(&self, last: Ticket) {
-        self.shared.mark_safe(last);
+    pub fn safe(&self) -> &Safe {
+        &self.shared.safe
     }
 
     /// Frees a committed batch's file. It may wait for the disk.
@@ -162,12 +148,8 @@ impl Shared {
             sheets.spares.drain(..).for_each(|spare| _ = self.disk.remove(&spare.name));
         } else if sheets.failed <= sheets.committed {
             drop(sheets);
-            self.mark_safe(written);
+            self.safe.raise(written);
         }
-    }
-
-    fn mark_safe(&self, ticket: Ticket) {
-        self.safe.send_if_modified(|safe| std::mem::replace(safe, ticket.max(*safe)) < ticket);
     }
 }
 

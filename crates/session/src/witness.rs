@@ -174,6 +174,9 @@ impl Caller {
     }
 
     async fn wait_until_safe(&self, ticket: Ticket) -> Option<()> {
+        if self.read_log().is_soon_safe(ticket).await {
+            return Some(());
+        }
         let least = Instant::now() + LEAST_SYNC_WAIT;
         let mut safe = pin!(self.read_log().wait_until_safe(ticket));
         match self.within_wait_limit(&mut safe).await {
