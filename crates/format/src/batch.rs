@@ -50,6 +50,11 @@ impl Batch {
         self.0.packed()
     }
 
+    /// Keeps this copy from being compressed when it is sent.
+    pub fn leave_plain(&mut self) {
+        self.0.leave_plain();
+    }
+
     /// Whether it is neither too short nor too long to be compressed.
     pub fn is_packable(&self) -> bool {
         self.0.is_packable()

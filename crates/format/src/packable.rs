@@ -61,6 +61,11 @@ impl Packable {
         self.packed.as_ref().map(|packed| packed.get_or_init(|| compress(&self.plain)))
     }
 
+    /// This copy will travel as it is. Its clones are not affected.
+    pub fn leave_plain(&mut self) {
+        self.packed = None;
+    }
+
     pub fn is_packable(&self) -> bool {
         self.packed.is_some()
     }
@@ -125,6 +130,15 @@ mod tests {
             assert!(message.len() > length);
             assert!(postcard::from_bytes::<Packable>(&message).unwrap() == text(length));
         }
+    }
+
+    #[test]
+    fn one_copy_can_travel_plain() {
+        let (mut plain, other) = Some(text(10_000)).map(|it| (it.clone(), it)).unwrap();
+        plain.leave_plain();
+        let message = postcard::to_stdvec(&plain).unwrap();
+        assert!(message.len() > 10_000 && other.awaits_packing());
+        assert!(postcard::from_bytes::<Packable>(&message).unwrap() == other);
     }
 
     #[test]

@@ -92,6 +92,11 @@ impl Proposals {
         self.bytes.plain().len()
     }
 
+    /// Keeps them from being compressed when they are sent.
+    pub fn leave_plain(&mut self) {
+        self.bytes.leave_plain();
+    }
+
     /// Checks the bodies and hashes their keys, so that the thread which judges them need not.
     pub fn prepare(&self) {
         self.index();

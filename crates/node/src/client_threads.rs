@@ -1,8 +1,7 @@
 //! The threads that serve a projection's SQL connections.
 //!
 //! A connection stays on one thread for life. A request is mostly cache misses, and a task that
-//! another thread may steal leaves its buffers, keys and session in the wrong core's cache. None
-//! of them has the links to the log, since every client's write would wait behind its own few.
+//! another thread may steal leaves its buffers, keys and session in the wrong core's cache.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -27,9 +26,18 @@ pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
 }
 
 impl ClientThreads {
-    /// They run until the process ends.
+    /// Whether the thread that has the links to the log is one of `count`. On a thread of their
+    /// own they wait behind no client, but with few cores that thread would only wait for one.
+    pub fn include_links(count: NonZeroUsize) -> bool {
+        count.get() <= 2
+    }
+
+    /// Call it on the thread that has the links. They run until the process ends.
     pub fn start(count: NonZeroUsize) -> io::Result<Self> {
-        let start = |_| Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone());
+        let start = |number| match number {
+            0 if Self::include_links(count) => Ok(Handle::current()),
+            _ => Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone()),
+        };
         let handles = (0..count.get()).map(start);
         Ok(Self { threads: handles.map(|handle| handle.map(Arc::new)).collect::<io::Result<_>>()? })
     }

@@ -88,6 +88,7 @@ struct Shared {
     /// Why each peer that answers was not connected to.
     refusals: Mutex<BTreeMap<Peer, String>>,
     traffic: Traffic,
+    is_loopback: bool,
 }
 
 impl Network {
@@ -95,8 +96,9 @@ impl Network {
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE);
         let (open, versions, refusals, traffic) = Default::default();
-        let network =
-            Self(Arc::new(Shared { membership, events, open, versions, refusals, traffic }));
+        let is_loopback = membership.roster().node.iter().all(|it| it.address.is_loopback());
+        let shared = Shared { membership, events, open, versions, refusals, traffic, is_loopback };
+        let network = Self(Arc::new(shared));
         tokio::spawn(network.clone().follow_roster());
         (network, receiver)
     }
@@ -107,6 +109,11 @@ impl Network {
         if !outbox.is_some_and(|outbox| outbox.push(Kind::Message, message)) {
             self.0.traffic.dropped_messages.fetch_add(1, Relaxed);
         }
+    }
+
+    /// Whether the whole cluster is on this machine, where compressing costs more than sending.
+    pub fn is_loopback(&self) -> bool {
+        self.0.is_loopback
     }
 
     /// Call it before working on `bytes` at one go. If they are many, it tells every peer not to

@@ -66,7 +66,12 @@ impl Sender {
         Self { network: network.clone(), peers, feeds, bulk }
     }
 
-    pub fn send(&self, letter: Letter) {
+    pub fn send(&self, mut letter: Letter) {
+        if self.network.is_loopback()
+            && let Letter::Projection(_, FromLog::Feed { stretch, .. }) = &mut letter
+        {
+            stretch.entries.leave_plain();
+        }
         let stage = match &letter {
             _ if letter.lane() == Lane::Bulk => &self.bulk,
             Letter::Peer(..) => &self.peers,

@@ -13,6 +13,7 @@ use daybook_cluster::{
     Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
 };
 use daybook_disk::Disk;
+use daybook_format::protocol::ToLog;
 use daybook_format::{LogId, ProjectionId, Time};
 use daybook_projection::{
     Config, Effect, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
@@ -119,6 +120,7 @@ impl ProjectionHandle {
             peers,
             comparison: comparison.clone(),
             shedding: shedding.clone(),
+            shares_thread: ClientThreads::include_links(threads),
         };
         let threads = ClientThreads::start(threads)?;
         Ok((
@@ -241,6 +243,8 @@ struct ProjectionDriver {
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
     shedding: Shedding,
+    /// Whether its thread serves clients too.
+    shares_thread: bool,
 }
 
 impl ProjectionDriver {
@@ -263,7 +267,13 @@ impl ProjectionDriver {
                         self.step(input, &mut effects).await;
                     }
                 }
-                () = waker.0.notified() => self.projection.flush(&mut effects),
+                () = waker.0.notified() => {
+                    if self.shares_thread {
+                        // Clients that are ready to run go first, so that one write carries them all.
+                        tokio::task::yield_now().await;
+                    }
+                    self.projection.flush(&mut effects);
+                }
                 _ = ticks.tick() => {
                     self.step(Input::Tick, &mut effects).await;
                     self.review(&mut told);
@@ -329,7 +339,12 @@ fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
 }
 
 fn send(network: &Network, effects: &mut Vec<Effect>) {
-    for effect in effects.drain(..) {
+    for mut effect in effects.drain(..) {
+        if network.is_loopback()
+            && let Effect::ToLog(_, ToLog::Propose { proposals, .. }) = &mut effect
+        {
+            proposals.leave_plain();
+        }
         match effect {
             Effect::ToLog(to, message) => network.send(Peer::Log(to), Lane::Main, &message),
             Effect::ToPeer(to, message) => {
