@@ -34,8 +34,6 @@ use self::spool::Spool;
 const LINGER: Duration = Duration::from_millis(200);
 /// A batch of this size is sent without waiting.
 const BATCH_BYTES: usize = 256 << 10;
-/// A reader whose record is not synced in this time asks for its commit as well.
-const SYNC_PATIENCE: Duration = Duration::from_millis(2);
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -150,8 +148,8 @@ impl ReadLog {
     /// Whether a record that was added to outlive a power cut is safe within the time that a sound
     /// disk needs. If not, go on to [`ReadLog::wait_until_safe`].
     pub async fn is_soon_safe(&self, ticket: Ticket) -> bool {
-        match self.spool.as_ref().and_then(|spool| spool.safe().wait_for(ticket)) {
-            Some(safe) => timeout(SYNC_PATIENCE, safe).await == Ok(Ok(())),
+        match &self.spool {
+            Some(spool) => spool.is_soon_safe(ticket).await,
             None => true,
         }
     }

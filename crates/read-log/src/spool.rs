@@ -6,16 +6,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use daybook_disk::{Disk, File};
 use daybook_lock::Mutex;
+use tokio::time::timeout;
 
 use super::safe::{Safe, Ticket};
 use super::sheet::Sheet;
 
 /// One batch is being filled while another commits.
 const SPARES: usize = 2;
+/// A reader whose record is not synced in this time asks for its commit as well. Each such commit
+/// ends a batch and starts another file, so it must be rare on a disk that is merely busy.
+const PATIENCE: Duration = Duration::from_millis(10);
 
 pub struct Spool {
     shared: Arc<Shared>,
@@ -29,6 +35,8 @@ struct Shared {
     /// Taken before `unwritten`, and never held during a sync.
     sheets: Mutex<Sheets>,
     safe: Safe,
+    /// From when a reader or a sync outlasts [`PATIENCE`], until a sync is quick again.
+    is_slow: AtomicBool,
 }
 
 #[derive(Default)]
@@ -54,8 +62,8 @@ struct Sheets {
 
 impl Spool {
     pub fn start(disk: Arc<dyn Disk>) -> Self {
-        let (unwritten, sheets, safe) = Default::default();
-        let shared = Arc::new(Shared { disk, unwritten, sheets, safe });
+        let (unwritten, sheets, safe, is_slow) = Default::default();
+        let shared = Arc::new(Shared { disk, unwritten, sheets, safe, is_slow });
         let (wake, woken) = mpsc::sync_channel(1);
         let syncer = Arc::clone(&shared);
         std::thread::Builder::new()
@@ -92,6 +100,19 @@ impl Spool {
 
     pub fn safe(&self) -> &Safe {
         &self.shared.safe
+    }
+
+    /// Waits for a record for as long as a sound disk needs, and not at all for a slow one.
+    pub async fn is_soon_safe(&self, ticket: Ticket) -> bool {
+        if self.shared.is_slow.load(Relaxed) {
+            return false;
+        }
+        let Some(safe) = self.safe().wait_for(ticket) else { return true };
+        let is_safe = timeout(PATIENCE, safe).await == Ok(Ok(()));
+        if !is_safe {
+            self.shared.is_slow.store(true, Relaxed);
+        }
+        is_safe
     }
 
     /// Frees a committed batch's file. It may wait for the disk.
@@ -131,6 +152,7 @@ impl Shared {
     }
 
     fn sync(&self) {
+        let started = Instant::now();
         let mut sheets = self.sheets.lock();
         self.write(&mut sheets);
         let (files, written) = (std::mem::take(&mut sheets.unsynced), sheets.written);
@@ -148,6 +170,7 @@ impl Shared {
             sheets.spares.drain(..).for_each(|spare| _ = self.disk.remove(&spare.name));
         } else if sheets.failed <= sheets.committed {
             drop(sheets);
+            self.is_slow.store(started.elapsed() >= PATIENCE, Relaxed);
             self.safe.raise(written);
         }
     }
