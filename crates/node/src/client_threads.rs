@@ -25,20 +25,32 @@ pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
         .build()
 }
 
-impl ClientThreads {
-    /// Whether the thread that has the links to the log is one of `count`. On a thread of their
-    /// own they wait behind no client, but with few cores that thread would only wait for one.
-    pub fn include_links(count: NonZeroUsize) -> bool {
-        count.get() <= 2
-    }
+/// How a projection's clients are shared out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shape {
+    pub count: usize,
+    /// Whether one of them is the thread that has the links to the log. On a thread of their own
+    /// the links wait behind no client, but without a core to spare they would wait for one.
+    pub includes_links: bool,
+}
 
+impl Shape {
+    /// Every thread is woken for each batch of verdicts, so a few busy ones cost less than many idle
+    /// ones. By default two cores are left for the links, the store and the kernel's network.
+    pub fn new(asked: Option<NonZeroUsize>, cores: usize, shares_machine: bool) -> Self {
+        let count = asked.map_or(cores.saturating_sub(2).max(cores.min(2)), usize::from);
+        Self { count, includes_links: count <= 2 && (shares_machine || cores <= 2) }
+    }
+}
+
+impl ClientThreads {
     /// Call it on the thread that has the links. They run until the process ends.
-    pub fn start(count: NonZeroUsize) -> io::Result<Self> {
+    pub fn start(shape: Shape) -> io::Result<Self> {
         let start = |number| match number {
-            0 if Self::include_links(count) => Ok(Handle::current()),
+            0 if shape.includes_links => Ok(Handle::current()),
             _ => Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone()),
         };
-        let handles = (0..count.get()).map(start);
+        let handles = (0..shape.count).map(start);
         Ok(Self { threads: handles.map(|handle| handle.map(Arc::new)).collect::<io::Result<_>>()? })
     }
 
@@ -70,9 +82,20 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_links_get_a_thread_only_where_there_is_a_core_for_it() {
+        let shape = |asked, cores, shares_machine| {
+            let shape = Shape::new(NonZeroUsize::new(asked), cores, shares_machine);
+            (shape.count, shape.includes_links)
+        };
+        let defaults = [1, 2, 3, 4, 8].map(|cores| shape(0, cores, false));
+        assert_eq!(defaults, [(1, true), (2, true), (2, false), (2, false), (6, false)]);
+        assert_eq!([shape(2, 32, true), shape(4, 32, true)], [(2, true), (4, false)]);
+    }
+
     #[tokio::test]
     async fn open_connections_are_spread_over_every_thread() {
-        let threads = ClientThreads::start(NonZeroUsize::new(3).unwrap()).unwrap();
+        let threads = ClientThreads::start(Shape { count: 3, includes_links: true }).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (report, mut reports) = mpsc::unbounded_channel();
         let mut used = HashSet::new();

@@ -28,7 +28,7 @@ pub struct Options {
     /// Where to listen, if not at the address that the others dial.
     pub listen: Option<Address>,
     pub marker_root: PathBuf,
-    /// A projection's threads for clients. By default, one for each core.
+    /// A projection's threads for clients. By default, two fewer than the cores, or up to two.
     pub threads: Option<NonZeroUsize>,
     /// Whether `up` started this node, and will pass on a Ctrl-C.
     pub supervised: bool,
@@ -70,10 +70,10 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
             (Role::Log(log), driver)
         }
         Peer::Projection(id) => {
-            let cores = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-            let threads = options.threads.unwrap_or_else(cores);
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            let shape = client_threads::Shape::new(options.threads, cores, network.is_loopback());
             let (projection, driver) =
-                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
+                ProjectionHandle::start(id, &membership, disk, shape, &network, events)?;
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
             if let Ok(version) = engine.cluster_version()

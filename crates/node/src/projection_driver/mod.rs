@@ -4,7 +4,6 @@
 //! causes need one wake-up between them. Whatever touches files is in [`workers`].
 
 use std::convert::Infallible;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -27,7 +26,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::client_threads::ClientThreads;
+use crate::client_threads::{ClientThreads, Shape};
 use crate::descriptors::{Descriptors, Slot};
 use crate::driver::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
@@ -78,7 +77,7 @@ impl ProjectionHandle {
         id: ProjectionId,
         membership: &Arc<Membership>,
         disk: Arc<dyn Disk>,
-        threads: NonZeroUsize,
+        shape: Shape,
         network: &Network,
         events: mpsc::Receiver<Event>,
     ) -> Result<(Self, Driver), NodeError> {
@@ -120,9 +119,9 @@ impl ProjectionHandle {
             peers,
             comparison: comparison.clone(),
             shedding: shedding.clone(),
-            shares_thread: ClientThreads::include_links(threads),
+            shares_thread: shape.includes_links,
         };
-        let threads = ClientThreads::start(threads)?;
+        let threads = ClientThreads::start(shape)?;
         Ok((
             Self { projection, engine, server, health, comparison, shedding, threads },
             tokio::spawn(driver.run(events, waker)),

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use daybook_format::Time;
 
-/// A batch leaves once it is this share of the proposals that are out. At any steady rate and
-/// round trip, about this many are then on their way, evenly spaced. A count of batches would not
-/// space them: their answers come together, and the next ones would leave together.
-const BATCHES_OUT: usize = 8;
+/// With fewer than this many proposals out, the next one leaves at once.
+const FEW: usize = 8;
+/// Otherwise a batch leaves once it is this share of the proposals that are out. At any steady rate
+/// and round trip, about this many are then on their way, evenly spaced. A count of batches would
+/// not space them: their answers come together, and the next ones would leave together.
+const BATCHES_OUT: usize = 3;
 /// It also leaves if the last one left this long ago, so that a distant leader adds no wait here.
-const LONGEST_GAP: Duration = Duration::from_millis(1);
+const LONGEST_GAP: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Batching {
@@ -22,7 +24,9 @@ pub(super) struct Batching {
 
 impl Batching {
     pub fn is_due(&self, now: Time, queued: usize, out: usize) -> bool {
-        queued * BATCHES_OUT > out || now.since(self.last_sent) >= LONGEST_GAP
+        (queued > 0 && out < FEW)
+            || queued * BATCHES_OUT > out
+            || now.since(self.last_sent) >= LONGEST_GAP
     }
 
     pub fn sent(&mut self, now: Time) {
@@ -57,11 +61,11 @@ mod tests {
     #[test]
     fn a_crowd_goes_in_even_batches() {
         let sizes = batches(40, 4000);
-        assert!(sizes[sizes.len() / 2..].iter().all(|size| (11..=14).contains(size)), "{sizes:?}");
+        assert!(sizes[sizes.len() / 2..].iter().all(|size| (24..=34).contains(size)), "{sizes:?}");
     }
 
     #[test]
     fn a_distant_leader_does_not_stretch_the_gaps() {
-        assert_eq!(batches(40, 60_000).iter().max(), Some(&25));
+        assert_eq!(batches(40, 60_000).iter().max(), Some(&50));
     }
 }
