@@ -68,6 +68,9 @@ pub struct Timing {
     pub ping: Duration,
     /// The longest that a leader may be silent. The timeout in force follows the measured gaps.
     pub election: Duration,
+    /// The least time between batches while one is uncommitted. Each costs dozens of packets and
+    /// wake-ups across the cluster, however small it is.
+    pub batch_gap: Duration,
     /// How long to wait before trying a full disk, or another peer for a repair.
     pub retry: Duration,
     /// The pause after the scrub has checked [`Sizes::message_bytes`] of entries.
@@ -82,6 +85,7 @@ impl Default for Timing {
             heartbeat: Duration::from_millis(50),
             ping: Duration::from_millis(20),
             election: Duration::from_millis(550),
+            batch_gap: Duration::from_millis(1),
             retry: Duration::from_millis(250),
             scrub_pause: Duration::from_millis(100),
             scrub_rest: Duration::from_secs(30),

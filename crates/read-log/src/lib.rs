@@ -87,14 +87,20 @@ struct Batch {
 }
 
 impl ReadLog {
-    pub fn new(name: String, disk: Option<Arc<dyn Disk>>, limit_bytes: usize) -> Self {
+    /// The thread that syncs calls `before_sync` each time, which may hold it back.
+    pub fn new(
+        name: String,
+        disk: Option<Arc<dyn Disk>>,
+        before_sync: fn(),
+        limit_bytes: usize,
+    ) -> Self {
         let inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
         Self {
             name,
             process: rand::random(),
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|(_, batch)| batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
-            spool: disk.map(|disk| Arc::new(Spool::start(disk))),
+            spool: disk.map(|disk| Arc::new(Spool::start(disk, before_sync))),
             limit_bytes,
             committed: watch::Sender::default(),
             has_records: Notify::new(),

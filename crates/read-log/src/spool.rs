@@ -61,14 +61,22 @@ struct Sheets {
 }
 
 impl Spool {
-    pub fn start(disk: Arc<dyn Disk>) -> Self {
+    pub fn start(disk: Arc<dyn Disk>, before_sync: fn()) -> Self {
         let (unwritten, sheets, safe, is_slow) = Default::default();
         let shared = Arc::new(Shared { disk, unwritten, sheets, safe, is_slow });
         let (wake, woken) = mpsc::sync_channel(1);
         let syncer = Arc::clone(&shared);
+        let sync_when_woken = move || {
+            while woken.recv().is_ok() {
+                before_sync();
+                // This sync serves whoever asked meanwhile.
+                _ = woken.try_recv();
+                syncer.sync();
+            }
+        };
         std::thread::Builder::new()
             .name("db-read-log".into())
-            .spawn(move || woken.iter().for_each(|()| syncer.sync()))
+            .spawn(sync_when_woken)
             .expect("a starting process can have one more thread");
         Self { shared, wake }
     }

@@ -49,6 +49,8 @@ pub struct Options {
     /// Where the read log keeps what has not committed, in case the process ends or the power
     /// fails. Without it, nothing is kept and no answer waits.
     pub disk: Option<Arc<dyn Disk>>,
+    /// Called before each of the read log's syncs, which it may hold back.
+    pub before_sync: fn(),
 }
 
 impl Default for Options {
@@ -65,6 +67,7 @@ impl Default for Options {
             name: String::new(),
             read_log_bytes: 64 << 20,
             disk: None,
+            before_sync: || {},
         }
     }
 }
@@ -114,6 +117,7 @@ impl Engine {
             read_log: ReadLog::new(
                 options.name.clone(),
                 options.disk.clone(),
+                options.before_sync,
                 options.read_log_bytes,
             ),
             projection,

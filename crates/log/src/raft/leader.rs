@@ -19,9 +19,6 @@ use crate::serve::{Desk, KeyTable, Pen};
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING_ASKS: usize = 1 << 16;
 
-/// Each batch costs dozens of packets and wake-ups across the cluster, however small it is.
-const BATCH_GAP: Duration = Duration::from_millis(1);
-
 /// An ask for a fresh commit point.
 #[derive(Debug)]
 struct Ask {
@@ -218,7 +215,8 @@ impl Leader {
     fn close_batch_if_due(&mut self, core: &mut Core) {
         let commit = core.storage.commit();
         let tail = &mut core.storage.tail;
-        let is_due = commit >= tail.closed() || core.now.time.since(self.closed_at) >= BATCH_GAP;
+        let is_due = commit >= tail.closed()
+            || core.now.time.since(self.closed_at) >= core.config.timing.batch_gap;
         if is_due && tail.draft_bytes() > 0 {
             tail.close();
             self.closed_at = core.now.time;

@@ -67,7 +67,11 @@ impl LogHandle {
     ) -> Result<(Self, Driver), NodeError> {
         let replicas = membership.roster().logs().count();
         let config = Config::new(membership.cluster(), id, replicas, marker.boot, rand::random());
-        let config = Config { salt_key: rand::random(), ..config };
+        let mut config = Config { salt_key: rand::random(), ..config };
+        if network.is_loopback() {
+            // One machine and one disk pay for every node's part in each batch.
+            config.timing.batch_gap *= 2;
+        }
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::<Inbox>::default());
         let prover = start_prover(membership, disk, &inbox)?;

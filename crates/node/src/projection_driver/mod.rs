@@ -103,6 +103,7 @@ impl ProjectionHandle {
             receipt_key,
             name: membership.me().to_string(),
             disk: Some(disk.clone()),
+            before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);

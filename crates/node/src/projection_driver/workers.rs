@@ -32,6 +32,16 @@ pub(super) fn note_pending_writes(pending: usize) {
     IS_CROWDED.store(pending >= CROWD, Relaxed);
 }
 
+/// For projections that share a disk. While they are crowded, each syncs its read log on the same
+/// beat of the machine's clock, so that one flush of the disk serves them all.
+pub(super) fn wait_for_neighbours() {
+    const BEAT_MICROS: u128 = 3000;
+    if IS_CROWDED.load(Relaxed) {
+        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+        sleep(Duration::from_micros((BEAT_MICROS - now.as_micros() % BEAT_MICROS) as u64));
+    }
+}
+
 /// One kind of step that the store needs called again and again.
 struct Chore {
     name: &'static str,
