@@ -84,6 +84,8 @@ pub struct Folder {
     handles: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
     /// By file and offset. A name never changes its meaning, so nothing here goes stale.
     pub pages: Cache<(FileId, u32), Page, PageWeight, FixedState>,
+    /// Blocks that are stored compressed, without their compression.
+    pub blocks: Cache<(FileId, u32), Arc<[u8]>, PageWeight, FixedState>,
     /// The times of some entries, for finding a position by its time.
     pub times: Cache<Position, Timestamp, UnitWeighter, FixedState>,
     damage: Mutex<BTreeMap<FileId, StoreError>>,
@@ -136,13 +138,15 @@ impl Folder {
                 litter.extend(FileId::parse(&name).map(Litter::Finished));
             }
         }
-        let cache_bytes = options.cache_bytes - options.kept_index_bytes();
+        let block_bytes = options.cache_bytes / 4;
+        let cache_bytes = options.cache_bytes - options.kept_index_bytes() - block_bytes;
         let folder = Arc::new(Self {
             disk,
             held: Mutex::default(),
             litter: Mutex::new(litter),
             handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
             pages: cache(cache_bytes / 4096 + 1, cache_bytes, PageWeight),
+            blocks: cache(block_bytes / 4096 + 1, block_bytes, PageWeight),
             times: cache(
                 options.cache_bytes / 4096 + 1,
                 options.cache_bytes / 4096 + 1,

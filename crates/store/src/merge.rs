@@ -20,6 +20,7 @@ use crate::source::{Held, Keyed, Source};
 use crate::store::Shared;
 use crate::table::{
     BlockReader, DictionaryFile, Encoder, FULL_SAMPLE_ROWS, RunWriter, Table, Trained, Trainer,
+    Visit,
 };
 use crate::tally::Tally;
 use crate::{FileId, Progress, Result, VersionRef, policy, stamps};
@@ -206,7 +207,11 @@ impl Sampler {
                 (self.table, self.block) = (self.table + 1, later);
                 continue;
             }
-            table.read_block(table.block(self.block as u32)?.extent(), &mut reader)?;
+            table.read_block(
+                table.block(self.block as u32)?.extent(),
+                Visit::Passing,
+                &mut reader,
+            )?;
             while reader.step().map_err(|cause| table.undecodable(cause))? {
                 let version = table.version(&mut reader)?;
                 seen += 1;

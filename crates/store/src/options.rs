@@ -13,7 +13,7 @@ pub struct Options {
     pub tail_bytes: usize,
     /// Memory for whole filters, given to the newest runs. Other filters are paged.
     pub filter_bytes: usize,
-    /// Memory for index pages and paged filters. Data blocks are left to the system's cache.
+    /// Memory for index pages, paged filters and decompressed blocks.
     pub cache_bytes: usize,
     pub max_open_files: usize,
     /// The time from the start of one flush, and so one manifest, to the start of the next.
@@ -72,7 +72,7 @@ impl Options {
         Self {
             tail_bytes: 16 << 10,
             filter_bytes: 512,
-            cache_bytes: 4 << 10,
+            cache_bytes: 6 << 10,
             max_open_files: 4,
             flush_interval: Duration::from_millis(100),
             block_bytes: 96,

@@ -6,7 +6,7 @@ use daybook_format::{DecodeError, Op, Position};
 
 use crate::run::{Run, RunMeta, Span};
 use crate::source::{Keyed, Source, Window};
-use crate::table::{BlockPlace, BlockReader, Table};
+use crate::table::{BlockPlace, BlockReader, Table, Visit};
 use crate::{Result, VersionRef, keys};
 
 /// A cursor that keeps going reads ever more blocks at once, up to this.
@@ -86,7 +86,11 @@ impl RunCursor {
     /// Reads the block at `place`, and moves to the first key that is at least `start`.
     fn read_from(&mut self, start: &[u8]) -> Result<bool> {
         self.ahead.clear();
-        self.run.tables[self.table].read_block(self.place.extent(), &mut self.reader)?;
+        self.run.tables[self.table].read_block(
+            self.place.extent(),
+            Visit::Sought,
+            &mut self.reader,
+        )?;
         Ok(self.read(|reader| reader.seek(start))? || self.next_block()?)
     }
 
@@ -114,7 +118,7 @@ impl RunCursor {
             table.stored.read_at(extent.start.into(), &mut self.ahead)?;
         }
         let bytes = &self.ahead[(extent.start - self.ahead_start) as usize..][..extent.len()];
-        table.open_block(extent, &mut self.reader, |buffer| {
+        table.open_block(extent, Visit::Passing, &mut self.reader, |buffer| {
             buffer.copy_from_slice(bytes);
             Ok(())
         })?;

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use daybook_format::codec::{Decoder, put_bytes, put_varint};
 use daybook_format::{DecodeError, Op, Position};
@@ -211,6 +212,18 @@ impl BlockReader {
     pub fn buffer(&mut self, length: usize) -> &mut [u8] {
         self.bytes.resize(length, 0);
         &mut self.bytes
+    }
+
+    /// Whether the stored block in the buffer is compressed.
+    pub fn is_packed(&self) -> bool {
+        self.bytes.last().is_some_and(|flags| flags & COMPRESSED != 0)
+    }
+
+    /// The open block, as it would be stored without compression.
+    pub fn unpacked(&self) -> Arc<[u8]> {
+        let flags = (u8::from(!self.is_format_1) * FORMAT_2)
+            | (u8::from(self.key_continues) * KEY_CONTINUES);
+        self.bytes.iter().copied().chain([flags]).collect()
     }
 
     pub fn open(&mut self) -> Result<(), DecodeError> {

@@ -74,12 +74,14 @@ pub enum Page {
     Filter(Arc<[Line]>),
 }
 
+/// What a cache spends on an item, beside its bytes.
+const OVERHEAD_BYTES: usize = 160;
+
 #[derive(Clone)]
 pub struct PageWeight;
 
 impl Weighter<(FileId, u32), Page> for PageWeight {
     fn weight(&self, _: &(FileId, u32), page: &Page) -> u64 {
-        const OVERHEAD_BYTES: usize = 160;
         let bytes = match page {
             Page::Root(root) => root.pages.0.len() + size_of_val(&*root.filter_checksums),
             Page::Index(index) => index.0.len(),
@@ -87,6 +89,20 @@ impl Weighter<(FileId, u32), Page> for PageWeight {
         };
         (bytes + OVERHEAD_BYTES) as u64
     }
+}
+
+impl Weighter<(FileId, u32), Arc<[u8]>> for PageWeight {
+    fn weight(&self, _: &(FileId, u32), block: &Arc<[u8]>) -> u64 {
+        (block.len() + OVERHEAD_BYTES) as u64
+    }
+}
+
+/// Why a block is read. Decompressing takes most of a lookup's time, so a compressed block that was
+/// sought is cached. One that a scan or a merge passes through is not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Visit {
+    Sought,
+    Passing,
 }
 
 #[derive(Clone)]
@@ -263,17 +279,30 @@ impl Table {
     pub fn open_block(
         &self,
         extent: Extent,
+        visit: Visit,
         reader: &mut BlockReader,
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
         let buffer = reader.buffer(extent.len());
         fill(buffer)?;
         self.stored.check(extent, buffer)?;
-        reader.open().map_err(|cause| self.undecodable(cause))
+        let open = |reader: &mut BlockReader| reader.open().map_err(|it| self.undecodable(it));
+        if visit == Visit::Passing || !reader.is_packed() {
+            return open(reader);
+        }
+        let (blocks, key) = (&self.stored.folder.blocks, (self.meta.file.id, extent.start));
+        if let Some(block) = blocks.get(&key) {
+            reader.buffer(block.len()).copy_from_slice(&block);
+            return open(reader);
+        }
+        open(reader)?;
+        uncharged(|| blocks.insert(key, reader.unpacked()));
+        Ok(())
     }
 
-    pub fn read_block(&self, extent: Extent, reader: &mut BlockReader) -> Result<()> {
-        self.open_block(extent, reader, |buffer| self.stored.read_at(extent.start.into(), buffer))
+    pub fn read_block(&self, extent: Extent, visit: Visit, reader: &mut BlockReader) -> Result<()> {
+        let fill = |buffer: &mut [u8]| self.stored.read_at(extent.start.into(), buffer);
+        self.open_block(extent, visit, reader, fill)
     }
 
     /// The version that a reader of one of this table's blocks stands on.
@@ -313,7 +342,7 @@ impl Table {
         thread_local!(static READER: RefCell<BlockReader> = RefCell::default());
 
         READER.with_borrow_mut(|reader| {
-            self.open_block(extent, reader, fill)?;
+            self.open_block(extent, Visit::Sought, reader, fill)?;
             let found = reader.find(key, at).map_err(|cause| self.undecodable(cause))?;
             let version = found.then(|| self.version(reader).map(VersionRef::to_version));
             if reader.memory_bytes() > KEPT_BYTES {

@@ -15,9 +15,9 @@ use crate::{Result, Version};
 const MOST_TABLES: usize = 32;
 
 #[derive(Default)]
-pub struct Trail(Vec<Visit>);
+pub struct Trail(Vec<Stop>);
 
-struct Visit {
+struct Stop {
     file: FileId,
     handle: Arc<dyn File>,
     root: Arc<Root>,
@@ -28,7 +28,7 @@ struct Visit {
 impl Trail {
     /// The same as [`Table::get`].
     pub fn get(&mut self, table: &Table, key: &[u8], at: Position) -> Result<Option<Version>> {
-        let Visit { handle, root, page, .. } = self.visit(table)?;
+        let Stop { handle, root, page, .. } = self.visit(table)?;
         let number = root.pages.find(key, at);
         let (_, index) = match page {
             Some(known) if known.0 == number => known,
@@ -40,7 +40,7 @@ impl Trail {
         })
     }
 
-    fn visit(&mut self, table: &Table) -> Result<&mut Visit> {
+    fn visit(&mut self, table: &Table) -> Result<&mut Stop> {
         let file = table.meta.file.id;
         if let Some(place) = self.0.iter().position(|visit| visit.file == file) {
             return Ok(&mut self.0[place]);
@@ -48,7 +48,7 @@ impl Trail {
         if self.0.len() == MOST_TABLES {
             self.0.remove(0);
         }
-        Ok(self.0.push_mut(Visit {
+        Ok(self.0.push_mut(Stop {
             file,
             handle: table.stored.handle()?,
             root: table.root()?.into_owned(),
