@@ -12,7 +12,11 @@ const LEAST_BYTES: f64 = (16 << 10) as f64;
 const MOST_BYTES: f64 = (16 << 20) as f64;
 /// The queue that a fetch may add, or a quarter of a longer round trip.
 const QUEUE: Duration = Duration::from_millis(2);
-/// The same, while that is what it takes to reach the least rate.
+/// On a path whose delay is unsteady, the least round trip is far below the usual one. So the queue
+/// may be this many times the usual change from one round trip to the next, up to a limit.
+const JITTERS: u32 = 2;
+const MOST_FOR_JITTER: Duration = Duration::from_millis(8);
+/// The queue, while that is what it takes to reach the least rate.
 const PRESSED_QUEUE: Duration = Duration::from_millis(30);
 
 #[derive(Debug)]
@@ -21,11 +25,13 @@ pub struct Budget {
     /// The round trip without a queue of this fetch's making.
     base: Option<Duration>,
     round_trip: Duration,
+    /// A queue of its own making changes slowly, and adds little to this.
+    jitter: Duration,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO }
+        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO, jitter: Duration::ZERO }
     }
 }
 
@@ -42,16 +48,21 @@ impl Budget {
     /// Takes the quickest round trip of one budget's worth of bytes. The budget grows only if it
     /// `was_spent`. `least_rate` is in bytes a second.
     pub fn adjust(&mut self, round_trip: Duration, was_spent: bool, least_rate: f64) {
-        self.round_trip = round_trip;
+        let last = std::mem::replace(&mut self.round_trip, round_trip);
+        if self.base.is_some() && !planted("fetch-yields-to-jitter") {
+            self.jitter = (self.jitter * 15 + round_trip.abs_diff(last)) / 16;
+        }
         // A delay that remains at the least budget is the path's, or other traffic's.
         let known = self.base.filter(|_| self.bytes > LEAST_BYTES);
         let base = *self.base.insert(known.map_or(round_trip, |base| base.min(round_trip)));
-        let queue = QUEUE.max(base / 4);
+        let steady_queue = QUEUE.max(base / 4);
+        let queue = steady_queue.max(MOST_FOR_JITTER.min(self.jitter * JITTERS));
         let seconds = round_trip.as_secs_f64().max(1e-6);
         let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
-        let is_clear = known.is_some() && round_trip <= base + queue / 4;
+        let is_clear = known.is_some() && round_trip <= base + steady_queue / 4;
         let is_clear = is_clear || planted("fetch-ignores-delay");
-        let yielding = if is_clear { MOST_BYTES } else { keeping(queue) };
+        // Half of the way, since a round trip shows the budget of the round before.
+        let yielding = if is_clear { MOST_BYTES } else { (self.bytes * keeping(queue)).sqrt() };
         let least_rate = if planted("fetch-has-no-least-rate") { 0.0 } else { least_rate };
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
         let most = if was_spent { self.bytes * 1.5 } else { self.bytes };

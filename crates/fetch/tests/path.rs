@@ -8,6 +8,8 @@ use daybook_fetch::{Demand, EntryFetch, Fetch, Lender};
 use daybook_format::Time;
 use daybook_format::probe::{self, CAN_PLANT};
 use daybook_format::pull::{Piece, Pull};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 const STEP: Duration = Duration::from_micros(100);
 const PARCEL: &[u8] = &[7; 1 << 20];
@@ -20,6 +22,8 @@ struct Path {
     live_share: f64,
     /// A queue that other traffic keeps for three of every four tenths of a second.
     other_queue: Duration,
+    /// The mean of a further delay, which is drawn again every two milliseconds.
+    jitter: Duration,
     least_rate: f64,
 }
 
@@ -28,6 +32,7 @@ const SLOW: Path = Path {
     round_trip: Duration::from_millis(1),
     live_share: 0.5,
     other_queue: Duration::ZERO,
+    jitter: Duration::ZERO,
     least_rate: 0.0,
 };
 const FAST: Path = Path { bytes_per_second: 250e6, live_share: 0.1, ..SLOW };
@@ -52,6 +57,7 @@ impl Path {
         let mut pieces: VecDeque<(Time, Piece)> = VecDeque::new();
         let (mut now, mut free_at, mut longest_queue) = (Time(0), Time(0), Duration::ZERO);
         let (mut sent_bytes, mut taken_bytes) = (0, 0);
+        let (mut rng, mut noise) = (ChaCha8Rng::seed_from_u64(1), Duration::ZERO);
         while now.since(Time(0)).as_secs_f64() < seconds {
             now = now + STEP;
             free_at = free_at.max(now) + STEP.mul_f64(self.live_share);
@@ -63,7 +69,10 @@ impl Path {
                 lender.supply(loan, Bytes::from_static(PARCEL), Some(()));
             }
             let is_crowded = !(now.0 / 100_000).is_multiple_of(4);
-            let delay = self.round_trip / 2 + self.other_queue * u32::from(is_crowded);
+            if now.0.is_multiple_of(2000) {
+                noise = self.jitter.mul_f64(-(1.0 - rng.random::<f64>()).ln());
+            }
+            let delay = self.round_trip / 2 + noise + self.other_queue * u32::from(is_crowded);
             lender.send(now, |(), piece| {
                 sent_bytes += piece.bytes.len();
                 free_at = free_at
@@ -99,6 +108,12 @@ fn fills_the_path_once_with_a_short_queue() -> Result<(), String> {
     Ok(())
 }
 
+fn fills_an_unsteady_path() -> Result<(), String> {
+    let outcome = Path { jitter: Duration::from_millis(3), ..FAST }.run(3.0);
+    let is_short = outcome.longest_queue <= Duration::from_millis(30);
+    if outcome.used >= 0.7 && is_short { Ok(()) } else { Err(format!("{outcome:?}")) }
+}
+
 fn outruns_the_log_behind_other_traffic() -> Result<(), String> {
     let crowded = Path { other_queue: Duration::from_millis(20), ..FAST };
     let outcome = Path { least_rate: EntryFetch::outrunning(100_000_000), ..crowded }.run(2.0);
@@ -108,6 +123,7 @@ fn outruns_the_log_behind_other_traffic() -> Result<(), String> {
 #[test]
 fn the_budget_holds() {
     assert_eq!(fills_the_path_once_with_a_short_queue(), Ok(()));
+    assert_eq!(fills_an_unsteady_path(), Ok(()));
     assert_eq!(outruns_the_log_behind_other_traffic(), Ok(()));
 }
 
@@ -120,6 +136,7 @@ fn planted_bugs_are_caught() {
         ("fetch-budget-leaks", fills),
         ("fetch-gives-up-by-time", fills),
         ("fetch-budget-ignored", fills),
+        ("fetch-yields-to-jitter", fills_an_unsteady_path),
         ("fetch-has-no-least-rate", outruns_the_log_behind_other_traffic),
     ] {
         probe::plant(bug);
