@@ -135,6 +135,7 @@ impl Link<'_> {
                     }
                     Ok(kind) if kind == Kind::Busy as u8 => {
                         let limit = LONGEST_WORK.min(frame::decode(&message)?);
+                        self.shared.note_work(limit);
                         self.excused.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
                         if self.lane == Lane::Main {
                             self.deliver(Event::Busy(self.peer, limit)).await?;

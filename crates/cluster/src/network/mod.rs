@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use daybook_format::ClusterVersion;
@@ -89,15 +89,33 @@ struct Shared {
     refusals: Mutex<BTreeMap<Peer, String>>,
     traffic: Traffic,
     is_loopback: bool,
+    /// When the last work that any node announced should be over.
+    busy_until: Mutex<Option<Instant>>,
+}
+
+impl Shared {
+    fn note_work(&self, limit: Duration) {
+        let mut until = self.busy_until.lock();
+        *until = (*until).max(Some(Instant::now() + limit));
+    }
 }
 
 impl Network {
     /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE);
-        let (open, versions, refusals, traffic) = Default::default();
+        let (open, versions, refusals, traffic, busy_until) = Default::default();
         let is_loopback = membership.roster().node.iter().all(|it| it.address.is_loopback());
-        let shared = Shared { membership, events, open, versions, refusals, traffic, is_loopback };
+        let shared = Shared {
+            membership,
+            events,
+            open,
+            versions,
+            refusals,
+            traffic,
+            is_loopback,
+            busy_until,
+        };
         let network = Self(Arc::new(shared));
         tokio::spawn(network.clone().follow_roster());
         (network, receiver)
@@ -132,7 +150,13 @@ impl Network {
 
     /// Tells every peer that this node's next message may take up to `limit`.
     pub fn announce_silence(&self, limit: Duration) {
+        self.0.note_work(limit);
         self.0.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
+    }
+
+    /// Zero while this node or a peer may still be doing work that it announced.
+    pub fn time_since_large_entry(&self) -> Duration {
+        self.0.busy_until.lock().map_or(Duration::MAX, |until| until.elapsed())
     }
 
     /// Carries messages over a connection until it fails, or a newer one replaces it.

@@ -302,10 +302,7 @@ impl ProjectionDriver {
                 }
                 None
             }
-            Event::Busy(Peer::Log(log), limit) => {
-                self.shedding.excuse(limit);
-                Some(Input::LogBusy(log, limit))
-            }
+            Event::Busy(Peer::Log(log), limit) => Some(Input::LogBusy(log, limit)),
             Event::Disconnected(Peer::Log(log)) => Some(Input::LogDisconnected(log)),
             _ => None,
         }
@@ -340,10 +337,13 @@ fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
 
 fn send(network: &Network, effects: &mut Vec<Effect>) {
     for mut effect in effects.drain(..) {
-        if network.is_loopback()
-            && let Effect::ToLog(_, ToLog::Propose { proposals, .. }) = &mut effect
-        {
-            proposals.leave_plain();
+        if let Effect::ToLog(_, ToLog::Propose { proposals, .. }) = &mut effect {
+            if network.is_loopback() {
+                proposals.leave_plain();
+            }
+            if let Some(limit) = Network::time_for_work(proposals.len_bytes()) {
+                network.announce_silence(limit);
+            }
         }
         match effect {
             Effect::ToLog(to, message) => network.send(Peer::Log(to), Lane::Main, &message),

@@ -30,7 +30,6 @@ struct Shared {
     network: Network,
     judge: Mutex<Judge>,
     disk: Mutex<DiskTimes>,
-    excused_until: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -52,7 +51,6 @@ impl Shedding {
             network: network.clone(),
             judge: Mutex::new(Judge::new(projection.config().id)),
             disk: Mutex::default(),
-            excused_until: Mutex::new(Instant::now()),
         }));
         tokio::spawn(shedding.clone().watch(server.clone(), disk, membership.clone()));
         shedding
@@ -61,18 +59,12 @@ impl Shedding {
     /// What would delay any request here: how stale its rows are, or how long its disk takes.
     pub fn strain(&self) -> Strain {
         let staleness = self.0.projection.status().staleness.unwrap_or_default();
-        let staleness = staleness.min(self.0.excused_until.lock().elapsed());
+        // A large entry makes every projection stale, and the last to finish it is not sick.
+        let staleness = staleness.min(self.0.network.time_since_large_entry());
         let is_shedding = self.0.judge.lock().is_shedding();
         let disk = self.0.disk.lock();
         let probing = disk.probing_since.map(|since| since.elapsed()).unwrap_or_default();
         Strain { delay: staleness.max(disk.last).max(probing), is_shedding }
-    }
-
-    /// The log has announced a large entry. Every projection will be stale until it has applied
-    /// that, and the last to finish is not sick.
-    pub fn excuse(&self, limit: Duration) {
-        let mut until = self.0.excused_until.lock();
-        *until = (*until).max(Instant::now() + limit);
     }
 
     /// A projection that is not serving could take nobody's clients, so it says nothing.
