@@ -10,6 +10,7 @@ import random
 import shutil
 import signal
 import socket
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +21,7 @@ from cluster import Cluster, node_names
 from nemesis import Nemesis
 from network import Network, OneMachine
 from record import HEALED
-from recorder import health, stop_on_signal
+from recorder import health
 from runner import add_fault_options
 
 #: How far the machines' clocks may differ.
@@ -152,6 +153,9 @@ def main() -> None:
     parser.add_argument(
         "--begin", type=float, required=True, help="Unix time; the nodes start then"
     )
+    parser.add_argument(
+        "--sites", type=int, default=1, help="to imitate, 50 ms of round trip apart"
+    )
     part = parser.add_mutually_exclusive_group(required=True)
     part.add_argument("--name", help="this machine's node")
     part.add_argument("--record", type=Path, help="the recorder's folder")
@@ -159,7 +163,9 @@ def main() -> None:
     names = node_names(len(options.log), len(options.projection))
     addresses = map(socket.gethostbyname, options.log + options.projection)
     here = [options.name] if options.name else []
-    machine = Machine(options, OneMachine(dict(zip(names, addresses, strict=True)), here))
+    network = OneMachine(dict(zip(names, addresses, strict=True)), here, options.sites)
+    machine = Machine(options, network)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:
         machine.wait(0)
         machine.heal()
@@ -167,9 +173,9 @@ def main() -> None:
         if options.seconds:
             torment(machine, options)
         print("no more faults", flush=True)
-        stop_on_signal().wait()
+        threading.Event().wait()
     finally:
-        machine.network.heal()
+        network.close()
         machine.close()
 
 

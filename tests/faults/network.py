@@ -14,7 +14,8 @@ from pathlib import Path
 
 import relay
 
-DELAY_SECONDS = 0.03
+#: What a slow link adds, and the way from one site to another.
+DELAY_SECONDS, SITE_SECONDS = 0.03, 0.025
 _INSIDE = "DAYBOOK_FAULTS_INSIDE"
 #: With its own process ids, everything that the run starts ends when the run does.
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
@@ -128,18 +129,31 @@ class Namespaces(Network):
 class OneMachine(Network):
     """Acts on what this machine's node sends to the others, by routing it through a relay."""
 
-    #: For each relay, its routing table and how long it holds a packet.
-    RELAYS = (("delay", 101, DELAY_SECONDS), ("narrow", 102, 0), ("sink", 103, None))
-
-    def __init__(self, hosts: dict[str, str], here: list[str]) -> None:
+    def __init__(self, hosts: dict[str, str], here: list[str], sites: int) -> None:
+        """The nodes are dealt out to the sites in turn."""
         super().__init__(hosts, here)
-        self._tables = {device: table for device, table, _ in self.RELAYS}
+        self._lasting: list[str] = []
+        relays = {"delay": DELAY_SECONDS, "narrow": 0, "sink": None, "far": SITE_SECONDS}
+        self._tables = {device: table for table, device in enumerate(relays, 101)}
+        site = {name: number % sites for number, name in enumerate(hosts)}
         for name in here:
-            for device, table, seconds in self.RELAYS:
+            for device, seconds in relays.items():
                 relay.start(device, seconds)
                 Path(f"/proc/sys/net/ipv4/conf/{device}/accept_local").write_text("1")
-                route = f"route add default dev {device} src {hosts[name]} table {table}"
-                _ip([f"link set dev {device} up", route])
+                route = f"default dev {device} src {hosts[name]} table {self._tables[device]}"
+                _ip([f"link set dev {device} txqueuelen 10000 up", f"route add {route}"])
+            # The faults' rules are added later, and so come first.
+            self._lasting = [
+                f"iif {device} to {hosts[peer]} table {self._tables['far']}"
+                for peer in hosts
+                if site[peer] != site[name]
+                for device in ("lo", "delay", "narrow")
+            ]
+            _ip(f"rule add {rule}" for rule in self._lasting)
+
+    def close(self) -> None:
+        self.heal()
+        _ip(f"rule del {rule}" for rule in self._lasting)
 
     def _divert(self, senders: Iterable[str], receivers: Iterable[str], device: str) -> None:
         if set(senders) & set(self.here):
