@@ -180,6 +180,8 @@ class Generator:
         wrong = self.pick(*TOO_LARGE.get(kind, ["'x'"]))
         change = {"int": "{} + 16000", "num": "{} * 7.005", "text": "{} || 'xy'"}.get(kind, "{}")
         update = f"UPDATE {table} a SET"
+        # PostgreSQL tests UNIQUE row by row, so no row may take a value that another is giving up.
+        unset = "WHERE a.ref IS NULL AND"
         statement = self.pick(
             *[f"{insert} VALUES {rows}"] * 4,
             f"{insert} VALUES {self.row(is_new=False)}" + self.maybe(" ON CONFLICT DO NOTHING"),
@@ -190,8 +192,8 @@ class Generator:
             f"{update} {name} = {self.maybe('DEFAULT', 0.2) or self.value(kind)} WHERE {where}",
             f"{update} {name} = {change.format(name)} WHERE {one}",
             f"INSERT INTO {table} AS a (id, {name}) VALUES ({self.last_id}, {wrong})",
-            f"{update} ref = (SELECT max(id) FROM t1 b WHERE b.id < a.id) WHERE {where}",
-            f"{update} ref = b.ref FROM {other} b WHERE a.id = b.id + 1",
+            f"{update} ref = (SELECT max(id) FROM t1 b WHERE b.id < a.id) {unset} ({where})",
+            f"{update} ref = b.ref FROM {other} b {unset} a.id = b.id + 1",
             f"{update} (id, ref) = (-id, NULL) WHERE {one}",
             f"DELETE FROM {table} a WHERE {where} AND id % 2 = 0",
             f"DELETE FROM {table} a USING {other} b WHERE b.ref = a.id AND {where}",
