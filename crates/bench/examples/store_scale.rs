@@ -36,6 +36,9 @@ struct Arguments {
     /// Stops once the store's files hold this many million versions.
     #[arg(long)]
     millions: u64,
+    /// Goes on checking, merging and cleaning up for this many minutes after that.
+    #[arg(long, default_value_t = 0)]
+    linger: u64,
     #[arg(long, default_value_t = 1 << 16)]
     keys: u32,
     /// Versions in each entry. It must divide `--keys`.
@@ -124,7 +127,7 @@ fn report(store: &Store, elapsed: Duration, checks: u64) {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Arguments { folder, millions, keys, width } = Arguments::parse();
+    let Arguments { folder, millions, linger, keys, width } = Arguments::parse();
     if width == 0 || keys <= SCANNED_KEYS || !keys.is_multiple_of(width) {
         return Err(format!("--keys must be over {SCANNED_KEYS}, and a multiple of --width").into());
     }
@@ -173,6 +176,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 told = Instant::now();
                 report(store, started.elapsed(), checks.load(Relaxed));
             }
+        }
+        for _ in 0..linger {
+            report(store, started.elapsed(), checks.load(Relaxed));
+            thread::sleep(Duration::from_secs(60));
         }
         is_done.store(true, Relaxed);
     });
