@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
 use daybook_format::ClusterVersion;
-use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep};
 
 use crate::log_driver::LogHandle;
@@ -39,18 +38,11 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
     process::stop_on_panic();
     process::raise_open_file_limit();
     let membership = Membership::load(&options.home, options.name)?;
-    let runtime = runtime(options)?;
+    let runtime = client_threads::runtime("links")?;
     let outcome = runtime.block_on(live(options, membership));
     // Queries may still be running, and nothing depends on their ending.
     runtime.shutdown_background();
     outcome
-}
-
-fn runtime(options: &Options) -> std::io::Result<Runtime> {
-    match options.name.is_log() {
-        true => crate::log_driver::runtime(),
-        false => client_threads::runtime("links"),
-    }
 }
 
 async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), NodeError> {

@@ -9,13 +9,14 @@ use daybook_format::protocol::{Answer, Query, ToLog};
 use daybook_lock::Mutex;
 use daybook_log::{ClientId, Effect, Input};
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::block_in_place;
 
 use super::orderer::Orderer;
 
 /// With this many messages waiting for the core, sockets are no longer read.
 const WAITING_MESSAGES: usize = 512;
-/// A longer message is never handled by a thread that sockets are waiting for.
-const INLINE_BYTES: usize = 16 << 10;
+/// Sockets never wait while more than this is decoded.
+const LONG_TO_DECODE_BYTES: usize = 512 << 10;
 
 /// Each job and each operator's connection has at most one out.
 pub(super) enum Arrival {
@@ -29,8 +30,8 @@ pub(super) enum Arrival {
 pub(super) struct Inbox {
     waiting: Mutex<Vec<Arrival>>,
     emptied: Notify,
-    /// Whether the core has little to do. Waking its thread would then cost more than the work.
-    pub is_quiet: AtomicBool,
+    /// Whether the core's steps leave time for the sockets, so that one thread can do both.
+    pub has_time: AtomicBool,
     pub orderer: OnceLock<Mutex<Orderer>>,
     pub thread: OnceLock<Thread>,
 }
@@ -42,13 +43,14 @@ impl Inbox {
         self.wake();
     }
 
-    /// The same, but a quiet core is stepped on this thread.
+    /// The same, but a core that has time is stepped on this thread.
     pub fn deliver(&self, arrival: Arrival) {
         self.waiting.lock().push(arrival);
-        self.step_or_wake(self.is_quiet.load(Relaxed));
+        self.step_or_wake();
     }
 
-    fn step_or_wake(&self, may_step: bool) {
+    fn step_or_wake(&self) {
+        let may_step = self.has_time.load(Relaxed);
         let orderer = self.orderer.get().filter(|_| may_step).and_then(Mutex::try_lock);
         if !orderer.is_some_and(|mut orderer| orderer.step_if_brief(self)) {
             self.wake();
@@ -72,9 +74,15 @@ impl Inbox {
         let (mut arrived, mut arrivals) = (Vec::new(), Vec::new());
         while events.recv_many(&mut arrived, WAITING_MESSAGES).await > 0 {
             let bytes: usize = arrived.iter().map(Event::bytes).sum();
-            arrivals.extend(arrived.drain(..).filter_map(decode).map(Arrival::Input));
+            let mut decode_all =
+                || arrivals.extend(arrived.drain(..).filter_map(decode).map(Arrival::Input));
+            if bytes < LONG_TO_DECODE_BYTES {
+                decode_all();
+            } else {
+                block_in_place(decode_all);
+            }
             self.waiting.lock().append(&mut arrivals);
-            self.step_or_wake(bytes < INLINE_BYTES && self.is_quiet.load(Relaxed));
+            self.step_or_wake();
             while self.waiting.lock().len() >= WAITING_MESSAGES {
                 self.emptied.notified().await;
             }

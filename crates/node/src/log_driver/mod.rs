@@ -1,9 +1,11 @@
 //! Drives a log replica.
 //!
-//! The core only orders. The runtime's threads read, write and encrypt, and decode for it
+//! The core only orders. The runtime's thread reads, writes and encrypts, and decodes for it
 //! (`inbox`). Others compress what it sends (`sender`). Each of its disk lanes has threads of its
-//! own, so a sync runs beside the sends and never behind a read. While there is little to do,
-//! the thread that has an input does all of this itself, and wakes nobody.
+//! own, so a sync runs beside the sends and never behind a read.
+//!
+//! A thread that is woken on a busy machine waits for a core about as long as it then runs. So
+//! while it has the time, the thread that has an input takes it through every stage itself.
 
 mod inbox;
 mod orderer;
@@ -18,7 +20,6 @@ use daybook_format::LogId;
 use daybook_format::protocol::{Answer, Query};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,18 +32,8 @@ use crate::{NodeError, clock};
 use inbox::{Arrival, Inbox};
 use orderer::Orderer;
 
-const SOCKET_THREADS: usize = 2;
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
-
-/// The threads for a log replica's sockets.
-pub(crate) fn runtime() -> std::io::Result<Runtime> {
-    Builder::new_multi_thread()
-        .worker_threads(SOCKET_THREADS)
-        .thread_name("links")
-        .enable_all()
-        .build()
-}
 
 async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
     let (reply, answer) = oneshot::channel();

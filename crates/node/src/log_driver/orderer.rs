@@ -22,10 +22,10 @@ use crate::prover::Prover;
 /// Projections are clients under their own numbers, which are all below this.
 const OPERATOR: ClientId = ClientId(1 << 32);
 const READ_THREADS: usize = 4;
-/// The core is quiet while its steps take less of each tick than this.
-const QUIET: Duration = Duration::from_micros(1500);
-/// A step with an input this long is left to the core's own thread.
-const BRIEF_BYTES: usize = 64 << 10;
+/// Once its steps take this much of a tick, they are left to the core's own thread.
+const BUSY: Duration = Duration::from_millis(5);
+/// So is a step whose inputs are this long together.
+const BRIEF_BYTES: usize = 512 << 10;
 
 pub(super) struct Orderer {
     pub replica: Replica,
@@ -88,7 +88,7 @@ impl Orderer {
     /// Steps, unless something long is waiting. Returns whether it did.
     pub fn step_if_brief(&mut self, inbox: &Inbox) -> bool {
         self.collect(inbox);
-        let is_brief = self.inputs.iter().all(|input| input.work_bytes() < BRIEF_BYTES);
+        let is_brief = self.inputs.iter().map(Input::work_bytes).sum::<usize>() < BRIEF_BYTES;
         if is_brief {
             self.step();
         }
@@ -213,7 +213,7 @@ fn run(inbox: &Inbox) {
         let mut orderer = orderer.lock();
         if Instant::now() >= tick {
             tick = Instant::now() + TICK;
-            inbox.is_quiet.store(std::mem::take(&mut orderer.busy) < QUIET, Relaxed);
+            inbox.has_time.store(std::mem::take(&mut orderer.busy) < BUSY, Relaxed);
             orderer.owes_excuse = true;
             orderer.tell_changes();
         }

@@ -10,8 +10,8 @@ use daybook_log::PeerMessage;
 
 use crate::process::{Priority, spawn_worker};
 
-/// Compressing or copying this much takes about as long as waking a thread.
-const LONG_TO_PACK_BYTES: usize = 8 << 10;
+/// Compressing or copying this much takes about as long as a woken thread waits for a core.
+const LONG_TO_PACK_BYTES: usize = 48 << 10;
 const LONG_TO_COPY_BYTES: usize = 256 << 10;
 
 pub(super) enum Letter {
