@@ -42,6 +42,8 @@ pub(super) enum Kind {
 
 #[derive(Default)]
 pub(super) struct Outbox {
+    /// Copying a large entry in holds this for long, so the sockets' thread does not wait for it.
+    /// Whoever held it notifies `filled`.
     queue: Mutex<Vec<u8>>,
     filled: Notify,
     closed: Notify,
@@ -54,9 +56,9 @@ impl Outbox {
         let room = queue.len() < QUEUE_BYTES;
         if room {
             frame::put(&mut queue, &(kind as u8, message));
-            drop(queue);
-            self.filled.notify_one();
         }
+        drop(queue);
+        self.filled.notify_one();
         room
     }
 
@@ -102,7 +104,10 @@ impl Link<'_> {
         let mut queue = Vec::new();
         loop {
             self.outbox.filled.notified().await;
-            std::mem::swap(&mut queue, &mut *self.outbox.queue.lock());
+            match self.outbox.queue.try_lock() {
+                Some(mut filled) => std::mem::swap(&mut queue, &mut *filled),
+                None => continue,
+            }
             self.send(&mut writer, &queue).await?;
             queue.clear();
             queue.shrink_to(KEPT_BYTES);
@@ -204,8 +209,10 @@ impl Link<'_> {
 
     /// Takes and returns the count of silent beats.
     fn beat(&self, silent: u32) -> io::Result<u32> {
-        if !self.wrote.swap(false, Relaxed) {
-            self.outbox.queue.lock().extend_from_slice(&frame::EMPTY);
+        if !self.wrote.swap(false, Relaxed)
+            && let Some(mut queue) = self.outbox.queue.try_lock()
+        {
+            queue.extend_from_slice(&frame::EMPTY);
             self.outbox.filled.notify_one();
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {

@@ -1,6 +1,6 @@
 //! The way in to the core, from any thread.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
@@ -32,6 +32,8 @@ pub(super) struct Inbox {
     emptied: Notify,
     /// Whether the core's steps leave time for the sockets, so that one thread can do both.
     pub has_time: AtomicBool,
+    /// The size of the long messages being decoded. Until they are, the core hears nobody.
+    pub decoding_bytes: AtomicUsize,
     pub orderer: OnceLock<Mutex<Orderer>>,
     pub thread: OnceLock<Thread>,
 }
@@ -79,7 +81,9 @@ impl Inbox {
             if bytes < LONG_TO_DECODE_BYTES {
                 decode_all();
             } else {
+                self.decoding_bytes.store(bytes, Relaxed);
                 block_in_place(decode_all);
+                self.decoding_bytes.store(0, Relaxed);
             }
             self.waiting.lock().append(&mut arrivals);
             self.step_or_wake();

@@ -85,12 +85,13 @@ impl Orderer {
         failed
     }
 
-    /// Steps, unless something long is waiting. Returns whether it did.
+    /// Steps, unless something long is waiting or under way. Returns whether it did.
     pub fn step_if_brief(&mut self, inbox: &Inbox) -> bool {
         self.collect(inbox);
-        let is_brief = self.inputs.iter().map(Input::work_bytes).sum::<usize>() < BRIEF_BYTES;
+        let is_brief = self.inputs.iter().map(Input::work_bytes).sum::<usize>() < BRIEF_BYTES
+            && self.large_until <= Instant::now();
         if is_brief {
-            self.step();
+            self.step(inbox);
         }
         is_brief
     }
@@ -119,9 +120,10 @@ impl Orderer {
     }
 
     /// Steps the core and performs the effects, announcing any work on a large entry first.
-    fn step(&mut self) {
+    fn step(&mut self, inbox: &Inbox) {
         let started = Instant::now();
-        let largest = self.inputs.iter().map(Input::work_bytes).max().unwrap_or(0);
+        let decoding = inbox.decoding_bytes.load(Relaxed);
+        let largest = self.inputs.iter().map(Input::work_bytes).fold(decoding, usize::max);
         let mut was_busy = self.announce_work(largest);
         self.inputs.extend(was_busy.then_some(Input::WasBusy));
         let mut effects = std::mem::take(&mut self.effects);
@@ -218,7 +220,7 @@ fn run(inbox: &Inbox) {
             orderer.tell_changes();
         }
         orderer.collect(inbox);
-        orderer.step();
+        orderer.step(inbox);
         drop(orderer);
         thread::park_timeout(tick.saturating_duration_since(Instant::now()));
     }
