@@ -64,14 +64,14 @@ fn checked_length(length: u32, limit: usize) -> io::Result<usize> {
 pub(crate) struct Splitter(BytesMut);
 
 impl Splitter {
-    /// Reads whatever has arrived.
-    pub async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    /// Reads whatever has arrived, and returns how many bytes that was.
+    pub async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
         if self.0.capacity() - self.0.len() < READ_BYTES / 4 {
             self.0.reserve(READ_BYTES);
         }
         match stream.read_buf(&mut self.0).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(()),
+            length => Ok(length),
         }
     }
 

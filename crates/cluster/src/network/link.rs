@@ -12,6 +12,7 @@ use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{Event, LONGEST_WORK, Lane, Shared};
@@ -23,6 +24,8 @@ use crate::{Peer, Roster};
 const QUEUE_BYTES: usize = 32 << 20;
 /// A buffer that has grown past this is freed after its write.
 const KEPT_BYTES: usize = 1 << 20;
+/// One thread has all the links, so each gives way after reading or writing this much.
+const TURN_BYTES: usize = 1 << 20;
 
 /// A side that has nothing to write for a whole beat writes an empty frame.
 const BEAT: Duration = Duration::from_millis(300);
@@ -116,7 +119,12 @@ impl Link<'_> {
 
     async fn send(&self, writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
         if !bytes.is_empty() {
-            writer.write_all(bytes).await?;
+            for (number, piece) in bytes.chunks(TURN_BYTES).enumerate() {
+                if number > 0 {
+                    yield_now().await;
+                }
+                writer.write_all(piece).await?;
+            }
             writer.flush().await?;
             self.wrote.store(true, Relaxed);
             self.shared.traffic.writes.fetch_add(1, Relaxed);
@@ -126,9 +134,13 @@ impl Link<'_> {
     }
 
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
-        let mut frames = Splitter::default();
+        let (mut frames, mut turn_bytes) = (Splitter::default(), 0);
         loop {
-            frames.fill(&mut reader).await?;
+            turn_bytes += frames.fill(&mut reader).await?;
+            if turn_bytes >= TURN_BYTES {
+                turn_bytes = 0;
+                yield_now().await;
+            }
             self.heard.store(true, Relaxed);
             while let Some(mut message) = frames.next()? {
                 self.shared.traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
