@@ -3,7 +3,7 @@
 
 use std::io;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -69,7 +69,8 @@ impl Splitter {
         if self.0.capacity() - self.0.len() < READ_BYTES / 4 {
             self.0.reserve(READ_BYTES);
         }
-        match stream.read_buf(&mut self.0).await? {
+        // TLS goes on for as long as there is room, and a large frame has a great deal.
+        match stream.read_buf(&mut (&mut self.0).limit(4 * READ_BYTES)).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
             length => Ok(length),
         }
@@ -79,10 +80,32 @@ impl Splitter {
         let Some(header) = self.0.first_chunk() else { return Ok(None) };
         let length = checked_length(u32::from_le_bytes(*header), MAX_FRAME_BYTES)?;
         if self.0.len() < HEADER_BYTES + length {
-            self.0.reserve(HEADER_BYTES + length - self.0.len());
+            // With room for `fill` after it, which would otherwise copy the frame to make some.
+            self.0.reserve(HEADER_BYTES + length - self.0.len() + READ_BYTES / 4);
             return Ok(None);
         }
         self.0.advance(HEADER_BYTES);
         Ok(Some(self.0.split_to(length).freeze()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_frame_is_read_in_short_steps_and_never_moved() {
+        let mut sent = Vec::new();
+        put(&mut sent, &Bytes::from(vec![7; 4 << 20]));
+        let (mut stream, mut frames, mut places) = (&sent[..], Splitter::default(), Vec::new());
+        let frame = loop {
+            assert!(frames.fill(&mut stream).await.unwrap() <= 4 * READ_BYTES);
+            match frames.next().unwrap() {
+                Some(frame) => break frame,
+                None => places.push(frames.0[HEADER_BYTES..].as_ptr()),
+            }
+        };
+        assert_eq!(frame, sent[HEADER_BYTES..]);
+        assert!(places.iter().all(|&place| place == frame.as_ptr()));
     }
 }
