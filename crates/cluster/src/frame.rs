@@ -76,6 +76,11 @@ impl Splitter {
         }
     }
 
+    /// The length of the frame that is arriving, once that is known.
+    pub fn next_length(&self) -> Option<usize> {
+        self.0.first_chunk().map(|header| u32::from_le_bytes(*header) as usize)
+    }
+
     pub fn next(&mut self) -> io::Result<Option<Bytes>> {
         let Some(header) = self.0.first_chunk() else { return Ok(None) };
         let length = checked_length(u32::from_le_bytes(*header), MAX_FRAME_BYTES)?;

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Event, LONGEST_WORK, Lane, Shared};
+use super::{Event, LARGE_BYTES, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
 use crate::handshake::{Connection, check_version};
 use crate::{Peer, Roster};
@@ -139,6 +139,10 @@ impl Link<'_> {
             turn_bytes += frames.fill(&mut reader).await?;
             if turn_bytes >= TURN_BYTES {
                 turn_bytes = 0;
+                // The other links' round trips grow meanwhile, through no fault of this machine.
+                if self.lane == Lane::Main && frames.next_length() >= Some(LARGE_BYTES) {
+                    self.shared.announce_silence(BEAT);
+                }
                 yield_now().await;
             }
             self.heard.store(true, Relaxed);

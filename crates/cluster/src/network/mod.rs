@@ -100,6 +100,12 @@ impl Shared {
     }
 }
 
+impl Shared {
+    fn announce_silence(&self, limit: Duration) {
+        self.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
+    }
+}
+
 impl Network {
     /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
@@ -151,7 +157,7 @@ impl Network {
     /// Tells every peer that this node's next message may take up to `limit`.
     pub fn announce_silence(&self, limit: Duration) {
         self.0.note_work(limit);
-        self.0.open.lock().values().for_each(|outbox| _ = outbox.push(Kind::Busy, &limit));
+        self.0.announce_silence(limit);
     }
 
     /// Zero while this node or a peer may still be doing work that it announced.
