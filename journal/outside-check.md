@@ -16,7 +16,7 @@ sent after they ended. 915,000 operations take about a minute to check.
 Partitions use a network namespace for each node and blackhole rules in a router namespace. A proxy
 would have had to fake silence, and would have hidden TCP's retransmission backoff.
 
-## Runs
+## Runs of 0.1.0 and 0.2.0
 
 | Where | Build | Operations | Entries | Faults | Result |
 |---|---|---|---|---|---|
@@ -43,6 +43,33 @@ After the run of abe95f0, `daybook verify` passed on all 17 folders too, and eac
 of the log. A backup that was added to 42 times during the faults matched the 420 checkpoints that were kept meanwhile.
 Ten copies from a peer were seen. The replacement of the destroyed machines was marked 8 s late for the log replica
 and 15 s for the projection, so that catch-up was not timed.
+
+The simulator's last long run for 0.2.0, also at abe95f0, was 100,000 fresh seeds from 132603794996803: 236 simulated hours and
+18 million faults. All passed, and they reached 76 of 77 rare paths.
+
+## Runs on the way to 0.3.0
+
+All on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
+[Fault testing](../docs/fault-testing.md#results) has the runs on the release.
+
+| Build | Processes | Load average | Operations | Faults | Result |
+|---|---|---|---|---|---|
+| f62957b | 5 + 12, and 5 + 3 | 45 to 60 | 166,126 and 97,119 | 24 and 13 | Findings 7 and 8. A slip in the new load spoiled the model: see the wrong guesses |
+| 0941bf0 | 5 + 12 | 80 to 120 | 299,681 | 35 | Findings 7 and 9. 33 of 384 catch-ups passed their bound, by up to 4.3 s; at that load this says little |
+| b02f485 | 5 + 6 | 90 | 233,568 | 24 | Findings 9 to 13 |
+| 35cbfbb | 5 + 6 | 50 | 225,049 | 24 | Finding 14 |
+| 35cbfbb | 5 + 3, as three sites | 25 to 45 | 43,965 | 14 | Passed |
+| 01be3ba | 5 + 12 | 45 | 227,334 | 24 | Passed |
+
+## One timetable for separate machines
+
+Faults on separate machines used to be caused by hand, so they were few, and a healing was marked some tenths of a second late.
+A controller would have needed a way to run commands on every machine. Instead each machine runs the same fault code with the
+same seed, and does only its own node's part. Every step that takes time on some machines takes a fixed time on all, so they
+stay together with no messages. The price is that nothing can wait for a recovery: if a node is not serving when the next fault is
+due, the faults stop and the run fails. Each machine also asks for itself who leads, so they can disagree during an election.
+
+The kernels at hand have no `netem`. Delay, the distance between sites and silent loss are a `tun` device each, read by a thread.
 
 ## A load that chains
 
@@ -90,9 +117,46 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
 6. Five catch-ups of 2,520 passed their bound, by 0.06 to 0.54 s, and so needed the second of slack. The longest took 4.56 s
    against 4.13 s. All followed two faults that emptied four projections and two log replicas at once, on 8 cores.
    Samples are 0.2 s apart, which can explain only two of them.
+7. With no fault, 55 of 2,058 transactions that had read a row `FOR UPDATE` still got `40001`. The three kinds of turn were
+   replaced by one queue (b02f485), after which no transaction on a single row did, of 1,955 judged in all.
+8. The durable position of a damaged projection fell after the healing had been marked. Such a projection now empties its store,
+   and may meet the damage late. **The rule `monotonic` was loosened:** it allows one fall for each damage, while the projection is
+   `recovering`. The applied position is judged as before, and a second fall is one of the doctored records.
+9. Under a retention period of 2 s, the horizon stood still for 4.6 s. An `advance_horizon` that moved nothing still wrote the
+   horizon's key, and the follower took any recent write for a move. A client could so have put off expiry for ever. It now
+   goes by how long an entry is overdue.
+10. A pipelined transaction with `FOR UPDATE` got `40001` for a deadlock or a lost lock, though its client had seen no result.
+    It now takes its locks again.
+11. A transaction that only locks leaves an empty entry, which nobody had documented. It now is, and the rule `accounted` allows
+    one for each such transaction.
+12. After six disks were emptied, a catch-up took 2.75 s against 2.49 s. Emptied log replicas ignored requests for entries,
+    and 0.6 s went on waiting for them.
+13. A catch-up was timed at 1.004 s against 1.003 s. The sampler's own SYN had been lost as a cap was lifted, and it saw nothing
+    for a second. It now tries again after 0.2 s.
+14. After every node was killed, two projections took 1.2 s against 1.0 s. Their `/health` took 0.3 s each time meanwhile, on a
+    busy disk. The cause was not found.
+
+## Changes to the rules for 0.3.0
+
+Each was reviewed by someone who had not made it.
+
+| Rule | Change | Effect |
+|---|---|---|
+| `catch-up` | No slack; `A` is at least 80% of the measured rate; `B` counts from what a living process had applied; four times as many samples | Stricter |
+| `read-log` | A power cut excuses nothing | Stricter |
+| `monotonic` | Finding 8 | Looser |
+| `available`, `refusal` | The fall of finding 8 counts as mending, and ends the excuse for `XX001` and an early `40003` | One more sign, for a shorter time |
+| `refusal`, `accounted`, `wait-limit` | Allow what locks, constraints and changes of password are documented to do | Only new statements |
+
+Changes to the simulator's scenarios were reviewed likewise. Five lost `repair_trial=600s`: they now run the default
+settings in a world where old entries come slowly, with the same limits. `third-failure` also cuts its projection off
+during the burst, since one that copies now follows the log. `slow-donors` asserts that no copy was installed, in place of a path that is
+gone. One seed in eleven is now a lone fault, an overload or contention, and not a mix of faults.
 
 ## Wrong guesses
 
+- A transaction that only locks was sent with a request id, and then again. An id names the next *write*, so the second use
+  was a new transaction, and thousands of answers differed from the model's. The load was wrong.
 - Filling the log's disks did nothing for over a minute, since segments are allocated ahead. It only
   stopped writes on a new cluster, whose segments are small. A later run waited: writes stopped after 134 s,
   with three replicas out of room, and resumed when space was freed.
