@@ -6,7 +6,7 @@ only 2.5 times as many lookups as one.
 
 The runs here are on 17 virtual machines of 4 cores and six load machines of 8, with 10 million
 prescriptions: **one run each**, of 15 to 45 s. Waits are in ms. Final figures are in
-`docs/performance/separate-machines.md`.
+[figures-0.2.0.md](figures-0.2.0.md), and the story goes on in [bottlenecks.md](bottlenecks.md).
 
 ## The first result was that nothing was wrong
 

@@ -44,3 +44,16 @@ is the second row at 120,000 and the third at the ceiling. The stages remain for
 So the busiest thread costs more for a transaction than it need, about 3.4 µs against 2.0, and the cluster is quicker for it.
 
 The design with two socket threads is commit `0e88bc6`.
+
+## What one socket thread broke
+
+The test that commits 60 MB without an election failed, and had now and then before. A task that timed its own sleeps found four causes.
+
+| Cause | Cure |
+|---|---|
+| While a large proposal was decoded the leader heard nobody, and resigned | Decoding is announced like other large work |
+| One read took up to 32 MB, since TLS goes on while there is room: 250 ms with cold pages | Reads of 256 KiB, and each link gives way after a megabyte |
+| The buffer could be copied whole, to make room for the frame's last read | The room is made at the start |
+| Sharing the thread stretched round trips, and the followers found the leader slow | A large frame is announced while it arrives |
+
+It then passed ten times in ten, on a machine with a load average of 40 to 60.
