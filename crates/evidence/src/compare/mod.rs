@@ -192,6 +192,11 @@ impl Comparer {
         self.trial.is_some()
     }
 
+    /// Whether new entries are waiting to be compared.
+    pub fn has_news(&self) -> bool {
+        self.recent.as_ref().is_some_and(Recent::is_under_way)
+    }
+
     /// Reads at most one slice, or one stretch of the log.
     pub fn step(&mut self, around: &Surroundings<'_>) {
         if around.now < self.resume_at || self.wrong.is_some() {

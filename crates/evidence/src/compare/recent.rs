@@ -23,11 +23,23 @@ pub struct Recent {
     level_at: Time,
     /// The next slice, and when its window was chosen.
     under_way: Option<(Slice, Time)>,
+    /// By the horizon, since a window was last finished.
+    was_overtaken: bool,
 }
 
 impl Recent {
     pub fn after(position: Position, now: Time) -> Self {
-        Self { since: position, through: position, level_at: now, under_way: None }
+        Self {
+            since: position,
+            through: position,
+            level_at: now,
+            under_way: None,
+            was_overtaken: false,
+        }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
     }
 
     pub fn is_behind(&self, now: Time) -> bool {
@@ -39,7 +51,10 @@ impl Recent {
     pub fn next(&mut self, view: &View, durable: Position, now: Time) -> Result<Option<Slice>> {
         // Cleanup is free to change what the horizon has passed, so that is left to a whole pass.
         if view.horizon() > self.through {
-            *self = Self::after(view.horizon(), now);
+            // So is the backlog, if a moving horizon would only overtake it again.
+            let start =
+                if self.was_overtaken { durable.max(view.horizon()) } else { view.horizon() };
+            *self = Self { was_overtaken: true, ..Self::after(start, now) };
         }
         if durable <= self.through {
             self.level_at = now;
@@ -63,7 +78,10 @@ impl Recent {
         };
         match end {
             Some(after) => self.under_way = Some((Slice { after, ..slice.clone() }, chosen_at)),
-            None => (self.through, self.level_at) = (slice.position, chosen_at),
+            None => {
+                (self.through, self.level_at, self.was_overtaken) =
+                    (slice.position, chosen_at, false)
+            }
         }
     }
 }

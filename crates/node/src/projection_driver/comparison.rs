@@ -25,6 +25,8 @@ const LOG_LIMIT: Duration = Duration::from_secs(5);
 /// How often each projection has the trees compared, when nobody else asks for evidence.
 const AUDIT_GAP: Duration = Duration::from_secs(10);
 const MIN_GAP: Duration = Duration::from_millis(20);
+/// Its share is this many times larger while new entries wait. One share cannot keep up with a peak.
+const SHARES_FOR_NEWS: u32 = 4;
 /// How much of its share it may save up, and how far peers' questions may put off its own.
 const MAX_CREDIT: Duration = Duration::from_secs(5);
 const MAX_DEBT: Duration = Duration::from_secs(2);
@@ -104,7 +106,8 @@ impl Worker {
                     self.around(|around| comparer.step(around));
                     let (now, before) =
                         (Instant::now(), std::mem::replace(&mut used, thread_time()));
-                    let cost = (used - before) * 100 / u32::from(self.percent);
+                    let shares = if comparer.has_news() { SHARES_FOR_NEWS } else { 1 };
+                    let cost = (used - before) * 100 / (shares * u32::from(self.percent));
                     let earliest = now.checked_sub(MAX_CREDIT).unwrap_or(now);
                     paid_at = (paid_at.max(earliest) + cost).min(now + MAX_DEBT);
                     let soonest = now + MIN_GAP;
