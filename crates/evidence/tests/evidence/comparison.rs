@@ -16,6 +16,8 @@ struct Peers {
     is_connected: bool,
     /// What each claims as durable, if not all that it has.
     durable: Option<Position>,
+    /// Their horizon, if it is above the stores' own.
+    horizon: Option<Position>,
 }
 
 impl Peers {
@@ -37,6 +39,7 @@ impl Peers {
             comparers,
             is_connected: true,
             durable: None,
+            horizon: None,
         }
     }
 
@@ -46,6 +49,7 @@ impl Peers {
 
     fn act(&mut self, me: usize, heard: Option<(usize, Message)>) {
         let (view, id) = (self.stores[me].view(), |index| ProjectionId(index as u16));
+        let view = self.horizon.map_or(view.clone(), |it| view.with_horizon(it).unwrap());
         let peers: Vec<_> = (0..self.stores.len()).filter(|&other| other != me).map(id).collect();
         let is_serving = !matches!(self.standings()[me], Standing::Wrong { .. });
         let (now, durable) = (self.now, self.durable.unwrap_or(self.stores[me].durable().position));
@@ -190,4 +194,22 @@ fn entries_that_wait_for_over_a_minute_are_reported() {
     (peers.durable, peers.now) = (None, peers.now + Duration::from_secs(61));
     assert_eq!(peers.standings()[0], Standing::Behind { position: at(300) });
     assert_eq!(peers.run(2)[0], Standing::Agreed { position: at(600) });
+}
+
+#[test]
+fn a_horizon_that_keeps_overtaking_a_backlog_does_not_hold_up_new_entries() {
+    let truth = long_history();
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    peers.durable = Some(at(10_000));
+    peers.run(1);
+    for second in 1..=20 {
+        peers.horizon = Some(at(10_000 + 100 * second));
+        peers.durable = Some(at(100_000 + 100 * second));
+        peers.run(1);
+    }
+    let standing = &peers.standings()[0];
+    assert!(
+        matches!(standing, Standing::Comparing { position, .. } if *position > at(101_000)),
+        "{standing:?}"
+    );
 }
