@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 from collections import Counter
 
 import pytest
@@ -16,12 +17,24 @@ COLUMNS = """
     FROM information_schema.columns WHERE table_schema = 'public'"""
 
 
+def would_cut_spaces(pair: Pair, sql: str) -> bool:
+    """PostgreSQL then rewrites the rows. Daybook rewrites none, and refuses."""
+    change = re.fullmatch(r"ALTER TABLE (\w+) ALTER COLUMN c_text TYPE varchar\((\d+)\)", sql)
+    if not change:
+        return False
+    table, length = change.groups()
+    cut = f"SELECT 1 FROM {table} WHERE length(c_text) > {length} AND c_text LIKE '% '"
+    return bool(pair.postgres.execute(cut.encode()).fetchall())
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_statements_agree(pair: Pair, seed: int) -> None:
     generator = Generator(seed)
     outcomes = Counter(pair.compare(generator.create(table)) for table in TABLES)
     for step in range(1, STEPS + 1):
         for sql in generator.step():
+            if would_cut_spaces(pair, sql):
+                continue
             # Only widening a column is supported.
             outcomes[pair.compare(sql, may_refuse=" TYPE " in sql)] += 1
         if step % 10 == 0:
