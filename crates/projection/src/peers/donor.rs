@@ -12,7 +12,7 @@ use daybook_store::{Chunk, Export, Store};
 use crate::{Effect, PeerMessage};
 
 /// A pin that is not renewed for this long ends, so a dead peer cannot hold back cleanup.
-const PIN_LIFE: Duration = Duration::from_secs(10);
+pub(super) const PIN_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Donor {

@@ -14,6 +14,7 @@ use daybook_lock::Mutex;
 use daybook_store::{Importer, StoreError};
 
 use super::Standing;
+use super::donor::PIN_LIFE;
 use super::transfer::Transfer;
 use crate::feed::Feed;
 use crate::shared::Shared;
@@ -188,7 +189,9 @@ impl Rebuild {
             PeerMessage::Chunk(piece) => transfer.piece(shared.host.now(), piece),
             PeerMessage::Gone { copy } if copy == transfer.copy => {
                 reached("donor-gone");
-                self.end_transfer(shared, true, effects);
+                // A pin may lapse through no fault of the donor, who alone has the same files.
+                let has_failed = shared.host.now().since(transfer.started) < PIN_LIFE;
+                self.end_transfer(shared, has_failed, effects);
                 return Ok(());
             }
             _ => return Ok(()),
