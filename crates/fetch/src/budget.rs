@@ -12,6 +12,10 @@ const LEAST_BYTES: f64 = (16 << 10) as f64;
 const MOST_BYTES: f64 = (16 << 20) as f64;
 /// The queue that a fetch may add, or a quarter of a longer round trip.
 const QUEUE: Duration = Duration::from_millis(2);
+/// Links carry bytes in bursts, and on a slow one those alone would use that up. So the queue may be
+/// longer by one burst's time, up to a limit.
+const BURST_BYTES: f64 = (64 << 10) as f64;
+const MOST_FOR_BURSTS: Duration = Duration::from_millis(3);
 /// On a path whose delay is unsteady, the least round trip is far below the usual one. So the queue
 /// may be this many times the usual change from one round trip to the next, up to a limit.
 const JITTERS: u32 = 2;
@@ -55,8 +59,9 @@ impl Budget {
         // A delay that remains at the least budget is the path's, or other traffic's.
         let known = self.base.filter(|_| self.bytes > LEAST_BYTES);
         let base = *self.base.insert(known.map_or(round_trip, |base| base.min(round_trip)));
+        let burst = round_trip.mul_f64(BURST_BYTES / self.bytes).min(MOST_FOR_BURSTS);
         let steady_queue = QUEUE.max(base / 4);
-        let queue = steady_queue.max(MOST_FOR_JITTER.min(self.jitter * JITTERS));
+        let queue = steady_queue.max(QUEUE + burst).max(MOST_FOR_JITTER.min(self.jitter * JITTERS));
         let seconds = round_trip.as_secs_f64().max(1e-6);
         let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
         let is_clear = known.is_some() && round_trip <= base + steady_queue / 4;
