@@ -65,3 +65,21 @@ in `bugs.md`.
 My wrong guess: writes failed to resume in 10 of 400 seeds, and I blamed the test, because a mangled
 `AskTurn` can hold rows for 10 s by design. Allowing for that changed nothing, so the allowance was
 taken out again. Printing the nodes' states showed the worst of the three bugs at once.
+
+## A quicker restore
+
+0.2.0 compressed the whole log once for each replica, and every projection then replayed it. Two designs were built.
+
+| Design | What is serial | 1 log replica and 1 projection, s | 5 and 12, s |
+|---|---|---|---|
+| 0.2.0 | Everything, for each node | 19.8 | 28.1 |
+| One pass, with a log's maker and a store's maker beside it (`7cfb516`) | Applying, flushing and compressing, each on its own thread | 4.7, 3.3 | 8.1, 8.3 |
+| **Each group of parts becomes a run on the thread that read it** (`c5b6ad8`) | Checking that parts join, and appending | 2.6 | 5.7 |
+
+These are times until a query is answered, for a backup of 161 MB, on 32 shared cores at a load of 57 to 118, so they only rank the designs.
+`docs/performance/history.md` has the chosen one on a quiet machine.
+
+A run depends only on the entries of its span: the horizon and the last change of schema are maxima, and can be combined afterwards. So the store's
+own flush makes runs in any order, and no second writer was needed. It costs memory, 1.7 GB against 0.9 with twelve readers, and the same processor time.
+The store is 5 to 50% larger at first, since nothing has been merged. Merging is still one thread, and starts at 64 runs. No restore has been large
+enough to reach that, so it may be the limit at seven years.

@@ -103,3 +103,18 @@ honest projection out of service, because "no entry" and "the empty stamp" compa
 `ct-merkle` checks both kinds of proof for every pair of sizes up to 70, and on a made log of 17
 million. Sigstore's Python client checks inclusion and reads the notes, through SQL on a real cluster.
 It has no consistency check, so the one in `tests/proofs` is our own, from the RFC's algorithm.
+
+## Comparing new entries at a peak
+
+The rule "new entries first" had passed its tests, which had a small load and a horizon that stood still. On real processes at 25,000 a second, with the
+horizon moving each second, `since` and `position` were equal for two and a half minutes: nothing new was ever compared, and the state never said `behind`.
+
+There were two causes. The comparison had 3% of a core, and needs about 6% at that rate. And once the horizon had overtaken it, it began again at the horizon, with
+the whole backlog as one window, which the horizon overtook a second later. Beginning again also reset the clock that decides `behind`.
+
+| Option | Verdict |
+|---|---|
+| Raise `compare_percent` | A pass over old rows would take the larger share all year |
+| **Four shares while new entries wait** | Chosen. It used 6% of a core, and trailed by 2 to 8 s |
+| Finish an overtaken window from a pinned view | Peers have no such view, so they could not answer |
+| **Overtaken twice running, skip to the newest entries** | Chosen. The pass covers what was skipped, and `since` says so |

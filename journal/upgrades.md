@@ -35,3 +35,5 @@ formats, and every later release must support them. Leaving one node on the old 
 
 A feature flag would have left make-believe code in the product. `tests/upgrade` copies the tree, makes three small edits, and builds that.
 No release has used the mechanism yet, so that test is all the evidence there is.
+
+At 25,000 a second the test passed at its first try: eleven rounds, with both builds' nodes and two steps back. `docs/performance/history.md` has one unbroken minute.

@@ -1,0 +1,48 @@
+# Work that grew with history
+
+Each of these was found by reading the code with six billion entries in mind. None shows at the sizes that tests reach.
+
+## The manifest
+
+It names every table, and was written with each flush, once a second: 70 to 100 GB a day for a store of 500 GB.
+
+| Option | Verdict |
+|---|---|
+| A log of edits, as LevelDB has | A new format, with its own recovery and compaction. The manifest is also what a peer copies, whole |
+| One list of tables for each run, in a file of its own | A new format, and one more kind of file to pin, copy and scrub |
+| **Flush less often as the store grows** | Chosen. No format changes. The tail's bound still limits what a restart replays |
+
+Only the last was built. By arithmetic it writes 3 to 5 GB a day at any size. Its price is that `durable_position`, and so the comparison of new entries, trails
+by up to half a minute in a quiet store of 500 GB.
+
+## The sweep of request ids
+
+It scanned the ids' whole space, where every id ever used has at least a delete. It now leaves a mark in the log, the position through which ids are gone,
+and reads only runs that reach past it. A second key for each id, ordered by time, would have cost every careful write a version.
+A run that a cleanup has merged from everything old still has to be read, until the mark passes its end.
+
+## The date of an entry
+
+A filter on `_time::date` kept four bytes for each 128 entries: 187 MB a statement. The log is now cut into at most 262,144 stretches, and a stretch has one date if both
+ends have it. I first took that for enough. In St. John's in 2000 the clocks went from 00:01 back to 23:01, so the same date can stand on both sides of another.
+A stretch with a change of clocks now counts as mixed.
+
+## `TRUNCATE`
+
+It wrote a delete for each row, so a large table passed the limit on an entry. The table now moves to new spaces, and readers of the past make up the deletes. That is a
+change of schema, which makes every other transaction run again, so a table of up to 1,000 rows is still emptied row by row.
+
+A table's id had also been its space. Two later changes, validating a constraint and `LOCK TABLE`, still took one for the other, and would have tested and locked the rows that were left
+behind. Both were found by searching for the old expression. The two are of one type, so the compiler could not help.
+
+## Short reads
+
+On ten million narrow rows, zstd took 35 to 45% of a read through an index, since old runs compress any block that shrinks by 30%. Blocks that a lookup unpacks are now cached.
+The stored bytes are still read and checked first, so damage is found as before, and an uncompressed block costs nothing more. In a pipeline, one patient's history had taken 2.6 times as
+long at ten million rows as at 100,000, and then took 1.1 times; the first figure is from a busy machine, and the second from a quiet one.
+
+My wrong guess was that the sync of each read's record explained the gap to PostgreSQL. A role that does not wait for it gained only 10 to 44%.
+
+## Ten billion versions
+
+The fill ended with cleanup at position 94 million and the horizon near 227 million, and with checks at 150 a second. `docs/performance/history.md` has the causes.
