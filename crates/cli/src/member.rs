@@ -73,9 +73,9 @@ fn list(config: &Config) {
     let heading = ["NODE", "ADDRESS", "KEY", "SIGNING KEY"].map(String::from).to_vec();
     let current = config.roster.node.iter().map(|member| (member, "current"));
     let retired = config.roster.retired.iter().map(|member| (member, "revoked"));
-    let rows = current.chain(retired).map(|(member, standing)| {
+    let rows = current.chain(retired).map(|(member, state)| {
         let (name, address) = (member.name.to_string(), member.address.to_string());
-        vec![name, address, standing.into(), member.signing_key.to_string()]
+        vec![name, address, state.into(), member.signing_key.to_string()]
     });
     let rows: Vec<_> = [heading].into_iter().chain(rows).collect();
     say!("{}generation {}", crate::table::render(&rows), config.roster.generation);

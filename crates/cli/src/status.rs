@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use daybook_cluster::Config;
-use daybook_evidence::compare::Standing;
+use daybook_evidence::compare::Finding;
 use daybook_node::Survey;
 use daybook_node::advice::{Advice, advise, all_clear};
 use daybook_node::report::{Report, RoleReport};
@@ -96,14 +96,14 @@ fn progress(node: &Report) -> (Option<u64>, String) {
         RoleReport::Projection(projection) => {
             let hash = projection.applied_hash.as_ref();
             let rows = match &projection.comparison {
-                Some(Standing::Agreed { position }) => format!("rows agree up to {position}"),
-                Some(Standing::Unable { .. }) => "could not compare rows".into(),
-                Some(Standing::Disputed { .. } | Standing::Wrong { .. }) => "rows differ".into(),
-                Some(Standing::Comparing { since, position }) if since < position => {
+                Some(Finding::Agreed { position }) => format!("rows agree up to {position}"),
+                Some(Finding::Unable { .. }) => "could not compare rows".into(),
+                Some(Finding::Disputed { .. } | Finding::Wrong { .. }) => "rows differ".into(),
+                Some(Finding::Comparing { since, position }) if since < position => {
                     format!("rows from {} to {position} agree; older ones next", since.next())
                 }
-                Some(Standing::Behind { position }) => format!("rows after {position} unchecked"),
-                Some(Standing::Comparing { .. }) | None => "rows not yet compared".into(),
+                Some(Finding::Behind { position }) => format!("rows after {position} unchecked"),
+                Some(Finding::Comparing { .. }) | None => "rows not yet compared".into(),
             };
             let note = hash.map_or(String::new(), |hash| format!("hash {hash:.12}, {rows}"));
             (projection.replayed_position, note)

@@ -88,7 +88,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     ) -> Supply {
         self.least_rate = demand.least_rate;
         if now.since(std::mem::replace(&mut self.advanced_at, now)) >= OWN_PAUSE {
-            self.stream.iter_mut().for_each(|stream| stream.excuse(now));
+            self.stream.iter_mut().for_each(|stream| stream.allow_silence(now));
         }
         self.review(now, demand.sources);
         if self.stream.is_none() && demand.has_room && now >= self.resting_until {

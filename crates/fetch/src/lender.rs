@@ -32,7 +32,7 @@ struct Stream<W> {
     piece_bytes: usize,
     heard_at: Time,
     /// A pull allowed nothing new, so the receiver is asking whether this source is there.
-    owes_word: bool,
+    owes_reply: bool,
 }
 
 impl<R, W> Default for Lender<R, W> {
@@ -51,7 +51,7 @@ impl<R: Copy + Ord, W> Lender<R, W> {
             self.open(now, loan, pull.want);
         }
         if let Some(stream) = self.0.get_mut(&loan) {
-            stream.owes_word |= pull.until == stream.until;
+            stream.owes_reply |= pull.until == stream.until;
             (stream.until, stream.heard_at) = (stream.until.max(pull.until), now);
             stream.piece_bytes = LEAST_PIECE_BYTES.max(pull.piece_bytes as usize);
         }
@@ -62,8 +62,9 @@ impl<R: Copy + Ord, W> Lender<R, W> {
             let quietest = self.0.iter().min_by_key(|(_, stream)| stream.heard_at);
             quietest.map(|(&loan, _)| loan).map(|loan| self.0.remove(&loan));
         }
-        let (parcels, sent, until, piece_bytes, owes_word) = Default::default();
-        let stream = Stream { unread, parcels, sent, until, piece_bytes, heard_at: now, owes_word };
+        let (parcels, sent, until, piece_bytes, owes_reply) = Default::default();
+        let stream =
+            Stream { unread, parcels, sent, until, piece_bytes, heard_at: now, owes_reply };
         self.0.insert(loan, stream);
     }
 
@@ -98,9 +99,9 @@ impl<W> Stream<W> {
         let offset = self.sent;
         let until = if planted("fetch-budget-ignored") { u64::MAX } else { self.until };
         let room = (until - offset).min(self.piece_bytes as u64) as usize;
-        let owes_word = std::mem::take(&mut self.owes_word);
+        let owes_reply = std::mem::take(&mut self.owes_reply);
         let Some(parcel) = self.parcels.front_mut().filter(|_| room > 0) else {
-            return owes_word.then(|| Piece {
+            return owes_reply.then(|| Piece {
                 stream,
                 offset,
                 bytes: Bytes::new(),

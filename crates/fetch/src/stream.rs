@@ -78,7 +78,7 @@ impl<W: Clone> Stream<W> {
     }
 
     /// Counts the source's silence from now.
-    pub fn excuse(&mut self, now: Time) {
+    pub fn allow_silence(&mut self, now: Time) {
         (self.heard_at, self.fed_at) = (now, now);
     }
 
@@ -90,7 +90,7 @@ impl<W: Clone> Stream<W> {
     pub fn pull(&mut self, now: Time, budget: &Budget, has_room: bool) -> Option<Pull<W>> {
         if self.received == self.until {
             // Nothing is owed, so silence is not the source's.
-            self.excuse(now);
+            self.allow_silence(now);
         }
         self.round.was_held |= !has_room;
         let part = budget.bytes() / PARTS;
@@ -119,7 +119,7 @@ impl<W: Clone> Stream<W> {
         let mut parcels = Vec::new();
         // What is left of an earlier stream may be in the way. The bytes have not stopped.
         if piece.stream != self.number && !piece.bytes.is_empty() {
-            self.excuse(now);
+            self.allow_silence(now);
         }
         let is_allowed = piece.offset.saturating_add(piece.bytes.len() as u64) <= self.until;
         if piece.stream != self.number || piece.offset < self.received || !is_allowed {

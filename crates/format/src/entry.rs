@@ -18,10 +18,10 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Starts a cluster: position 1, or the first entry after a restore.
-    /// `roster` has each log replica's first incarnation.
-    Genesis { cluster: ClusterId, roster: Vec<Incarnation> },
+    /// `incarnations` has each log replica's first incarnation.
+    Genesis { cluster: ClusterId, incarnations: Vec<Incarnation> },
     /// Names incarnations, by log replica. `None` leaves a replica as it was.
-    Roster(Vec<Option<Incarnation>>),
+    Incarnations(Vec<Option<Incarnation>>),
     /// Opens a link, known from then on by this entry's position, and ends the same
     /// process's earlier links.
     Link(LinkName),
@@ -198,16 +198,16 @@ impl Header {
         put_varint(out, self.term.0);
         out.extend_from_slice(&self.time.0.to_le_bytes());
         match &self.kind {
-            Kind::Genesis { cluster, roster } => {
+            Kind::Genesis { cluster, incarnations } => {
                 out.push(0);
                 out.extend_from_slice(&cluster.0);
-                put_varint(out, roster.len() as u64);
-                roster.iter().for_each(|named| out.extend_from_slice(&named.0.to_le_bytes()));
+                put_varint(out, incarnations.len() as u64);
+                incarnations.iter().for_each(|named| out.extend_from_slice(&named.0.to_le_bytes()));
             }
-            Kind::Roster(roster) => {
+            Kind::Incarnations(incarnations) => {
                 out.push(1);
-                put_varint(out, roster.len() as u64);
-                for named in roster {
+                put_varint(out, incarnations.len() as u64);
+                for named in incarnations {
                     out.push(u8::from(named.is_some()));
                     named.iter().for_each(|named| out.extend_from_slice(&named.0.to_le_bytes()));
                 }
@@ -248,11 +248,11 @@ impl Kind {
         Ok(match input.byte()? {
             0 => Self::Genesis {
                 cluster: ClusterId(input.array()?),
-                roster: (0..input.varint()?)
+                incarnations: (0..input.varint()?)
                     .map(|_| word(input).map(Incarnation))
                     .collect::<Result<_, _>>()?,
             },
-            1 => Self::Roster(
+            1 => Self::Incarnations(
                 (0..input.varint()?)
                     .map(|_| match input.byte()? {
                         0 => Ok(None),

@@ -30,7 +30,7 @@ pub enum ToLog {
     /// To the leader, about this link's places in its queue.
     Queue { link: Position, notes: Vec<Note> },
     /// To the leader: a large proposal follows, and may keep this link silent for so much longer.
-    Excuse { link: Position, silence: Duration },
+    AllowSilence { link: Position, silence: Duration },
     /// To the leader: a commit point confirmed by a quorum after this message arrived.
     AskCommit { ask: u64 },
     /// To the leader: append an entry, if its clock is past `after` and its last entry is not.

@@ -19,8 +19,8 @@ fn image() -> Vec<u8> {
 /// One of each kind, from position 1.
 fn entries() -> Vec<Vec<u8>> {
     let kinds = [
-        Kind::Genesis { cluster: ClusterId([7; 16]), roster: vec![Incarnation(1); 3] },
-        Kind::Roster(vec![None, Some(Incarnation(2))]),
+        Kind::Genesis { cluster: ClusterId([7; 16]), incarnations: vec![Incarnation(1); 3] },
+        Kind::Incarnations(vec![None, Some(Incarnation(2))]),
         Kind::Link(LinkName { process: 9, count: 1 }),
         Kind::Transaction { link: Position::new(3), sequence: 200 },
         Kind::Mark,

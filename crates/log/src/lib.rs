@@ -4,7 +4,7 @@
 //! messages to send, and [`Job`]s for the disk, which run beside it. The server and the
 //! simulator are two such drivers. `docs/log.md` describes the protocol and the files.
 //!
-//! - `raft` elects, replicates and commits, by the quorum rule in `core` and `standing`.
+//! - `raft` elects, replicates and commits, by the quorum rule in `core` and `hard_state`.
 //! - `serve` certifies proposals and feeds projections.
 //! - `storage` keeps the entries, seals, scrubs and repairs; `mend` repairs before starting.
 //! - `offline` makes and reads a folder while no replica runs.
@@ -13,16 +13,16 @@ mod config;
 mod core;
 mod driver;
 mod error;
+mod hard_state;
+mod incarnations;
 mod mend;
 mod message;
 mod offline;
 mod raft;
 mod record;
 mod replica;
-mod roster;
 mod running;
 mod serve;
-mod standing;
 mod status;
 mod storage;
 mod window;
@@ -30,10 +30,10 @@ mod window;
 pub use config::{Config, MAX_REPLICAS, Sizes, Timing};
 pub use driver::{Effect, Input, TICK};
 pub use error::LogError;
+pub use hard_state::FILE as MARKER_FILE;
 pub use message::{ClientId, PeerMessage};
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
-pub use standing::FILE as MARKER_FILE;
 pub use status::{Counters, Measurements, Role, Status, Trouble};
 pub use storage::{Done, Job, Lane};
 

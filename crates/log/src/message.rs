@@ -120,9 +120,9 @@ pub(crate) struct Append {
     pub commit: Position,
     /// Set if the follower is to fetch the entries up to `commit`. None is sent meanwhile.
     pub far: Option<Far>,
-    /// The leader's last roster entry. An unconfirmed follower that answers promises to stay
+    /// The leader's last incarnation entry. An unconfirmed follower that answers promises to stay
     /// unconfirmed until it holds that entry.
-    pub roster_at: Position,
+    pub incarnations_at: Position,
     pub before: Tip,
     pub after: Tip,
     /// The batch from `before` to `after`, or one piece of it. A very large entry goes in

@@ -94,7 +94,7 @@ impl LogBuilder {
     }
 
     fn note(&mut self, header: &Header) {
-        self.summary.roster.record(header.position, &header.kind);
+        self.summary.incarnations.record(header.position, &header.kind);
         (self.summary.term, self.summary.time) = (header.term, header.time);
     }
 
@@ -130,7 +130,7 @@ impl LogBuilder {
             draft.add(block)?;
         }
         match self.draft.take_if(|(_, bytes)| *bytes >= seal_bytes) {
-            Some((draft, _)) => draft.finish(self.summary.roster.clone()),
+            Some((draft, _)) => draft.finish(self.summary.incarnations.clone()),
             None => Ok(()),
         }
     }
@@ -160,12 +160,12 @@ impl LogBuilder {
     /// No process ever runs as the incarnations named here: each draws its own.
     fn genesis_entry(&self, genesis: &Genesis<'_>) -> Vec<u8> {
         let incarnation = |id| Incarnation(xxh3_64_with_seed(&genesis.cluster.0, id));
-        let roster = (0..genesis.replicas as u64).map(incarnation).collect();
+        let incarnations = (0..genesis.replicas as u64).map(incarnation).collect();
         let header = Header {
             position: self.summary.tip.position.next(),
             term: Term(self.summary.term.0 + 1),
             time: genesis.time.max(self.summary.time).whole_millisecond(),
-            kind: Kind::Genesis { cluster: genesis.cluster, roster },
+            kind: Kind::Genesis { cluster: genesis.cluster, incarnations },
         };
         let mut entry = Vec::new();
         header.encode(&mut entry);

@@ -9,9 +9,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::driver::Outbox;
+use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::running::Running;
-use crate::standing::Marker;
 use crate::storage::{Scan, Storage};
 use crate::{
     Config, Counters, Effect, Input, LogError, MAX_REPLICAS, Measurements, Role, Status, Trouble,
@@ -147,7 +147,7 @@ impl Replica {
     /// Whether this log has named a later incarnation of that replica. A process in that state
     /// no longer counts, though its own status may still say that it is confirmed.
     pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
-        self.running().is_some_and(|it| it.core.storage.roster.has_retired(id, incarnation))
+        self.running().is_some_and(|it| it.core.storage.incarnations.has_retired(id, incarnation))
     }
 
     /// After [`Input::HandOver`]: whether it has passed on the leadership and finished writing.

@@ -5,13 +5,13 @@ use daybook_format::protocol::{FromLog, Query, ToLog};
 use daybook_format::{Incarnation, Now, Position};
 use rand::Rng;
 
-use crate::core::{Core, Links};
+use crate::core::{Core, Latencies};
 use crate::driver::Outbox;
+use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::message::{Message, Says};
 use crate::raft::Raft;
 use crate::serve::{Feeds, Loans};
-use crate::standing::Marker;
 use crate::storage::Outcome;
 use crate::storage::{Borrower, ReadDone, Reader, Storage};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
@@ -36,8 +36,8 @@ impl Running {
         let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
         me.confirmed |= planted("plain-raft");
-        let links = Links::new(&config);
-        let mut core = Core { config, rng, now, storage, me, links, out: Outbox::default() };
+        let latencies = Latencies::new(&config);
+        let mut core = Core { config, rng, now, storage, me, latencies, out: Outbox::default() };
         let raft = Raft::new(&mut core);
         Ok(Self { core, raft, feeds: Feeds::default(), loans, marker, disk_answers: 0 })
     }
@@ -57,10 +57,10 @@ impl Running {
             },
             Input::Client { from, message } => self.serve_client(from, message),
             Input::PeerDisconnected(peer) => self.raft.disconnected(core, peer),
-            Input::PeerBusy(peer, limit) => self.raft.excuse_peer(core, peer, limit),
+            Input::PeerBusy(peer, limit) => self.raft.allow_for_peer(core, peer, limit),
             Input::WasBusy => {
-                self.raft.excuse_own_work(core);
-                self.feeds.excuse(core.now.time);
+                self.raft.allow_for_own_work(core);
+                self.feeds.allow_silence(core.now.time);
             }
             Input::HandOver => self.raft.is_retiring = true,
             Input::HandOverTo(heir) => {

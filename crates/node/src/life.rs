@@ -38,7 +38,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
     process::stop_on_panic();
     process::raise_open_file_limit();
     let membership = Membership::load(&options.home, options.name)?;
-    let runtime = client_threads::runtime("links")?;
+    let runtime = client_threads::runtime("network")?;
     let outcome = runtime.block_on(live(options, membership));
     // Queries may still be running, and nothing depends on their ending.
     runtime.shutdown_background();

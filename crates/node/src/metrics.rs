@@ -3,7 +3,7 @@
 use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
-use daybook_evidence::compare::Standing;
+use daybook_evidence::compare::Finding;
 use daybook_log::{Role as LogRole, Status, Trouble};
 use daybook_wire::{WAIT_BUCKETS_MS, Waits};
 
@@ -141,9 +141,9 @@ fn comparison(page: &mut Page, handle: &ProjectionHandle) {
     let progress = handle.comparison.progress();
     page.add("comparison_items_total", progress.items, "Versions and stamps found to be the same on a peer.");
     page.add("comparison_passes_total", progress.passes, "Complete comparisons of its rows.");
-    page.flag("comparison_unable", matches!(progress.standing, Standing::Unable { .. }), "Whether it cannot compare its rows.");
-    page.flag("comparison_behind", matches!(progress.standing, Standing::Behind { .. }), "Whether an entry has waited over a minute to be compared.");
-    page.flag("comparison_disputed", matches!(progress.standing, Standing::Disputed { .. }), "Whether its rows and a peer's differ.");
+    page.flag("comparison_unable", matches!(progress.finding, Finding::Unable { .. }), "Whether it cannot compare its rows.");
+    page.flag("comparison_behind", matches!(progress.finding, Finding::Behind { .. }), "Whether an entry has waited over a minute to be compared.");
+    page.flag("comparison_disputed", matches!(progress.finding, Finding::Disputed { .. }), "Whether its rows and a peer's differ.");
 }
 
 #[rustfmt::skip]

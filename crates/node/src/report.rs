@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_cluster::{Member, Peer};
-use daybook_evidence::compare::Standing;
+use daybook_evidence::compare::Finding;
 use daybook_proof::TreeStatus;
 use serde::{Deserialize, Serialize};
 
@@ -102,7 +102,7 @@ pub struct ProjectionReport {
     /// Whether it sends its clients elsewhere, because it cannot answer in time and others can.
     pub sheds_clients: bool,
     /// Of its rows with its peers'.
-    pub comparison: Option<Standing>,
+    pub comparison: Option<Finding>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -75,5 +75,5 @@ pub enum Ack {
     /// Once this projection has applied the entry, so that its newest view has it.
     OnApply,
     /// As soon as the leader says so, which is a hop sooner and waits for no one follower.
-    OnWord,
+    OnNotice,
 }

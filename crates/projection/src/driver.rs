@@ -111,7 +111,7 @@ impl Projection {
                     shared.feed.lock().fetched(shared, (from, attempt), &stretch, effects);
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
-            Input::LogBusy(log, limit) => shared.feed.lock().source.excuse(log, now + limit),
+            Input::LogBusy(log, limit) => shared.feed.lock().source.allow_silence(log, now + limit),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
                 shared.desk.lock().disconnected(log);

@@ -27,6 +27,6 @@ pub use client::{Attempts, Finish, LastWrite, Lock, ReadAt, Savepoint, Script, T
 pub use config::{Ack, Config, FeedFrom, Host, TICK};
 pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
-pub use message::{Effect, PeerMessage, Standing, Strain};
+pub use message::{Effect, PeerMessage, PeerStatus, Strain};
 pub use peers::PeerInput;
 pub use status::{RebuildProgress, State, Status};

@@ -18,9 +18,9 @@ pub enum Effect {
 /// Between projections. Any message may be lost, delayed, duplicated or reordered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
-    AskStanding,
+    AskPeerStatus,
     /// Sent only by a projection that is serving.
-    Standing(Standing),
+    PeerStatus(PeerStatus),
     /// Pin the durable state under the number `copy`, unless that is done, and describe it.
     AskManifest {
         copy: u64,
@@ -57,7 +57,7 @@ impl PeerMessage {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct PeerStatus {
     pub applied: Position,
     pub durable: Position,
     pub disk_bytes: u64,

@@ -129,7 +129,7 @@ impl Source {
     }
 
     /// `log` has announced work on a large entry. Another source would only have to do it again.
-    pub fn excuse(&mut self, log: LogId, until: Time) {
+    pub fn allow_silence(&mut self, log: LogId, until: Time) {
         if log == self.current {
             self.healthy_at = self.healthy_at.map(|_| until);
             self.steady_since = None;

@@ -11,7 +11,7 @@ use daybook_memory::Held;
 use daybook_query::Limits;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_value::{Result, SqlError, Value};
-use daybook_write::{Loader, Run};
+use daybook_write::{Execution, Loader};
 
 use crate::errors::is_transient;
 use crate::plans::to_columns;
@@ -46,7 +46,7 @@ impl CopyFrom {
     }
 
     /// Inserts every row of `data`, and counts them. An error names the line that caused it.
-    pub fn load(&self, data: &[u8], loader: &Loader, run: &mut Run<'_>) -> Result<u64> {
+    pub fn load(&self, data: &[u8], loader: &Loader, run: &mut Execution<'_>) -> Result<u64> {
         let columns = to_columns(loader.columns());
         // The way back costs a copy of the earlier writes' keys.
         if data.len() >= BULK_BYTES.max(run.txn.written_bytes()) {
@@ -81,7 +81,7 @@ impl CopyFrom {
         data: &[u8],
         columns: &[Column],
         loader: &Loader,
-        run: &mut Run<'_>,
+        run: &mut Execution<'_>,
     ) -> Result<u64> {
         let piece_bytes = if loader.takes_pieces() { PIECE_BYTES } else { data.len() };
         let mut decoders =

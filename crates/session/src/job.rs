@@ -10,7 +10,7 @@ use daybook_projection::Transaction;
 use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Timestamp, Value};
-use daybook_write::{Drawn, Run};
+use daybook_write::{Drawn, Execution};
 use tokio::time::Instant;
 
 use crate::caller::Caller;
@@ -211,7 +211,7 @@ impl Job {
         &self,
         target: Target<'_>,
         params: &[Value],
-        work: impl FnOnce(&mut Run<'_>) -> Result<T>,
+        work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
         check_role(&self.caller, target.catalog)?;
         let Some(past) = target.past else { return self.write_with(target, params, None, work) };
@@ -225,10 +225,10 @@ impl Job {
         Target { txn, catalog, drawn, is_alone, .. }: Target<'_>,
         params: &[Value],
         past: Option<&Env<'_>>,
-        work: impl FnOnce(&mut Run<'_>) -> Result<T>,
+        work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
         self.within(&txn.snapshot().clone(), catalog, |context| {
-            let mut run = Run {
+            let mut run = Execution {
                 writer: &self.shared().writer,
                 txn,
                 role: self.caller.role,

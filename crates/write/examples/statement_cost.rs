@@ -12,7 +12,7 @@ use daybook_projection::standalone::Standalone;
 use daybook_query::{Context, NoExtensions, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Value, text};
-use daybook_write::{Drawn, Plan, Run, WaitBudget, Writer, commit_error, read_error};
+use daybook_write::{Drawn, Execution, Plan, WaitBudget, Writer, commit_error, read_error};
 use pollster::block_on;
 
 const WAIT_LIMIT: Duration = Duration::from_secs(60);
@@ -54,7 +54,7 @@ fn main() -> Result<()> {
     let (writer, settings) = (Writer::new(projection.clone(), key), Default::default());
     let context = Context::new(&settings);
     let execute = |plan: &Plan, txn: &mut Transaction, params: &[Value]| {
-        plan.execute(&mut Run {
+        plan.execute(&mut Execution {
             writer: &writer,
             txn,
             role: RoleId::ADMINISTRATOR,

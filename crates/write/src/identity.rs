@@ -17,7 +17,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 
-use crate::{Deferred, Run, keys};
+use crate::{Deferred, Execution, keys};
 
 /// A block that lasts less than this is followed by one of twice its size.
 const QUICK: Duration = Duration::from_millis(100);
@@ -70,7 +70,7 @@ impl OwnCounters {
     /// A column's next value. It may block, to reserve more.
     pub fn draw(
         &mut self,
-        run: &Run<'_>,
+        run: &Execution<'_>,
         catalog: &Catalog,
         column: &Column,
         identity: Identity,
@@ -126,7 +126,7 @@ pub fn last_reserved(reader: &dyn Reader, identity: Identity) -> Result<Option<i
     })
 }
 
-fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
+fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
     let mut drawn = run.drawn.draws.lock();
     let draws = drawn.entry(counter).or_default();
     if draws.used == draws.ordinals.len() {
@@ -157,7 +157,7 @@ fn shared(run: &Run<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Res
 }
 
 fn reserve(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     catalog: &Catalog,
     counter: Space,
     size: u64,

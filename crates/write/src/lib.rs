@@ -30,6 +30,6 @@ pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, check_deferred};
 pub use errors::{commit_error, read_error, write_error};
 pub use identity::{Drawn, last_reserved};
 pub use plan::{Plan, is_insert, is_write};
-pub use run::{Outcome, Run};
+pub use run::{Execution, Outcome};
 pub use wait_budget::WaitBudget;
 pub use writer::{FollowUp, SettingCheck, Stopped, Writer};

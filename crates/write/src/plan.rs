@@ -10,7 +10,7 @@ use sqlparser::ast::{self, Statement};
 use crate::dml::{Dml, Stamp, has_only_with};
 use crate::retention::Procedure;
 use crate::setval::{self, Setval};
-use crate::{Outcome, Run, ddl};
+use crate::{Execution, Outcome, ddl};
 
 /// Whether [`Plan::new`] is the place for a statement.
 pub fn is_write(statement: &Statement) -> bool {
@@ -69,7 +69,7 @@ impl Plan {
     }
 
     /// The same, but with a `past` catalog for the query of an `INSERT`, if that has `AS OF`.
-    /// The plan must then be given [`Run::past`].
+    /// The plan must then be given [`Execution::past`].
     pub fn bind(
         statement: &Statement,
         (catalog, past): (&Arc<Catalog>, Option<&Catalog>),
@@ -129,7 +129,7 @@ impl Plan {
 
     /// Checks privileges, then runs the statement. After an error the transaction may hold part
     /// of its writes, and must discard them.
-    pub fn execute(&self, run: &mut Run<'_>) -> Result<Outcome> {
+    pub fn execute(&self, run: &mut Execution<'_>) -> Result<Outcome> {
         self.bound.check(&self.catalog, run.role)?;
         match &self.work {
             Work::Rows(dml) => dml.execute(&self.catalog, run),

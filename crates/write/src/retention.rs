@@ -13,7 +13,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Interval, Result, SqlError, SqlState, TimeZone, Type, Value};
 use sqlparser::ast;
 
-use crate::{FollowUp, Outcome, Run, Writer, keys, limits, names, read_error};
+use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error};
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
@@ -54,7 +54,7 @@ impl Procedure {
         Ok(Self { kind, args: args.collect::<Result<_>>()? })
     }
 
-    pub fn execute(&self, catalog: &Catalog, run: &mut Run<'_>) -> Result<Outcome> {
+    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
         run.require_superuser(catalog, "change retention, the horizon or holds")?;
         let args = self.args.iter().map(|arg| arg.eval(&[], &run.env()));
         let mut outcome = Outcome::of("CALL");
@@ -94,14 +94,14 @@ fn plain_arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
 }
 
 /// The latest state, which has `position`. Refuses one beyond the commit point.
-fn committed(run: &Run<'_>, position: i64) -> Result<(Position, Snapshot)> {
+fn committed(run: &Execution<'_>, position: i64) -> Result<(Position, Snapshot)> {
     let negative = |_| SqlError::invalid_parameter(format!("position {position} is negative"));
     let position = Position::new(u64::try_from(position).map_err(negative)?);
     let read = run.waits.read(&run.writer.projection, ReadAt::AtLeast(position));
     Ok((position, pollster::block_on(read)?))
 }
 
-fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
+fn advance(run: &mut Execution<'_>, to: i64) -> Result<()> {
     let (to, latest) = committed(run, to)?;
     let refusal = |message| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     let horizon = horizon(run.txn)?;
@@ -123,7 +123,7 @@ fn advance(run: &mut Run<'_>, to: i64) -> Result<()> {
     set_horizon(run.txn, to.max(horizon))
 }
 
-fn place_hold(run: &mut Run<'_>, name: &str, at: i64) -> Result<()> {
+fn place_hold(run: &mut Execution<'_>, name: &str, at: i64) -> Result<()> {
     limits::check(name.len(), MAX_HOLD_NAME_BYTES, "a hold's name", "bytes")?;
     let (requested, horizon) = (committed(run, at)?.0, horizon(run.txn)?);
     if requested < horizon {

@@ -14,7 +14,7 @@ use crate::{Drawn, FollowUp, LateRow, WaitBudget, Writer};
 /// Loops over rows look for a cancellation once in this many.
 pub(crate) const ROWS_PER_CHECK: u64 = 1024;
 
-pub struct Run<'a> {
+pub struct Execution<'a> {
     pub writer: &'a Writer,
     pub txn: &'a mut Transaction,
     pub role: RoleId,
@@ -50,7 +50,7 @@ impl Outcome {
     }
 }
 
-impl Run<'_> {
+impl Execution<'_> {
     #[inline]
     pub(crate) fn env(&self) -> Env<'_> {
         Env::new(&*self.txn, self.params, self.context)

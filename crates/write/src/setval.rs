@@ -5,7 +5,7 @@ use daybook_query::{Binder, OutputColumn, Plan};
 use daybook_value::{Result, SqlError, Type, Value};
 use sqlparser::ast::{self, SelectItem, SetExpr, Statement};
 
-use crate::{Outcome, Run, ddl, names};
+use crate::{Execution, Outcome, ddl, names};
 
 pub(crate) struct Setval {
     /// Gives the three arguments.
@@ -57,7 +57,7 @@ impl Setval {
         Ok(Self { arguments, columns: [column] })
     }
 
-    pub fn execute(&self, catalog: &Catalog, run: &mut Run<'_>) -> Result<Outcome> {
+    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
         let mut found = None;
         self.arguments.execute(&run.env(), &mut |row| match found.replace(row.to_vec()) {
             Some(_) => Err(SqlError::unsupported("setval for more than one row")),

@@ -13,7 +13,7 @@ use mio::{Events, Poll};
 
 use super::alarm::{Alarm, WAKE};
 use super::exchange::{Context, Job, Progress, Request};
-use super::links::{Link, Redialler, Routes};
+use super::lines::{Line, Redialler, Routes};
 use super::record::{Class, DELAY_SAMPLING, Outcome, Record, Sample};
 use crate::cluster::{PATIENCE, Role};
 use crate::error::Result;
@@ -31,7 +31,7 @@ struct Pool {
     arrivals: Arrivals,
     /// Interrupted jobs, which go before new ones.
     retries: VecDeque<Job>,
-    /// Invariant: exactly the links with a connection and no job.
+    /// Invariant: exactly the lines with a connection and no job.
     idle: VecDeque<usize>,
     /// When `idle` last stopped being empty. Earlier waiting was the server's doing.
     available_since: Micros,
@@ -42,7 +42,7 @@ pub struct Lane<'a> {
     poll: Poll,
     alarm: Alarm,
     redialler: Redialler,
-    links: Vec<Link>,
+    lines: Vec<Line>,
     /// Indexed by [`Role`].
     pools: [Pool; 2],
     context: Context<'a>,
@@ -60,7 +60,7 @@ impl<'a> Lane<'a> {
         number: u32,
         rows: &'a Rows,
         routes: Arc<Routes>,
-        clients: Vec<(Link, Connection)>,
+        clients: Vec<(Line, Connection)>,
     ) -> Result<Self> {
         let pool = |flow, purpose| Pool {
             arrivals: Arrivals::new(plan, flow, number, purpose),
@@ -76,7 +76,7 @@ impl<'a> Lane<'a> {
             alarm: Alarm::new(&poll)?,
             redialler: Redialler::new(routes, &poll)?,
             poll,
-            links: Vec::new(),
+            lines: Vec::new(),
             pools: [
                 pool(&plan.load.writes, "write times"),
                 pool(&plan.load.lookups, "lookup times"),
@@ -99,8 +99,8 @@ impl<'a> Lane<'a> {
             jobs_begun: 0,
             reconnect_at: plan.load.reconnect_at.map(|second| second * SECOND),
         };
-        for (index, (link, connection)) in clients.into_iter().enumerate() {
-            lane.links.push(link);
+        for (index, (line, connection)) in clients.into_iter().enumerate() {
+            lane.lines.push(line);
             lane.adopt(index, connection, 0)?;
         }
         Ok(lane)
@@ -177,7 +177,7 @@ impl<'a> Lane<'a> {
             let Some(&index) = self.pools[role as usize].idle.front() else { break };
             let Some(job) = self.next_job(role, now) else { break };
             self.pools[role as usize].idle.pop_front();
-            self.links[index].job = Some(job);
+            self.lines[index].job = Some(job);
             if self.send(index, now).is_err() {
                 self.lose(index)?;
             }
@@ -209,8 +209,8 @@ impl<'a> Lane<'a> {
     }
 
     fn send(&mut self, index: usize, now: Micros) -> io::Result<()> {
-        let Link { connection: Some(connection), job: Some(job), inbox, .. } =
-            &mut self.links[index]
+        let Line { connection: Some(connection), job: Some(job), inbox, .. } =
+            &mut self.lines[index]
         else {
             unreachable!("link {index} was given a job without a connection");
         };
@@ -220,8 +220,8 @@ impl<'a> Lane<'a> {
 
     /// Handles a readable connection. An error means that it is lost.
     fn read(&mut self, index: usize, closed: bool) -> io::Result<()> {
-        let link = &mut self.links[index];
-        let Some(connection) = &mut link.connection else { return Ok(()) };
+        let line = &mut self.lines[index];
+        let Some(connection) = &mut line.connection else { return Ok(()) };
         // A short read has emptied the socket, so no second read is needed to learn that.
         let drained = loop {
             match connection.fill(&mut self.scratch) {
@@ -230,20 +230,20 @@ impl<'a> Lane<'a> {
                 _ => break Ok(()),
             }
         };
-        let Some(job) = &mut link.job else { return drained };
-        if !job.receive(connection, &mut link.inbox)? {
+        let Some(job) = &mut line.job else { return drained };
+        if !job.receive(connection, &mut line.inbox)? {
             return drained;
         }
         let now = self.start.elapsed().as_micros() as Micros;
-        if job.advance(&mut link.inbox, connection.position(), &mut self.context, now)
+        if job.advance(&mut line.inbox, connection.position(), &mut self.context, now)
             == Progress::Continues
         {
             return drained.and_then(|()| self.send(index, now));
         }
-        link.job = None;
+        line.job = None;
         self.open_jobs -= 1;
         drained?;
-        if link.retiring {
+        if line.retiring {
             return self.hang_up(index);
         }
         self.release(index, now);
@@ -251,13 +251,13 @@ impl<'a> Lane<'a> {
     }
 
     fn adopt(&mut self, index: usize, connection: Connection, now: Micros) -> io::Result<()> {
-        self.links[index].attach(connection, &self.poll, index)?;
+        self.lines[index].attach(connection, &self.poll, index)?;
         self.release(index, now);
         Ok(())
     }
 
     fn release(&mut self, index: usize, now: Micros) {
-        let pool = &mut self.pools[self.links[index].role as usize];
+        let pool = &mut self.pools[self.lines[index].role as usize];
         if pool.idle.is_empty() {
             pool.available_since = now;
         }
@@ -266,13 +266,13 @@ impl<'a> Lane<'a> {
 
     fn lose(&mut self, index: usize) -> io::Result<()> {
         let now = self.now();
-        let link = &mut self.links[index];
+        let line = &mut self.lines[index];
         self.context.record.connections_lost += 1;
         // Like a driver with `load_balance_hosts=random`, so a host's clients spread over the others.
-        link.turn = rand::random::<u32>() as usize;
-        if let Some(mut job) = link.job.take() {
+        line.turn = rand::random::<u32>() as usize;
+        if let Some(mut job) = line.job.take() {
             match job.interrupt(&mut self.context, now) {
-                Progress::Continues => self.pools[link.role as usize].retries.push_back(job),
+                Progress::Continues => self.pools[line.role as usize].retries.push_back(job),
                 Progress::Done => self.open_jobs -= 1,
             }
         }
@@ -280,17 +280,17 @@ impl<'a> Lane<'a> {
     }
 
     fn hang_up(&mut self, index: usize) -> io::Result<()> {
-        let link = &mut self.links[index];
-        (link.connection, link.retiring) = (None, false);
-        self.pools[link.role as usize].idle.retain(|idle| *idle != index);
-        self.redialler.redial(index, link)
+        let line = &mut self.lines[index];
+        (line.connection, line.retiring) = (None, false);
+        self.pools[line.role as usize].idle.retain(|idle| *idle != index);
+        self.redialler.redial(index, line)
     }
 
     fn retire_all(&mut self) -> io::Result<()> {
-        for index in 0..self.links.len() {
-            match &mut self.links[index] {
-                Link { job: Some(_), retiring, .. } => *retiring = true,
-                Link { connection: Some(_), .. } => self.hang_up(index)?,
+        for index in 0..self.lines.len() {
+            match &mut self.lines[index] {
+                Line { job: Some(_), retiring, .. } => *retiring = true,
+                Line { connection: Some(_), .. } => self.hang_up(index)?,
                 _ => {}
             }
         }
@@ -300,7 +300,7 @@ impl<'a> Lane<'a> {
     /// Fails whatever is still unanswered, and hands over the record.
     fn conclude(&mut self, now: Micros) -> Record {
         let context = &mut self.context;
-        for mut job in self.links.iter_mut().filter_map(|link| link.job.take()) {
+        for mut job in self.lines.iter_mut().filter_map(|line| line.job.take()) {
             if job.interrupt(context, now) == Progress::Continues {
                 job.finish(Outcome::Failed, context, now);
             }

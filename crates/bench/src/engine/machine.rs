@@ -10,7 +10,7 @@ use nix::sys::time::TimeValLike;
 use rayon::prelude::*;
 
 use super::lane::Lane;
-use super::links::{Link, Routes};
+use super::lines::{Line, Routes};
 use super::record::Record;
 use crate::cluster::{Cluster, Role};
 use crate::error::{Error, Result};
@@ -42,21 +42,21 @@ impl<'a> Machine<'a> {
         let diallers = diallers.map_err(io::Error::other)?;
         let lane = |lane: u32| {
             // Consecutive turns, so that every lane reaches every host.
-            let links = |role, total: u32| {
+            let lines = |role, total: u32| {
                 let first: u64 = (0..lane).map(|earlier| plan.share(total.into(), earlier)).sum();
                 let own_login = plan.load.logins && role == Role::Pharmacy;
                 (first..first + plan.share(total.into(), lane)).map(move |turn| {
-                    Link::new(role, own_login.then_some(turn as u32), turn as usize)
+                    Line::new(role, own_login.then_some(turn as u32), turn as usize)
                 })
             };
-            let links: Vec<_> = links(Role::Pharmacy, plan.load.pharmacies)
-                .chain(links(Role::Auditor, plan.load.auditors))
+            let lines: Vec<_> = lines(Role::Pharmacy, plan.load.pharmacies)
+                .chain(lines(Role::Auditor, plan.load.auditors))
                 .collect();
-            let connect = |link: Link| {
-                routes.connect(link.role, link.login, link.turn).map(|open| (link, open))
+            let connect = |line: Line| {
+                routes.connect(line.role, line.login, line.turn).map(|open| (line, open))
             };
             let clients =
-                diallers.install(|| links.into_par_iter().map(connect).collect::<Result<_>>())?;
+                diallers.install(|| lines.into_par_iter().map(connect).collect::<Result<_>>())?;
             Lane::new(plan, lane, rows, routes.clone(), clients)
         };
         let numbers = number * plan.threads..(number + 1) * plan.threads;

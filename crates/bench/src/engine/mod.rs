@@ -6,7 +6,7 @@
 mod alarm;
 mod exchange;
 mod lane;
-mod links;
+mod lines;
 mod machine;
 mod record;
 mod team;

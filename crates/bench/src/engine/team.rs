@@ -113,9 +113,9 @@ impl Drop for Team {
 /// Runs a share of every round that the machine at `leader` starts, until it is done.
 pub fn follow(cluster: &Arc<Cluster>, leader: &str) -> Result<()> {
     let deadline = Instant::now() + GATHERING_TIME;
-    let link = loop {
+    let socket = loop {
         match TcpStream::connect(leader) {
-            Ok(link) => break link,
+            Ok(socket) => break socket,
             Err(error)
                 if error.kind() == io::ErrorKind::ConnectionRefused
                     && Instant::now() < deadline =>
@@ -125,46 +125,47 @@ pub fn follow(cluster: &Arc<Cluster>, leader: &str) -> Result<()> {
             Err(error) => return Err(Error::Team(format!("{leader}: {error}"))),
         }
     };
-    let link = &mut greet(link, None)?;
-    while let Order::Connect { plan, machine } = receive(link)? {
+    let socket = &mut greet(socket, None)?;
+    while let Order::Connect { plan, machine } = receive(socket)? {
         let rows = Rows::new(plan.marks.seed);
         let machine = Machine::connect(cluster, &plan, &rows, machine);
-        send(link, &machine.as_ref().map(drop).map_err(Error::to_string))?;
+        send(socket, &machine.as_ref().map(drop).map_err(Error::to_string))?;
         let machine = machine?;
-        let Order::Start = receive(link)? else { break };
+        let Order::Start = receive(socket)? else { break };
         let record = machine.run(Instant::now(), &AtomicU64::new(plan.marks.position.0));
         // Sending it at once would take the leader's link and cores from its last requests.
-        let Order::Report = receive(link)? else { break };
-        send(link, &record.map_err(|error| error.to_string()))?;
+        let Order::Report = receive(socket)? else { break };
+        send(socket, &record.map_err(|error| error.to_string()))?;
     }
     Ok(())
 }
 
-fn greet(mut link: TcpStream, patience: Option<Duration>) -> Result<TcpStream> {
-    link.set_nonblocking(false)?;
-    link.set_nodelay(true)?;
-    link.set_read_timeout(patience)?;
-    link.write_all(GREETING)?;
+fn greet(mut socket: TcpStream, patience: Option<Duration>) -> Result<TcpStream> {
+    socket.set_nonblocking(false)?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(patience)?;
+    socket.write_all(GREETING)?;
     let mut greeting = [0; GREETING.len()];
-    link.read_exact(&mut greeting).map_err(lost)?;
+    socket.read_exact(&mut greeting).map_err(lost)?;
     if &greeting != GREETING {
         return Err(Error::Team("it does not run this version of `daybook bench`".into()));
     }
-    Ok(link)
+    Ok(socket)
 }
 
-fn send(link: &mut TcpStream, message: &impl Serialize) -> Result<()> {
+fn send(socket: &mut TcpStream, message: &impl Serialize) -> Result<()> {
     let bytes = postcard::to_stdvec(message).map_err(lost)?;
-    link.write_all(&(bytes.len() as u64).to_be_bytes())
-        .and_then(|()| link.write_all(&bytes))
+    socket
+        .write_all(&(bytes.len() as u64).to_be_bytes())
+        .and_then(|()| socket.write_all(&bytes))
         .map_err(lost)
 }
 
-fn receive<T: DeserializeOwned>(link: &mut TcpStream) -> Result<T> {
+fn receive<T: DeserializeOwned>(socket: &mut TcpStream) -> Result<T> {
     let mut length = [0; 8];
-    link.read_exact(&mut length).map_err(lost)?;
+    socket.read_exact(&mut length).map_err(lost)?;
     let mut bytes = Vec::new();
-    link.take(u64::from_be_bytes(length)).read_to_end(&mut bytes).map_err(lost)?;
+    socket.take(u64::from_be_bytes(length)).read_to_end(&mut bytes).map_err(lost)?;
     postcard::from_bytes(&bytes).map_err(lost)
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use daybook_cluster::{Authority, Home};
 use daybook_disk::RealDisk;
-use daybook_evidence::compare::Standing;
+use daybook_evidence::compare::Finding;
 use daybook_evidence::{LogCopy, LogFolder};
 use daybook_format::{Batch, Hash, Tip};
 use daybook_node::report::NodeState;
@@ -255,9 +255,9 @@ async fn a_projection_with_a_forged_row_stops_and_stays_stopped_until_it_is_empt
     cluster.start("proj3");
     until("all three to agree", async || {
         let survey = cluster.survey().await;
-        let standings =
+        let findings =
             survey.nodes.iter().filter_map(|node| node.projection()?.comparison.as_ref());
-        (standings.filter(|it| matches!(it, Standing::Agreed { .. })).count() == 3).then_some(())
+        (findings.filter(|it| matches!(it, Finding::Agreed { .. })).count() == 3).then_some(())
     })
     .await;
     assert_eq!(value(&cluster, "proj3", "SELECT drug FROM rx").await, "warfarin");

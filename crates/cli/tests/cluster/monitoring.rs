@@ -77,7 +77,7 @@ async fn nodes_print_no_secret_and_no_record() {
 }
 
 #[tokio::test]
-async fn replicas_do_not_echo_each_others_excuses_after_a_large_entry() {
+async fn replicas_do_not_echo_each_others_busy_notices_after_a_large_entry() {
     let cluster = Cluster::up(3, 1).await;
     cluster.sql("proj1", "CREATE TABLE t (k INTEGER PRIMARY KEY, v TEXT)").await;
     let insert = "INSERT INTO t SELECT g, repeat('x', 100000) FROM generate_series(1, 400) g";
@@ -87,6 +87,6 @@ async fn replicas_do_not_echo_each_others_excuses_after_a_large_entry() {
     let (started, before) = (std::time::Instant::now(), writes().await);
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     let per_second = (writes().await - before) as f64 / started.elapsed().as_secs_f64();
-    // A tick's excuse goes over six connections, a hundred times a second.
+    // A tick's busy notice goes over six connections, a hundred times a second.
     assert!(per_second < 3000.0, "{per_second} writes a second");
 }

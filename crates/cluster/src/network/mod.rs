@@ -20,9 +20,9 @@ use tokio::sync::mpsc;
 use crate::handshake::{self, Connection, HandshakeError};
 use crate::{Member, Membership, Peer};
 
-mod link;
+mod channel;
 
-use link::{Kind, Outbox};
+use channel::{Kind, Outbox};
 
 /// When this many events wait for the driver, sockets are no longer read.
 const EVENT_QUEUE: usize = 256;
@@ -35,7 +35,7 @@ const REFUSED_RETRY: Duration = Duration::from_millis(500);
 const LARGE_BYTES: usize = 4 << 20;
 /// The slowest that a node is taken to copy, certify and hash an entry, in bytes a second.
 const SLOWEST_WORK: f64 = (8 << 20) as f64;
-/// The most silence that one announcement excuses.
+/// The most silence that one announcement allows.
 const LONGEST_WORK: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,7 +180,7 @@ impl Network {
         tracing::debug!(%peer, ?lane, "connected");
         self.announce(lane, Event::Connected(peer)).await;
 
-        let reason = link::run(&self.0, connection, &outbox).await;
+        let reason = channel::run(&self.0, connection, &outbox).await;
         let is_this = |_: &_, open: &mut _| Arc::ptr_eq(open, &outbox);
         if self.0.open.lock().extract_if(.., is_this).count() > 0 {
             if lane == Lane::Main {

@@ -70,7 +70,7 @@ pub enum Reply {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "lowercase")]
-pub enum Standing {
+pub enum Finding {
     /// What the entries `since + 1..=position` wrote is on a peer too. Older rows wait for a pass.
     Comparing { since: Position, position: Position },
     /// Every item up to this position has been found on some peer too.
@@ -85,7 +85,7 @@ pub enum Standing {
     Wrong { position: Position },
 }
 
-impl Default for Standing {
+impl Default for Finding {
     fn default() -> Self {
         Self::Comparing { since: Position::ORIGIN, position: Position::ORIGIN }
     }
@@ -171,18 +171,18 @@ impl Comparer {
         }
     }
 
-    pub fn standing(&self, now: Time) -> Standing {
+    pub fn finding(&self, now: Time) -> Finding {
         let stuck = self.stuck.as_ref().filter(|(since, _)| now.since(*since) >= STUCK_AFTER);
         let disputed = self.trial.as_ref().map(Trial::position).or(self.disputed.map(|it| it.0));
         match (self.wrong, disputed, stuck, &self.recent) {
-            (Some(position), ..) => Standing::Wrong { position },
-            (_, Some(position), ..) => Standing::Disputed { position },
-            (_, _, Some((_, reason)), _) => Standing::Unable { reason: reason.clone() },
-            (.., None) => Standing::default(),
+            (Some(position), ..) => Finding::Wrong { position },
+            (_, Some(position), ..) => Finding::Disputed { position },
+            (_, _, Some((_, reason)), _) => Finding::Unable { reason: reason.clone() },
+            (.., None) => Finding::default(),
             (.., Some(recent)) => match self.passed.filter(|&passed| passed >= recent.since) {
-                _ if recent.is_behind(now) => Standing::Behind { position: recent.through },
-                Some(passed) => Standing::Agreed { position: passed.max(recent.through) },
-                None => Standing::Comparing { since: recent.since, position: recent.through },
+                _ if recent.is_behind(now) => Finding::Behind { position: recent.through },
+                Some(passed) => Finding::Agreed { position: passed.max(recent.through) },
+                None => Finding::Comparing { since: recent.since, position: recent.through },
             },
         }
     }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use daybook_evidence::LogFolder;
-use daybook_evidence::compare::{Comparer, Message, Place, Standing, Surroundings};
+use daybook_evidence::compare::{Comparer, Finding, Message, Place, Surroundings};
 use daybook_format::{Position, ProjectionId, Time};
 use daybook_store::{Options, Store};
 
@@ -43,15 +43,15 @@ impl Peers {
         }
     }
 
-    fn standings(&self) -> Vec<Standing> {
-        self.comparers.iter().map(|comparer| comparer.standing(self.now)).collect()
+    fn findings(&self) -> Vec<Finding> {
+        self.comparers.iter().map(|comparer| comparer.finding(self.now)).collect()
     }
 
     fn act(&mut self, me: usize, heard: Option<(usize, Message)>) {
         let (view, id) = (self.stores[me].view(), |index| ProjectionId(index as u16));
         let view = self.horizon.map_or(view.clone(), |it| view.with_horizon(it).unwrap());
         let peers: Vec<_> = (0..self.stores.len()).filter(|&other| other != me).map(id).collect();
-        let is_serving = !matches!(self.standings()[me], Standing::Wrong { .. });
+        let is_serving = !matches!(self.findings()[me], Finding::Wrong { .. });
         let (now, durable) = (self.now, self.durable.unwrap_or(self.stores[me].durable().position));
         let around = Surroundings {
             now,
@@ -71,12 +71,12 @@ impl Peers {
         }
     }
 
-    fn run(&mut self, seconds: u64) -> Vec<Standing> {
+    fn run(&mut self, seconds: u64) -> Vec<Finding> {
         for _ in 0..seconds * 4 {
             self.now = self.now + Duration::from_millis(250);
             (0..self.stores.len()).for_each(|me| self.act(me, None));
         }
-        self.standings()
+        self.findings()
     }
 }
 
@@ -85,7 +85,7 @@ fn stores_at_different_stages_of_cleanup_agree_on_every_item_once_a_pass() {
     // Slices end in the middle of a key's versions, and among the stamps.
     let truth = History::new(30_000, 3, 100).with_horizon(9000);
     let mut peers = Peers::new(&truth, &[&truth, &truth]);
-    assert_eq!(peers.standings(), [Standing::default(), Standing::default()]);
+    assert_eq!(peers.findings(), [Finding::default(), Finding::default()]);
     let mut items_at_pass = Vec::new();
     while items_at_pass.len() < 2 {
         peers.run(1);
@@ -94,7 +94,7 @@ fn stores_at_different_stages_of_cleanup_agree_on_every_item_once_a_pass() {
         }
     }
     assert_eq!(items_at_pass[1] - items_at_pass[0], 3 + 21_001 + 30_001);
-    assert_eq!(peers.standings(), vec![Standing::Agreed { position: at(30_001) }; 2]);
+    assert_eq!(peers.findings(), vec![Finding::Agreed { position: at(30_001) }; 2]);
 }
 
 #[test]
@@ -102,13 +102,13 @@ fn the_log_puts_the_wrong_one_out_of_service_even_if_it_is_the_majority() {
     let truth = History::new(600, 100, 10).with_horizon(250);
     for (forged, position) in row_forgeries(&truth) {
         let (agreed, wrong) =
-            (Standing::Agreed { position: at(601) }, Standing::Wrong { position: at(position) });
-        let standings = Peers::new(&truth, &[&truth, &forged, &truth]).run(30);
-        assert_eq!(standings, [agreed.clone(), wrong.clone(), agreed]);
+            (Finding::Agreed { position: at(601) }, Finding::Wrong { position: at(position) });
+        let findings = Peers::new(&truth, &[&truth, &forged, &truth]).run(30);
+        assert_eq!(findings, [agreed.clone(), wrong.clone(), agreed]);
 
-        let standings = Peers::new(&truth, &[&forged, &forged, &truth]).run(60);
-        assert_eq!(standings[..2], [wrong.clone(), wrong]);
-        assert!(matches!(standings[2], Standing::Unable { .. }), "{standings:?}");
+        let findings = Peers::new(&truth, &[&forged, &forged, &truth]).run(60);
+        assert_eq!(findings[..2], [wrong.clone(), wrong]);
+        assert!(matches!(findings[2], Finding::Unable { .. }), "{findings:?}");
     }
 }
 
@@ -124,27 +124,27 @@ fn a_false_accusation_changes_nothing() {
             peers.run(3);
         }
     }
-    assert_eq!(peers.run(20), vec![Standing::Agreed { position: at(601) }; 2]);
+    assert_eq!(peers.run(20), vec![Finding::Agreed { position: at(601) }; 2]);
 }
 
 #[test]
 fn could_not_compare_is_never_a_pass() {
     let truth = History::new(600, 100, 10);
-    let unable = |reason: &str| Standing::Unable { reason: reason.into() };
+    let unable = |reason: &str| Finding::Unable { reason: reason.into() };
     assert_eq!(Peers::new(&truth, &[&truth]).run(10), [unable("no other projection is in reach")]);
 
     let behind = truth.edited(|deeds| deeds.truncate(300));
-    let standings = Peers::new(&truth, &[&truth, &behind]).run(10);
+    let findings = Peers::new(&truth, &[&truth, &behind]).run(10);
     assert!(
-        matches!(&standings[0], Standing::Unable { reason } if reason.starts_with("proj2 cannot"))
+        matches!(&findings[0], Finding::Unable { reason } if reason.starts_with("proj2 cannot"))
     );
 
     let mut peers = Peers::new(&truth, &[&truth, &truth]);
-    assert_eq!(peers.run(5)[0], Standing::Agreed { position: at(600) });
+    assert_eq!(peers.run(5)[0], Finding::Agreed { position: at(600) });
     peers.is_connected = false;
     assert_eq!(peers.run(30)[0], unable("proj2 did not answer"));
     peers.is_connected = true;
-    assert_eq!(peers.run(60)[0], Standing::Agreed { position: at(600) });
+    assert_eq!(peers.run(60)[0], Finding::Agreed { position: at(600) });
 }
 
 /// 100,000 old entries of a kilobyte, which a pass needs half a minute for, and then 3,000 that
@@ -155,8 +155,8 @@ fn long_history() -> History {
     history
 }
 
-/// Lets the new entries become durable at their own rate, and returns the standings each second.
-fn follow(peers: &mut Peers) -> Vec<Vec<Standing>> {
+/// Lets the new entries become durable at their own rate, and returns the findings each second.
+fn follow(peers: &mut Peers) -> Vec<Vec<Finding>> {
     let second = |second: u64| {
         peers.durable = Some(at(100_000 + 100 * second.min(30)));
         peers.run(1)
@@ -168,20 +168,20 @@ fn follow(peers: &mut Peers) -> Vec<Vec<Standing>> {
 fn new_entries_are_compared_within_seconds_however_long_a_pass_takes() {
     let truth = long_history();
     let mut peers = Peers::new(&truth, &[&truth, &truth]);
-    let standings = follow(&mut peers);
-    let mut seconds = (0..).zip(&standings).filter_map(|(second, all)| match all[0] {
-        Standing::Comparing { since, position } => Some((second, since, position)),
+    let findings = follow(&mut peers);
+    let mut seconds = (0..).zip(&findings).filter_map(|(second, all)| match all[0] {
+        Finding::Comparing { since, position } => Some((second, since, position)),
         _ => None,
     });
     assert!(seconds.clone().count() > 20, "the pass was too quick to show anything");
     assert!(seconds.all(|(second, since, position): (u64, _, _)| {
         since == at(100_000) && position.get() + 800 >= 100_000 + 100 * second.min(30)
     }));
-    assert_eq!(peers.run(60), vec![Standing::Agreed { position: at(103_000) }; 2]);
+    assert_eq!(peers.run(60), vec![Finding::Agreed { position: at(103_000) }; 2]);
 
     let forged = truth.edited(|deeds| deeds[100_549].writes[0].2[0] = b'!');
-    let standings = follow(&mut Peers::new(&truth, &[&truth, &forged]));
-    assert_eq!(standings[15][1], Standing::Wrong { position: at(100_550) });
+    let findings = follow(&mut Peers::new(&truth, &[&truth, &forged]));
+    assert_eq!(findings[15][1], Finding::Wrong { position: at(100_550) });
 }
 
 #[test]
@@ -189,11 +189,11 @@ fn entries_that_wait_for_over_a_minute_are_reported() {
     let truth = History::new(600, 100, 10);
     let mut peers = Peers::new(&truth, &[&truth, &truth]);
     peers.durable = Some(at(300));
-    assert_eq!(peers.run(5)[0], Standing::Agreed { position: at(300) });
+    assert_eq!(peers.run(5)[0], Finding::Agreed { position: at(300) });
     // Its thread gets no time.
     (peers.durable, peers.now) = (None, peers.now + Duration::from_secs(61));
-    assert_eq!(peers.standings()[0], Standing::Behind { position: at(300) });
-    assert_eq!(peers.run(2)[0], Standing::Agreed { position: at(600) });
+    assert_eq!(peers.findings()[0], Finding::Behind { position: at(300) });
+    assert_eq!(peers.run(2)[0], Finding::Agreed { position: at(600) });
 }
 
 #[test]
@@ -207,9 +207,9 @@ fn a_horizon_that_keeps_overtaking_a_backlog_does_not_hold_up_new_entries() {
         peers.durable = Some(at(100_000 + 100 * second));
         peers.run(1);
     }
-    let standing = &peers.standings()[0];
+    let finding = &peers.findings()[0];
     assert!(
-        matches!(standing, Standing::Comparing { position, .. } if *position > at(101_000)),
-        "{standing:?}"
+        matches!(finding, Finding::Comparing { position, .. } if *position > at(101_000)),
+        "{finding:?}"
     );
 }

@@ -1,18 +1,18 @@
 //! What every role of a running replica shares, and the quorum rule.
 
-mod links;
+mod latencies;
 mod samples;
 
 use daybook_format::probe::planted;
 use daybook_format::{Incarnation, LogId, Now, Position, Term};
 use rand_chacha::ChaCha8Rng;
 
-pub use links::{Links, is_clearly_slower};
+pub use latencies::{Latencies, is_clearly_slower};
 
 use crate::Config;
 use crate::driver::Outbox;
+use crate::hard_state::HardState;
 use crate::message::{Message, Says};
-use crate::standing::Standing;
 use crate::storage::Storage;
 
 #[derive(Debug)]
@@ -21,8 +21,8 @@ pub struct Core {
     pub rng: ChaCha8Rng,
     pub now: Now,
     pub storage: Storage,
-    pub me: Standing,
-    pub links: Links,
+    pub me: HardState,
+    pub latencies: Latencies,
     pub out: Outbox,
 }
 
@@ -65,13 +65,13 @@ impl Core {
 
     /// Whether this log has named a later incarnation of that replica.
     pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
-        self.storage.roster.has_retired(id, incarnation)
+        self.storage.incarnations.has_retired(id, incarnation)
             && !(ignores_incarnations() || planted("no-last-incarnation-check"))
     }
 
     /// A replica counts if it is confirmed, under the incarnation that this log named last.
     pub fn counts(&self, member: Member) -> bool {
-        let is_current = self.storage.roster.current(member.id) == Some(member.incarnation);
+        let is_current = self.storage.incarnations.current(member.id) == Some(member.incarnation);
         member.confirmed
             && (is_current || ignores_incarnations() || planted("no-last-incarnation-check"))
     }
@@ -88,9 +88,9 @@ impl Core {
 
     /// Confirms this replica if it may be, given that its disk has the leader's log up to `held`.
     pub fn confirm_if_ready(&mut self, held: Position) {
-        let (term, roster_at) = self.me.must_hold;
-        let named_at = self.storage.roster.named_at(self.config.id, self.me.incarnation);
+        let (term, incarnations_at) = self.me.must_hold;
+        let named_at = self.storage.incarnations.named_at(self.config.id, self.me.incarnation);
         let is_named = named_at.is_some_and(|at| at <= self.storage.commit().min(held));
-        self.me.confirmed |= is_named && term == self.term() && held >= roster_at;
+        self.me.confirmed |= is_named && term == self.term() && held >= incarnations_at;
     }
 }

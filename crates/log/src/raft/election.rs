@@ -86,8 +86,8 @@ impl Election {
         // could otherwise be confirmed by that leader, and then count its own vote against it.
         self.votes = None;
         let (now, slack) = (core.now.time, core.config.timing.heartbeat / 5);
-        let is_excused = self.heard.is_some_and(|(_, at)| at > now);
-        let liveness = match self.liveness.filter(|_| !is_excused) {
+        let has_grace = self.heard.is_some_and(|(_, at)| at > now);
+        let liveness = match self.liveness.filter(|_| !has_grace) {
             Some(liveness) => liveness.after(now, sent, bytes, slack),
             None => Some(Liveness::on_time(now, sent)),
         };
@@ -101,7 +101,7 @@ impl Election {
     /// Counts the leader's silence from `at`.
     pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
         let deadline =
-            at + core.links.election_timeout(core.now.time, leader) + stagger(core, leader);
+            at + core.latencies.election_timeout(core.now.time, leader) + stagger(core, leader);
         let (heard, liveness, owes_vote) = (Some((leader, at)), self.liveness, self.owes_vote);
         *self = Self { deadline, heard, liveness, owes_vote, ..Self::default() };
     }
@@ -121,7 +121,7 @@ impl Election {
 
     /// Gives an election in progress time to finish.
     pub fn wait_for_leader(&mut self, core: &mut Core) {
-        let least = core.links.exchange() * 2;
+        let least = core.latencies.exchange() * 2;
         // At random, so that candidates which split one vote do not split the next.
         self.deadline = core.now.time + core.rng.random_range(least..=least * 2);
     }
@@ -196,7 +196,7 @@ impl Election {
 
     /// Makes way for another's pre-vote, but leaves time for its own: the others may be unable to win.
     fn defer(&mut self, core: &Core, to: LogId) {
-        let (now, exchange) = (core.now.time, core.links.exchange());
+        let (now, exchange) = (core.now.time, core.latencies.exchange());
         if self.deferred.get(&to).is_none_or(|&at| now.since(at) >= core.config.timing.election) {
             self.deferred.insert(to, now);
             self.end_pre_vote(core);
@@ -210,7 +210,8 @@ impl Election {
 
     /// Keeps the answers, unless the pre-vote was too brief to have had them all.
     fn end_pre_vote(&mut self, core: &Core) {
-        let has_lasted = |it: &Tally| core.now.time.since(it.began) >= core.links.exchange() * 2;
+        let has_lasted =
+            |it: &Tally| core.now.time.since(it.began) >= core.latencies.exchange() * 2;
         let failed = self.pre_vote.take().filter(has_lasted).map(|pre_vote| pre_vote.voters);
         self.failed_pre_vote = failed.or(self.failed_pre_vote.take());
     }
@@ -222,8 +223,8 @@ impl Election {
             self.owes_vote = false;
             if let Some(candidate) = core.me.vote.choice {
                 send_reply(core, candidate, None, true);
-                self.deciding_until = core.now.time + core.links.exchange();
-                self.wait_until(core.now.time + core.links.exchange() * 2);
+                self.deciding_until = core.now.time + core.latencies.exchange();
+                self.wait_until(core.now.time + core.latencies.exchange() * 2);
             }
         }
     }
@@ -238,8 +239,12 @@ impl Election {
         };
         let (id, mut incarnation) = from;
         if planted("no-incarnation-in-votes") {
-            incarnation =
-                core.storage.roster.current(id).filter(|_| reply.confirmed).unwrap_or(incarnation);
+            incarnation = core
+                .storage
+                .incarnations
+                .current(id)
+                .filter(|_| reply.confirmed)
+                .unwrap_or(incarnation);
         }
         let member = Member { id, incarnation, confirmed: reply.confirmed };
         let clock = Reading::new(core.now.time, reply.clock);
@@ -359,7 +364,7 @@ fn own_vote(core: &Core) -> Voter {
 /// A replica refuses pre-votes for this long after it has heard its leader. It is less than the
 /// timeout, so that the first follower to time out is not refused by one that heard a little later.
 fn patience(core: &Core, leader: LogId) -> Duration {
-    core.links.election_timeout(core.now.time, leader) * 3 / 4
+    core.latencies.election_timeout(core.now.time, leader) * 3 / 4
 }
 
 /// The greater log is the more complete. The term comes first, because a long log of an old term
@@ -378,8 +383,8 @@ fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, grant
 fn stagger(core: &Core, leader: LogId) -> Duration {
     let replicas = core.config.replicas;
     let mut place = (core.config.id.index() + replicas - leader.index() - 1) % replicas;
-    if !core.me.confirmed || core.storage.is_stalled() || core.links.is_poorly_placed() {
+    if !core.me.confirmed || core.storage.is_stalled() || core.latencies.is_poorly_placed() {
         place += replicas;
     }
-    (core.config.timing.ping / 4 + core.links.summary().quorum_distance / 2) * place as u32
+    (core.config.timing.ping / 4 + core.latencies.summary().quorum_distance / 2) * place as u32
 }

@@ -38,7 +38,7 @@ impl Follower {
         self.owes_ack |= append.round > self.round;
         self.round = self.round.max(append.round);
         self.leader_commit = self.leader_commit.max(append.commit);
-        core.me.must_hold = core.me.must_hold.max((core.term(), append.roster_at));
+        core.me.must_hold = core.me.must_hold.max((core.term(), append.incarnations_at));
         core.storage.catch_up.aim(append.commit, append.far);
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);

@@ -81,7 +81,8 @@ impl Handover {
         };
         if self.attempt.is_none() && (is_retiring || heir.as_ref().is_some_and(is_better)) {
             reached("log-handover");
-            self.attempt = Some(Attempt { ends: now + core.links.exchange() * 4, ordered: None });
+            self.attempt =
+                Some(Attempt { ends: now + core.latencies.exchange() * 4, ordered: None });
         }
         let Some(attempt) = &mut self.attempt else { return true };
         let last = storage.last().position;
@@ -95,7 +96,7 @@ impl Handover {
                 .ordered
                 .is_none_or(|(to, held, due)| (to == member.id && held < durable) || now >= due)
         {
-            attempt.ordered = Some((member.id, durable, now + core.links.exchange()));
+            attempt.ordered = Some((member.id, durable, now + core.latencies.exchange()));
             core.say(member.id, Says::TakeOver { last });
         }
         true

@@ -7,11 +7,11 @@ use daybook_format::probe::planted;
 use daybook_format::{Position, Term};
 
 use crate::core::{Core, ignores_incarnations};
-use crate::standing::Standing;
+use crate::hard_state::HardState;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Observed {
-    me: Standing,
+    me: HardState,
     commit: Position,
     last: Position,
     /// The term that it leads, if any.
@@ -41,7 +41,8 @@ impl Observed {
             assert!(new.me.confirmed || !old.me.confirmed, "{:?} became unconfirmed", old.me);
             if new.me.confirmed && !old.me.confirmed && !ignores_incarnations() {
                 // Otherwise some later leader might not know of it, and count its predecessor.
-                let named_at = core.storage.roster.first_named(core.config.id, new.me.incarnation);
+                let named_at =
+                    core.storage.incarnations.first_named(core.config.id, new.me.incarnation);
                 let is_sure = named_at.is_some_and(|at| at <= new.commit);
                 assert!(is_sure, "confirmed, but named at {named_at:?}: {new:?}");
             }
@@ -50,7 +51,7 @@ impl Observed {
         let own = (core.config.id, new.me.incarnation);
         assert_eq!(vote.choice, Some(own), "it leads {term:?} without its own vote");
         assert_eq!(core.storage.last_term, term, "a leader's log ends in its own term");
-        assert_eq!(core.storage.roster.current(own.0), Some(own.1), "a leader names itself");
+        assert_eq!(core.storage.incarnations.current(own.0), Some(own.1), "a leader names itself");
         assert!(old.leads != new.leads || old.last <= new.last, "a leader cut its log: {new:?}");
     }
 }

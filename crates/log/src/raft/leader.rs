@@ -14,7 +14,7 @@ use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
 use crate::core::{Core, Member};
 use crate::message::Ack;
-use crate::serve::{Desk, KeyTable, Pen};
+use crate::serve::{Appender, KeyTable, Sequencer};
 
 /// Asks beyond this many are dropped, as if lost.
 const MAX_WAITING_ASKS: usize = 1 << 16;
@@ -35,9 +35,9 @@ struct Ask {
 pub struct Leader {
     /// This term's first entry. No earlier one commits by being counted.
     first: Position,
-    /// The last roster entry, and the first round to announce it.
-    roster_at: Position,
-    roster_round: u64,
+    /// The last incarnation entry, and the first round to announce it.
+    incarnations_at: Position,
+    incarnations_round: u64,
     /// What happens now is announced in this round or a later one.
     round: u64,
     /// Whether `round` has been sent, so that an answer to it may predate what happens now.
@@ -47,10 +47,10 @@ pub struct Leader {
     followers: Vec<Progress>,
     asks: VecDeque<Ask>,
     clock: Clock,
-    pen: Pen,
-    desk: Desk,
+    appender: Appender,
+    sequencer: Sequencer,
     pub handover: Handover,
-    pub excused_until: Time,
+    pub grace_until: Time,
 }
 
 impl Leader {
@@ -65,7 +65,7 @@ impl Leader {
             let voter = voter.filter(|it| !core.has_retired(id, it.member.incarnation))?;
             clock.hear(id, voter.clock);
             let (member, durable) = (voter.member, Position::ORIGIN);
-            let is_named = core.storage.roster.current(id) == Some(member.incarnation);
+            let is_named = core.storage.incarnations.current(id) == Some(member.incarnation);
             (is_named || needs_all).then_some(Report {
                 member,
                 round: 0,
@@ -76,8 +76,8 @@ impl Leader {
         };
         let mut leader = Self {
             first: last.next(),
-            roster_at: last.next(),
-            roster_round: 1,
+            incarnations_at: last.next(),
+            incarnations_round: 1,
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
@@ -85,14 +85,14 @@ impl Leader {
             followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
             clock,
-            pen: Pen::new(core),
-            desk: Desk::new(last, table),
+            appender: Appender::new(core),
+            sequencer: Sequencer::new(last, table),
             handover: Handover::new(core),
-            excused_until: now,
+            grace_until: now,
         };
         // This is also Raft's first entry of a term. Until it commits, the leader does not know
         // which of the entries that it inherited are committed (section 8).
-        leader.append_roster(core);
+        leader.append_incarnations(core);
         leader
     }
 
@@ -100,14 +100,14 @@ impl Leader {
     pub fn end(self, core: &mut Core) -> KeyTable {
         core.storage.tail.close();
         let mut clients: Vec<_> =
-            self.desk.clients().chain(self.asks.iter().map(|ask| ask.client)).collect();
+            self.sequencer.clients().chain(self.asks.iter().map(|ask| ask.client)).collect();
         clients.sort();
         clients.dedup();
         let leadership = Leadership { term: core.term(), leader: None };
         clients
             .into_iter()
             .for_each(|client| core.out.client(client, FromLog::NotLeader(leadership)));
-        self.desk.into_table()
+        self.sequencer.into_table()
     }
 
     /// A round that has not been sent yet.
@@ -122,16 +122,18 @@ impl Leader {
     }
 
     /// Names every replica: as it has answered in this term, or else as it was named before.
-    fn append_roster(&mut self, core: &mut Core) {
+    fn append_incarnations(&mut self, core: &mut Core) {
         let name = |id| {
             let answered = self.reports(core).find(|report| report.member.id == id);
-            answered.map(|report| report.member.incarnation).or(core.storage.roster.current(id))
+            answered
+                .map(|report| report.member.incarnation)
+                .or(core.storage.incarnations.current(id))
         };
         let names = (0..core.config.replicas as u8).map(LogId).map(name).collect();
-        self.pen.time = self.time(core);
-        self.roster_at = self.pen.append(core, Kind::Roster(names), Body::EMPTY);
-        self.roster_round = self.fresh_round();
-        core.me.must_hold = (core.term(), self.roster_at);
+        self.appender.time = self.time(core);
+        self.incarnations_at = self.appender.append(core, Kind::Incarnations(names), Body::EMPTY);
+        self.incarnations_round = self.fresh_round();
+        core.me.must_hold = (core.term(), self.incarnations_at);
     }
 
     /// The followers that have answered, and this replica.
@@ -157,14 +159,14 @@ impl Leader {
         follower.take_ack(core, Member { id, incarnation, confirmed: ack.confirmed }, &ack);
         self.clock.hear(id, Reading::new(core.now.time, ack.clock));
         let answered = follower.report.map(|report| report.member.incarnation);
-        if answered.is_some() && answered != core.storage.roster.current(id) {
+        if answered.is_some() && answered != core.storage.incarnations.current(id) {
             reached("log-incarnation-named");
-            self.append_roster(core);
+            self.append_incarnations(core);
         }
     }
 
     /// Counts a follower's silence from `until`, unless it answers sooner.
-    pub fn excuse(&mut self, id: LogId, until: Time) {
+    pub fn allow_silence(&mut self, id: LogId, until: Time) {
         let follower = self.followers.iter_mut().find(|follower| follower.id == id);
         if let Some(report) = follower.and_then(|follower| follower.report.as_mut()) {
             report.heard_at = until;
@@ -182,8 +184,8 @@ impl Leader {
         }
         let with_room = self.reports(core).filter(|report| !report.stalled).count();
         let is_open = !self.handover.is_under_way() && with_room >= core.config.majority();
-        self.pen.time = self.time(core);
-        self.desk.serve(core, &mut self.pen, client, message, is_open);
+        self.appender.time = self.time(core);
+        self.sequencer.serve(core, &mut self.appender, client, message, is_open);
     }
 
     /// Commits, answers and sends. Returns whether to go on leading.
@@ -191,9 +193,9 @@ impl Leader {
         self.advance_commit(core);
         self.close_batch_if_due(core);
         core.confirm_if_ready(core.held());
-        self.desk.announce_commits(core);
+        self.sequencer.announce_commits(core);
         self.answer_asks(core);
-        self.desk.advance_queue(core);
+        self.sequencer.advance_queue(core);
         let is_heartbeat = core.now.time >= self.heartbeat_at;
         if is_heartbeat {
             self.fresh_round();
@@ -201,8 +203,11 @@ impl Leader {
         if !std::mem::replace(&mut self.is_round_sent, true) {
             self.heartbeat_at = core.now.time + core.config.timing.heartbeat;
         }
-        let notice =
-            Notice { round: self.round, commit: core.storage.commit(), roster_at: self.roster_at };
+        let notice = Notice {
+            round: self.round,
+            commit: core.storage.commit(),
+            incarnations_at: self.incarnations_at,
+        };
         self.followers.iter_mut().for_each(|follower| follower.send(core, notice));
         let (now, patience) = (core.now.time, Self::patience(core));
         let reports = self.followers.iter().filter_map(|follower| follower.report);
@@ -233,18 +238,18 @@ impl Leader {
         let held = self.reports(core).map(|report| report.durable).filter(|&it| it >= least);
         let commit = held.filter(|&it| self.has_quorum(core, |report| report.durable >= it)).max();
         core.storage.commit_to(commit.unwrap_or_default());
-        if core.storage.commit() < self.roster_at && self.is_roster_assured(core) {
+        if core.storage.commit() < self.incarnations_at && self.are_incarnations_assured(core) {
             reached("log-roster-committed-by-answers");
-            core.storage.commit_to(self.roster_at);
+            core.storage.commit_to(self.incarnations_at);
         }
     }
 
-    /// Lets the last roster commit while a blank disk is still filling: a majority holds it, and
+    /// Lets the last incarnation entry commit while a blank disk is still filling: a majority holds it, and
     /// every other replica has promised, by answering, not to count until it holds it too.
-    fn is_roster_assured(&self, core: &Core) -> bool {
-        let holds = |report: &Report| report.durable >= self.roster_at;
+    fn are_incarnations_assured(&self, core: &Core) -> bool {
+        let holds = |report: &Report| report.durable >= self.incarnations_at;
         let promised =
-            |report: &Report| report.round >= self.roster_round && !report.member.confirmed;
+            |report: &Report| report.round >= self.incarnations_round && !report.member.confirmed;
         self.reports(core).filter(holds).count() >= core.config.majority()
             && self.reports(core).filter(|it| holds(it) || promised(it)).count()
                 == core.config.replicas
@@ -274,14 +279,14 @@ impl Leader {
 
     /// How long a follower may be silent.
     fn patience(core: &Core) -> Duration {
-        core.links.quorum_timeout(core.now.time)
+        core.latencies.quorum_timeout(core.now.time)
     }
 
     /// Whether a quorum has answered lately, counting those that will be confirmed once they
     /// catch up.
     pub fn has_heard_quorum(&self, core: &Core, within: Duration) -> bool {
         let hopeful = |Report { member, .. }| {
-            let named_at = core.storage.roster.named_at(member.id, member.incarnation);
+            let named_at = core.storage.incarnations.named_at(member.id, member.incarnation);
             let confirmed =
                 member.confirmed || named_at.is_some_and(|at| at <= core.storage.commit());
             Member { confirmed, ..member }
@@ -295,7 +300,7 @@ impl Leader {
     /// kept the followers from electing another. Safety does not depend on it.
     fn is_in_touch(&self, core: &Core) -> bool {
         let is_in_touch =
-            core.now.time < self.excused_until || self.has_heard_quorum(core, Self::patience(core));
+            core.now.time < self.grace_until || self.has_heard_quorum(core, Self::patience(core));
         if !is_in_touch {
             reached("log-leader-lost-quorum");
         }

@@ -34,10 +34,10 @@ use rand::Rng;
 
 pub use leader::Leader;
 
-use crate::core::{Core, Links, ignores_incarnations, is_clearly_slower};
+use crate::core::{Core, Latencies, ignores_incarnations, is_clearly_slower};
+use crate::hard_state::HardState;
 use crate::message::{Ping, Says};
 use crate::serve::KeyTable;
-use crate::standing::Standing;
 use crate::storage::vote::Vote;
 use crate::{LogError, Measurements, Role, Trouble};
 use election::{Cause, Election, Voter};
@@ -105,13 +105,13 @@ impl Raft {
     }
 
     pub fn measured(&self, core: &Core) -> Measurements {
-        let (links, summary) = (&core.links, core.links.summary());
+        let (latencies, summary) = (&core.latencies, core.latencies.summary());
         // A replica that has always been far from the others is distant, and not slow.
         let has_worsened = |now| is_clearly_slower(now, summary.quorum_distance);
-        let timeout = |leader| links.election_timeout(core.now.time, leader);
+        let timeout = |leader| latencies.election_timeout(core.now.time, leader);
         Measurements {
             quorum_round_trip: summary.quorum_round_trip,
-            is_slow: links.is_poorly_placed()
+            is_slow: latencies.is_poorly_placed()
                 && summary.quorum_round_trip.is_some_and(has_worsened),
             election_timeout: self.election.leader().map(timeout),
         }
@@ -157,12 +157,12 @@ impl Raft {
             _ if !is_current => {}
             // Two leaders in one term mean that the old-disk rule's bound was passed.
             Says::Append(append) if self.leader.is_some() => {
-                return Err(LogError::Forked { position: append.roster_at });
+                return Err(LogError::Forked { position: append.incarnations_at });
             }
             Says::Append(_) if core.now.time < self.shuns_until => {}
             Says::Append(append) => {
                 if append.batch_bytes > 2 * core.config.sizes.message_bytes {
-                    core.links.expect_large_entry(core.now.time);
+                    core.latencies.expect_large_entry(core.now.time);
                 }
                 self.election.hear_message(core, from, append.sent, append.piece.len_bytes());
                 self.follower.receive(core, (from, incarnation), append)?;
@@ -196,7 +196,7 @@ impl Raft {
 
     fn hear_ping(&mut self, core: &mut Core, from: (LogId, Incarnation), term: Term, ping: Ping) {
         if !core.has_retired(from.0, from.1) {
-            Links::hear(core, from, term, ping);
+            Latencies::hear(core, from, term, ping);
         }
         let listens = self.leader.is_none() && core.now.time >= self.shuns_until;
         if ping.leads && term == core.term() && listens {
@@ -234,7 +234,7 @@ impl Raft {
 
     /// How long a retired incarnation must answer alone. While nothing can commit, not long.
     fn probation(&self, core: &Core) -> Duration {
-        let brief = core.links.exchange() * 4;
+        let brief = core.latencies.exchange() * 4;
         let is_needed = match &self.leader {
             Some(leader) => !leader.has_heard_quorum(core, brief),
             None => self.election.leader().is_none(),
@@ -244,16 +244,16 @@ impl Raft {
 
     /// That peer, if it was the leader, has probably gone.
     pub fn disconnected(&mut self, core: &mut Core, peer: LogId) {
-        core.links.disconnected(peer);
+        core.latencies.disconnected(peer);
         self.election.suspect(core, peer, Cause::Other);
     }
 
     /// Counts that peer's silence only from the end of the work that it has announced.
-    pub fn excuse_peer(&mut self, core: &mut Core, peer: LogId, limit: Duration) {
+    pub fn allow_for_peer(&mut self, core: &mut Core, peer: LogId, limit: Duration) {
         let until = core.now.time + limit;
-        core.links.expect_large_entry(core.now.time);
+        core.latencies.expect_large_entry(core.now.time);
         match &mut self.leader {
-            Some(leader) => leader.excuse(peer, until),
+            Some(leader) => leader.allow_silence(peer, until),
             None if self.election.leader() == Some(peer) => {
                 self.election.hear_leader(core, peer, until)
             }
@@ -262,15 +262,15 @@ impl Raft {
     }
 
     /// The others get a whole timeout to be heard, since they may have the same work to do.
-    pub fn excuse_own_work(&mut self, core: &mut Core) {
-        core.links.expect_large_entry(core.now.time);
-        self.excuse_until(core.now.time + core.config.timing.election);
+    pub fn allow_for_own_work(&mut self, core: &mut Core) {
+        core.latencies.expect_large_entry(core.now.time);
+        self.extend_grace(core.now.time + core.config.timing.election);
     }
 
-    fn excuse_until(&mut self, until: Time) {
+    fn extend_grace(&mut self, until: Time) {
         self.election.wait_until(until);
         if let Some(leader) = &mut self.leader {
-            leader.excused_until = leader.excused_until.max(until);
+            leader.grace_until = leader.grace_until.max(until);
         }
     }
 
@@ -310,7 +310,7 @@ impl Raft {
     fn redraw(&mut self, core: &mut Core) {
         reached("log-incarnation-redrawn");
         self.resign(core);
-        core.me = Standing::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
+        core.me = HardState::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
         self.follower = Follower::default();
         self.election.enter_term(core);
     }
@@ -324,7 +324,7 @@ impl Raft {
 
     /// Runs the timers, and sends what this step's inputs have made due.
     pub fn advance(&mut self, core: &mut Core) {
-        self.excuse_pause(core);
+        self.allow_for_pause(core);
         self.leave_slow_leader(core);
         if self.leader.is_none() {
             self.follower.advance(core);
@@ -333,7 +333,7 @@ impl Raft {
         if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
             self.resign(core);
         }
-        Links::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
+        Latencies::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
         self.observed.advance(core, self.leader.is_some());
     }
 
@@ -347,17 +347,17 @@ impl Raft {
         {
             reached("log-slow-leader-left");
             self.election.suspect(core, leader, Cause::Slowness);
-            self.shuns_until = core.now.time + core.links.exchange() * 4;
+            self.shuns_until = core.now.time + core.latencies.exchange() * 4;
         }
     }
 
     /// Silence during this process's own pause says nothing about the others.
-    fn excuse_pause(&mut self, core: &Core) {
+    fn allow_for_pause(&mut self, core: &Core) {
         let gap = core.now.time.since(std::mem::replace(&mut self.stepped_at, core.now.time));
         // Never twice running, or a replica that is always slow would never time out at all.
         self.was_paused = !self.was_paused && gap > core.config.timing.ping * 2;
         if self.was_paused {
-            self.excuse_until(core.now.time + core.links.exchange() * 3);
+            self.extend_grace(core.now.time + core.latencies.exchange() * 3);
         }
     }
 

@@ -33,7 +33,7 @@ pub struct Report {
 pub struct Notice {
     pub round: u64,
     pub commit: Position,
-    pub roster_at: Position,
+    pub incarnations_at: Position,
 }
 
 /// A batch that is being sent in pieces.
@@ -77,7 +77,7 @@ impl Progress {
     }
 
     pub fn take_ack(&mut self, core: &Core, member: Member, ack: &Ack) {
-        let is_named = core.storage.roster.current(self.id) == Some(member.incarnation);
+        let is_named = core.storage.incarnations.current(self.id) == Some(member.incarnation);
         if !is_named && core.now.time < self.reserved_until {
             return;
         }
@@ -186,7 +186,7 @@ impl Progress {
             attempt: self.attempt,
             commit: notice.commit,
             far,
-            roster_at: notice.roster_at,
+            incarnations_at: notice.incarnations_at,
             before: stretch.before,
             after: stretch.after,
             piece_offset: part.start,

@@ -73,11 +73,11 @@ impl Slowness {
         self.review_trial(core, leader);
         self.judge(core, leader);
         if self.is_complaining() != was_complaining {
-            core.links.hurry();
+            core.latencies.hurry();
         }
         let own = self.complaint.map(|_| core.member());
         let is_left =
-            core.is_quorum(core.links.complainants(core.now.time, core.term()).chain(own));
+            core.is_quorum(core.latencies.complainants(core.now.time, core.term()).chain(own));
         is_left && self.begin_trial(core, leader)
     }
 
@@ -113,7 +113,7 @@ impl Slowness {
         trial.stays_slow &= is_slow(core, trial.deposed);
         if trial.stays_slow && trial.deposed != leader && age >= SPELL {
             reached("log-slow-machine-shown");
-            core.links.forget_leader_gaps();
+            core.latencies.forget_leader_gaps();
             (self.trial, self.doubtful, self.resting_until) = (None, 0, core.now.time);
         } else if age >= LONGEST_TRIAL {
             self.trial = None;
@@ -122,7 +122,7 @@ impl Slowness {
 
     fn judge(&mut self, core: &mut Core, leader: LogId) {
         let now = core.now.time;
-        let is_slow = is_slow(core, leader) && !core.links.carries_large_entry(now);
+        let is_slow = is_slow(core, leader) && !core.latencies.carries_large_entry(now);
         let fresh = Spell { is_slow, from: now, commit: core.storage.commit() };
         let spell = self.spell.filter(|spell| spell.is_slow == is_slow).unwrap_or(fresh);
         self.spell = Some(spell);
@@ -131,8 +131,8 @@ impl Slowness {
             // A long queue did not build in an instant, and it keeps the evidence waiting too.
             None => {
                 let usual = core.config.timing.ping * PINGS_TO_COMPLAIN;
-                let queue = core.links.round_trip(now, leader).unwrap_or_default();
-                usual - queue.max(core.links.overdue(now, leader)).min(usual / 2)
+                let queue = core.latencies.round_trip(now, leader).unwrap_or_default();
+                usual - queue.max(core.latencies.overdue(now, leader)).min(usual / 2)
             }
             Some(_) => SPELL * 2,
         };
@@ -144,7 +144,7 @@ impl Slowness {
         let is_as_loaded = |trial: &Trial| load >= trial.load / 2 && trial.deposed != leader;
         if !is_slow {
             if self.trial.take_if(|trial| load >= trial.load * 3 / 4).is_some() {
-                core.links.forget_leader_gaps();
+                core.latencies.forget_leader_gaps();
             }
         } else if self.trial.as_ref().is_some_and(is_as_loaded) {
             reached("log-slowness-put-down-to-load");
@@ -166,9 +166,11 @@ impl Spell {
 /// Judges a peer by the round trip to it, and this replica by its own to a quorum.
 fn is_slow(core: &Core, replica: LogId) -> bool {
     if replica == core.config.id {
-        return core.links.is_poorly_placed();
+        return core.latencies.is_poorly_placed();
     }
-    let times =
-        core.links.round_trip(core.now.time, replica).zip(core.links.summary().best_round_trip);
+    let times = core
+        .latencies
+        .round_trip(core.now.time, replica)
+        .zip(core.latencies.summary().best_round_trip);
     times.is_some_and(|(theirs, best)| is_clearly_slower(theirs, best))
 }

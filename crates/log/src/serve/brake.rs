@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use daybook_format::Time;
 
-/// How long one plea counts. A projection repeats it more often for as long as it is behind.
-const PLEA_LIFE: Duration = Duration::from_millis(120);
+/// How long one request counts. A projection repeats it more often for as long as it is behind.
+const REQUEST_LIFE: Duration = Duration::from_millis(120);
 /// A link that has been held for this long is let through for [`RESPITE`], whoever is behind.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const RESPITE: Duration = Duration::from_millis(200);
@@ -13,19 +13,19 @@ const RESPITE: Duration = Duration::from_millis(200);
 /// One link's part: what it has asked of the others, and what it has had to bear from them.
 #[derive(Debug, Default)]
 pub struct Brake {
-    pleads_until: Time,
+    asks_until: Time,
     held_since: Option<Time>,
     free_until: Time,
 }
 
 impl Brake {
-    pub fn plead(&mut self, now: Time) {
-        self.pleads_until = now + PLEA_LIFE;
+    pub fn ask(&mut self, now: Time) {
+        self.asks_until = now + REQUEST_LIFE;
     }
 
     /// Whether to refuse a bulk proposal of this link, given the other links' brakes.
     pub fn holds<'a>(&mut self, now: Time, mut others: impl Iterator<Item = &'a Self>) -> bool {
-        if now < self.free_until || !others.any(|other| now < other.pleads_until) {
+        if now < self.free_until || !others.any(|other| now < other.asks_until) {
             self.held_since = None;
         } else if now.since(*self.held_since.get_or_insert(now)) >= LONGEST_HOLD {
             (self.held_since, self.free_until) = (None, now + RESPITE);
@@ -38,13 +38,13 @@ impl Brake {
 mod tests {
     use super::*;
 
-    /// The tenths of a second in which a link is held, if another pleads in the first `pleas`.
-    fn held(pleas: u64) -> Vec<u64> {
+    /// The tenths of a second in which a link is held, if another asks in the first `requests`.
+    fn held(requests: u64) -> Vec<u64> {
         let (mut own, mut other) = (Brake::default(), Brake::default());
         let is_held = |&tenth: &u64| {
             let now = Time(tenth * 100_000);
-            if tenth < pleas {
-                other.plead(now);
+            if tenth < requests {
+                other.ask(now);
             }
             own.holds(now, [&other].into_iter())
         };

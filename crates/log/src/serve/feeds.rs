@@ -45,7 +45,7 @@ impl Feeds {
     }
 
     /// Reports may be waiting unread. A feed that ended now would send its entries again.
-    pub fn excuse(&mut self, now: Time) {
+    pub fn allow_silence(&mut self, now: Time) {
         self.0.values_mut().for_each(|feed| feed.heard_at = now);
     }
 

@@ -1,15 +1,15 @@
-//! What a replica does for projections: feeds on any replica, and the leader's desk.
+//! What a replica does for projections: feeds on any replica, and the leader's sequencer.
 
 mod brake;
 mod certifier;
-mod desk;
 mod feeds;
 mod lines;
 mod loans;
 mod queue;
 mod ranges;
+mod sequencer;
 
 pub use certifier::KeyTable;
-pub use desk::{Desk, Pen};
 pub use feeds::Feeds;
 pub use loans::Loans;
+pub use sequencer::{Appender, Sequencer};

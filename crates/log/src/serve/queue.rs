@@ -176,7 +176,7 @@ impl Queue {
         tell(core, client, name, News::Ended);
     }
 
-    pub fn excuse(&mut self, link: Position, now: Time, silence: Duration) {
+    pub fn allow_silence(&mut self, link: Position, now: Time, silence: Duration) {
         let own = self.places.values_mut().filter(|place| place.name.0 == link);
         own.for_each(|place| place.heard = now + silence.min(LONGEST_EXCUSE));
     }

@@ -10,7 +10,7 @@ use daybook_format::protocol::Stretch;
 use super::catalog::{ReadDone, ReadJob};
 use super::sealed::{DRAFT, Draft, discard_if_full};
 use super::segment::{Segment, open_if_present, remove_if_present};
-use crate::roster::Roster;
+use crate::incarnations::Incarnations;
 use crate::{LogError, Sizes};
 
 /// An allocated file that is waiting to become the next segment.
@@ -96,7 +96,7 @@ fn retire(
 pub struct Sealing {
     disk: Arc<dyn Disk>,
     pub source: Segment,
-    roster: Roster,
+    incarnations: Incarnations,
     sizes: Sizes,
     draft: Option<Draft>,
     /// Committed entries from a peer that come next.
@@ -105,8 +105,13 @@ pub struct Sealing {
 }
 
 impl Sealing {
-    pub fn new(disk: Arc<dyn Disk>, source: Segment, roster: Roster, sizes: Sizes) -> Self {
-        Self { disk, source, roster, sizes, draft: None, patch: Vec::new(), patched: false }
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        source: Segment,
+        incarnations: Incarnations,
+        sizes: Sizes,
+    ) -> Self {
+        Self { disk, source, incarnations, sizes, draft: None, patch: Vec::new(), patched: false }
     }
 
     /// The last position copied.
@@ -151,7 +156,7 @@ impl Sealing {
                 Err(error) => return Err(error),
             }
         }
-        draft.finish(self.roster)?;
+        draft.finish(self.incarnations)?;
         Ok(ChoreDone::Sealed { source: self.source, patched: self.patched })
     }
 }

@@ -35,7 +35,7 @@ pub use lending::{Borrower, LendJob, Lent, Shelf};
 pub use scan::{Hole, Scan};
 pub use writer::{WriteDone, WriteJob};
 
-use crate::roster::Roster;
+use crate::incarnations::Incarnations;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
 use catch_up::{CatchUp, REFILL_DRAFT};
@@ -57,7 +57,7 @@ pub struct Storage {
     pub counters: Counters,
     /// Invariant: it reaches back to `commit` and to `durable`.
     pub tail: Tail,
-    pub roster: Roster,
+    pub incarnations: Incarnations,
     pub last_term: Term,
     pub last_time: Timestamp,
     /// Invariant: never falls, and no entry up to it is ever replaced.
@@ -95,7 +95,7 @@ impl Storage {
             counters: Counters::default(),
             write_rate: WriteRate::default(),
             tail: Tail::new(base),
-            roster: Roster::default(),
+            incarnations: Incarnations::default(),
             last_term: summary.term,
             last_time: summary.time,
             commit: scan.commit,
@@ -114,7 +114,7 @@ impl Storage {
                 return Err(LogError::Damaged { position, file: "an open segment".into() });
             }
         }
-        storage.roster = summary.roster;
+        storage.incarnations = summary.incarnations;
         storage.resume_writing()?;
         scan.damaged.into_iter().for_each(|position| storage.note_damage(position));
         Ok(storage)
@@ -215,7 +215,7 @@ impl Storage {
             self.tail.close();
         }
         self.tail.push(encoded, body);
-        self.roster.record(header.position, &header.kind);
+        self.incarnations.record(header.position, &header.kind);
         (self.last_term, self.last_time) = (header.term, header.time);
     }
 
@@ -244,7 +244,7 @@ impl Storage {
         let skipped_bytes: usize = old.iter().map(|&(size, _)| size).sum();
         self.tail.extend(stretch.entries.slice(skipped_bytes..stretch.entries.len_bytes()), new);
         for (position, kind) in parsed.namings.iter().filter(|(position, _)| *position > kept) {
-            self.roster.record(*position, kind);
+            self.incarnations.record(*position, kind);
         }
         (self.last_term, self.last_time) = parsed.ending;
         Ok(())
@@ -256,7 +256,7 @@ impl Storage {
         }
         reached("log-tail-replaced");
         self.tail.truncate(last);
-        self.roster.truncate(last);
+        self.incarnations.truncate(last);
         if self.durable.position > last {
             self.durable = self.last();
         }

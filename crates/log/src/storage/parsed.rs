@@ -4,7 +4,7 @@ use daybook_format::codec::{DecodeError, Decoder};
 use daybook_format::protocol::Stretch;
 use daybook_format::{Hash, Header, Kind, Position, Term, Timestamp};
 
-use crate::roster::Roster;
+use crate::incarnations::Incarnations;
 
 /// A stretch whose chain has been computed again.
 #[derive(Debug)]
@@ -30,7 +30,7 @@ impl Parsed {
             }
             parsed.entries.push((remaining - input.0.len(), tip.hash));
             parsed.ending = (header.term, header.time);
-            if Roster::is_changed_by(&header.kind) {
+            if Incarnations::is_changed_by(&header.kind) {
                 parsed.namings.push((header.position, header.kind));
             }
         }

@@ -19,7 +19,7 @@ use super::frame::{self, Frame, Slice};
 use super::sealed::{self, Summary};
 use super::segment::{Segment, open_if_present, read_span};
 use super::vote::{self, Vote};
-use crate::roster::Roster;
+use crate::incarnations::Incarnations;
 use crate::{LogError, Sizes};
 
 /// Entries that this log had, and that cannot be read.
@@ -48,7 +48,7 @@ pub struct Scan {
     pub last_write: Option<(String, Range<u64>)>,
     /// The entries above `commit`, and a few more, by their last position.
     pub recent: BTreeMap<Position, Stretch>,
-    base_roster: Roster,
+    base_incarnations: Incarnations,
     namings: BTreeMap<Position, Kind>,
     /// The term and time of every entry at which the log might end.
     endings: BTreeMap<Position, (Term, Timestamp)>,
@@ -70,7 +70,7 @@ impl Scan {
             damaged,
             last_write: None,
             recent: BTreeMap::new(),
-            base_roster: base.roster,
+            base_incarnations: base.incarnations,
             namings: BTreeMap::new(),
             endings: BTreeMap::from([(base.tip.position, (base.term, base.time))]),
         };
@@ -143,7 +143,7 @@ impl Scan {
         while !input.is_empty() {
             let (header, _) = Header::decode(input.bytes()?)?;
             ending = Some((header.term, header.time));
-            if Roster::is_changed_by(&header.kind) {
+            if Incarnations::is_changed_by(&header.kind) {
                 self.namings.insert(header.position, header.kind);
             }
         }
@@ -180,10 +180,10 @@ impl Scan {
 
     /// The state at the end of the log, which must have no holes.
     pub fn summary(&self) -> Summary {
-        let mut roster = self.base_roster.clone();
-        self.namings.iter().for_each(|(&position, kind)| roster.record(position, kind));
+        let mut incarnations = self.base_incarnations.clone();
+        self.namings.iter().for_each(|(&position, kind)| incarnations.record(position, kind));
         let (term, time) = self.endings[&self.last.position];
-        Summary { tip: self.last, term, time, roster }
+        Summary { tip: self.last, term, time, incarnations }
     }
 }
 

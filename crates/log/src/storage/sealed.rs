@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Slice, Stamp};
 use super::segment::{Index, Segment, open_if_present, read_span, remove_if_present, sync_folder};
-use crate::roster::Roster;
+use crate::incarnations::Incarnations;
 use crate::{LogError, record};
 
 /// A sealed segment's name until it is complete.
@@ -29,7 +29,7 @@ pub struct Summary {
     pub tip: Tip,
     pub term: Term,
     pub time: Timestamp,
-    pub roster: Roster,
+    pub incarnations: Incarnations,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -153,12 +153,12 @@ impl Draft {
         Ok(())
     }
 
-    /// Makes the segment durable under its own name. `roster` may run past its end.
-    pub fn finish(self, mut roster: Roster) -> Result<(), LogError> {
+    /// Makes the segment durable under its own name. `incarnations` may run past its end.
+    pub fn finish(self, mut incarnations: Incarnations) -> Result<(), LogError> {
         let (tip, (term, time)) = self.ending.expect("a sealed segment has entries");
         let (name, sealed) = (self.name, Segment::sealed(self.after, tip.position).name());
-        roster.truncate(tip.position);
-        let (summary, offset) = (Summary { tip, term, time, roster }, self.index.bytes);
+        incarnations.truncate(tip.position);
+        let (summary, offset) = (Summary { tip, term, time, incarnations }, self.index.bytes);
         let mut bytes = record::encode(&Footer { summary, index: self.index });
         bytes.extend_from_slice(&offset.to_le_bytes());
         self.file.write_at(offset, &bytes).map_err(LogError::io("write", name))?;

@@ -129,7 +129,12 @@ impl Storage {
 
     fn seal(&self, source: Segment) -> Chore {
         let disk = self.catalog.disk.clone();
-        Chore::Seal(Box::new(Sealing::new(disk, source, self.roster.clone(), self.config.sizes)))
+        Chore::Seal(Box::new(Sealing::new(
+            disk,
+            source,
+            self.incarnations.clone(),
+            self.config.sizes,
+        )))
     }
 
     /// Waits for a later frame, which can then vouch for this segment's end if its footer is lost.

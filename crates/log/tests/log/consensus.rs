@@ -56,7 +56,7 @@ fn announced_work_causes_no_election() {
 }
 
 #[test]
-fn announced_work_excuses_only_so_much_silence_and_no_death() {
+fn announced_work_allows_only_so_much_silence_and_no_death() {
     let waited_ms = |fault: fn(&mut Cluster, usize)| {
         let mut cluster = Cluster::running(5, 3);
         let old = cluster.leader().unwrap();

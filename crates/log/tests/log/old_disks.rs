@@ -61,7 +61,7 @@ fn an_old_copy_catches_up_under_the_same_leader() {
 }
 
 #[test]
-fn restarted_processes_keep_their_standing() {
+fn restarted_processes_keep_their_hard_state() {
     let mut cluster = Cluster::running(5, 3);
     (0..5).for_each(|machine| cluster.kill(machine));
     (0..3).for_each(|machine| cluster.start(machine));
@@ -104,7 +104,7 @@ fn three_blank_disks_never_elect() {
 /// V and W answer the leader but hold nothing new. If those answers could commit the entry that
 /// names S's replacement, the old S could later elect V or W without it.
 #[test]
-fn confirmed_replicas_that_only_answer_do_not_commit_a_roster() {
+fn confirmed_replicas_that_only_answer_do_not_commit_incarnations() {
     let mut cluster = Cluster::quiet(5, 7, Sizes::tiny());
     let [_, s, _, v, w] = cluster.cast();
     cluster.run(100);

@@ -147,7 +147,7 @@ fn a_place_outlasts_the_silence_that_a_large_proposal_causes() {
     let (cluster, script) = &mut start(Sizes::default());
     say(cluster, script, [join(1, Access::Both, &["row"])]);
     let silence = Duration::from_secs(2);
-    cluster.send(script.leader, ToLog::Excuse { link: script.link, silence });
+    cluster.send(script.leader, ToLog::AllowSilence { link: script.link, silence });
     cluster.run(2900);
     assert_eq!(heard(cluster), "1");
     cluster.run(200);

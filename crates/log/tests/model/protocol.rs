@@ -34,7 +34,7 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub term: u8,
-    roster: [Incarnation; REPLICAS],
+    incarnations: [Incarnation; REPLICAS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,7 +42,7 @@ struct Answer {
     incarnation: Incarnation,
     confirmed: bool,
     held: Position,
-    /// The leader's last roster entry, when it asked.
+    /// The leader's last incarnation entry, when it asked.
     promised: Position,
 }
 
@@ -50,7 +50,7 @@ struct Answer {
 pub enum Role {
     Follower,
     Candidate { is_heir: bool },
-    Leader { first: Position, roster_at: Position },
+    Leader { first: Position, incarnations_at: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -91,13 +91,13 @@ impl Replica {
     }
 
     fn named(&self, id: Id) -> Option<Incarnation> {
-        self.log.last().map(|entry| entry.roster[id])
+        self.log.last().map(|entry| entry.incarnations[id])
     }
 
     fn has_retired(&self, rule: Rule, id: Id, incarnation: Incarnation) -> bool {
         rule != Rule::IgnoreIncarnations
             && self.named(id) != Some(incarnation)
-            && self.log.iter().any(|entry| entry.roster[id] == incarnation)
+            && self.log.iter().any(|entry| entry.incarnations[id] == incarnation)
     }
 
     fn counts(&self, rule: Rule, id: Id, answer: Answer) -> bool {
@@ -136,21 +136,22 @@ impl Replica {
         rule: Rule,
         committed: &[Entry],
         held: Position,
-        roster_at: Position,
+        incarnations_at: Position,
     ) {
         let mut sure =
             self.log.iter().take(usize::from(held)).zip(committed).take_while(|(a, b)| a == b);
         let is_named = self.named(self.id) == Some(self.incarnation)
-            && sure.any(|(entry, _)| entry.roster[self.id] == self.incarnation);
-        self.confirmed |= (is_named && held >= roster_at) || rule == Rule::ConfirmWithoutTheLog;
+            && sure.any(|(entry, _)| entry.incarnations[self.id] == self.incarnation);
+        self.confirmed |=
+            (is_named && held >= incarnations_at) || rule == Rule::ConfirmWithoutTheLog;
         self.is_forgetful &= !self.confirmed;
     }
 
-    fn append_roster(&mut self, first: Position) {
-        let mut roster = self.log.last().expect("a blank replica never stands").roster;
-        self.tally().for_each(|(id, answer)| roster[id] = answer.incarnation);
-        self.log.push(Entry { term: self.term, roster });
-        self.role = Role::Leader { first, roster_at: self.last() };
+    fn append_incarnations(&mut self, first: Position) {
+        let mut incarnations = self.log.last().expect("a blank replica never stands").incarnations;
+        self.tally().for_each(|(id, answer)| incarnations[id] = answer.incarnation);
+        self.log.push(Entry { term: self.term, incarnations });
+        self.role = Role::Leader { first, incarnations_at: self.last() };
     }
 }
 
@@ -158,7 +159,7 @@ impl Replica {
 impl Cluster {
     /// The first replica leads, and all hold its first entry.
     pub fn new() -> Self {
-        let log = Log::from_slice(&[Entry { term: 1, roster: [0; REPLICAS] }]);
+        let log = Log::from_slice(&[Entry { term: 1, incarnations: [0; REPLICAS] }]);
         let replica = |id| Replica {
             id,
             term: 1,
@@ -166,7 +167,11 @@ impl Cluster {
             incarnation: 0,
             confirmed: true,
             log: log.clone(),
-            role: if id == 0 { Role::Leader { first: 1, roster_at: 1 } } else { Role::Follower },
+            role: if id == 0 {
+                Role::Leader { first: 1, incarnations_at: 1 }
+            } else {
+                Role::Follower
+            },
             answers: [None; REPLICAS],
             is_forgetful: false,
         };
@@ -238,7 +243,7 @@ impl Cluster {
             it.answers[voter] =
                 it.answers[voter].filter(is_kept).map(|it| Answer { held: 0, ..it });
         }
-        it.append_roster(it.last() + 1);
+        it.append_incarnations(it.last() + 1);
         self.has_two_leaders_in_a_term |= self.led_terms & (1 << it.term) != 0;
         self.led_terms |= 1 << it.term;
         Some(())
@@ -265,7 +270,7 @@ impl Cluster {
             .get_disjoint_mut([leader, follower])
             .ok()
             .filter(|[a, b]| a.id != b.id)?;
-        let Role::Leader { roster_at, .. } = sender.role else { return None };
+        let Role::Leader { incarnations_at, .. } = sender.role else { return None };
         let sent = sender.log.get(..usize::from(last)).filter(|_| sender.term >= it.term)?;
         // A leader never goes back over what the two already share.
         (!sender.log.get(..=usize::from(last)).is_some_and(|more| it.log.starts_with(more)))
@@ -281,12 +286,12 @@ impl Cluster {
             rule,
             if tells_commit { &self.committed.0 } else { &[] },
             last,
-            roster_at,
+            incarnations_at,
         );
         if !sender.has_retired(rule, it.id, it.incarnation) {
             let earlier = sender.answers[it.id].filter(|old| old.incarnation == it.incarnation);
             let held = earlier.map_or(last, |earlier| earlier.held.max(last));
-            sender.answers[it.id] = Some(it.answer(held, roster_at));
+            sender.answers[it.id] = Some(it.answer(held, incarnations_at));
         }
         Some(())
     }
@@ -296,26 +301,27 @@ impl Cluster {
         let it = &mut self.replicas[leader];
         let Role::Leader { first, .. } = it.role else { return None };
         it.tally().find(|&(id, answer)| it.named(id) != Some(answer.incarnation))?;
-        it.append_roster(first);
+        it.append_incarnations(first);
         Some(())
     }
 
     pub fn commit(&mut self, rule: Rule, leader: Process) -> Option<()> {
         let it = &mut self.replicas[leader];
-        let Role::Leader { first, roster_at } = it.role else { return None };
+        let Role::Leader { first, incarnations_at } = it.role else { return None };
         let holders = |at| it.tally().filter(move |(_, answer)| answer.held >= at);
         let by_quorum = (first..=it.last()).rfind(|&at| it.is_quorum(rule, holders(at)));
-        let is_bound =
-            |it: Answer| it.held >= roster_at || (it.promised >= roster_at && !it.confirmed);
-        let is_assured = holders(roster_at).count() >= MAJORITY
+        let is_bound = |it: Answer| {
+            it.held >= incarnations_at || (it.promised >= incarnations_at && !it.confirmed)
+        };
+        let is_assured = holders(incarnations_at).count() >= MAJORITY
             && it.tally().filter(|&(_, answer)| is_bound(answer)).count() == REPLICAS;
-        let commit = by_quorum.max(is_assured.then_some(roster_at))?;
+        let commit = by_quorum.max(is_assured.then_some(incarnations_at))?;
         let (new, old) = (&it.log[..usize::from(commit)], &self.committed.0);
         self.has_lost_a_commit |= !new.starts_with(old) && !old.starts_with(new);
         if new.len() > old.len() {
             self.committed = (Log::from_slice(new), it.term);
         }
-        it.confirm_if_ready(rule, &self.committed.0, it.last(), roster_at);
+        it.confirm_if_ready(rule, &self.committed.0, it.last(), incarnations_at);
         Some(())
     }
 

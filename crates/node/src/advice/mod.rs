@@ -1,7 +1,7 @@
 //! What is wrong with a cluster and what to do about it, in plain words.
 
 use daybook_cluster::Peer;
-use daybook_evidence::compare::Standing;
+use daybook_evidence::compare::Finding;
 use serde::Serialize;
 
 use crate::Survey;
@@ -62,7 +62,7 @@ fn compared_up_to(survey: &Survey) -> Option<u64> {
     let serving =
         survey.nodes.iter().filter(|node| node.is_serving()).filter_map(Report::projection);
     let agreed = serving.map(|projection| match projection.comparison {
-        Some(Standing::Agreed { position }) => position.get(),
+        Some(Finding::Agreed { position }) => position.get(),
         _ => 0,
     });
     agreed.clone().min().filter(|_| agreed.count() > 1)
@@ -144,17 +144,17 @@ fn comparison(node: &Report, survey: &Survey) -> Option<Advice> {
     let name = node.name;
     let serving = names(survey, |node| node.is_serving() && !node.name.is_log()).len();
     match node.projection().filter(|_| node.is_serving())?.comparison.as_ref()? {
-        Standing::Disputed { position } => Some(advice(
+        Finding::Disputed { position } => Some(advice(
             format!("{name}'s rows and a peer's differ at position {position}."),
             "Both are checking theirs against the log, and the one that is wrong will stop.",
         )),
-        Standing::Behind { position } => Some(advice(
+        Finding::Behind { position } => Some(advice(
             format!(
                 "{name}'s rows after position {position} have waited over a minute to be compared."
             ),
             "Until they are, they are unchecked. If this outlasts the load, raise compare_percent.",
         )),
-        Standing::Unable { reason } if serving > 1 => Some(advice(
+        Finding::Unable { reason } if serving > 1 => Some(advice(
             format!("{name} could not compare its rows with a peer's: {reason}."),
             "Until it can, they are unchecked. Check the network between the projections.",
         )),

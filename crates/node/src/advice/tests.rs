@@ -145,7 +145,7 @@ fn slow_and_cut_off_nodes_are_named() {
 
 #[test]
 fn all_is_well_only_as_far_as_rows_have_been_compared() {
-    let with = |standing: Standing| {
+    let with = |finding: Finding| {
         let mut survey = healthy();
         survey.nodes.push(survey.nodes[5].clone());
         let commit = Some(78_000_000);
@@ -153,7 +153,7 @@ fn all_is_well_only_as_far_as_rows_have_been_compared() {
             match &mut node.role {
                 RoleReport::Log(log) => (log.commit_position, log.last_position) = (commit, commit),
                 RoleReport::Projection(projection) => {
-                    projection.comparison = Some(standing.clone());
+                    projection.comparison = Some(finding.clone());
                 }
             }
         }
@@ -161,11 +161,11 @@ fn all_is_well_only_as_far_as_rows_have_been_compared() {
     };
     let [since, position] = [1421, 77_999_000].map(daybook_format::Position::new);
     assert_eq!(
-        with(Standing::Agreed { position }),
+        with(Finding::Agreed { position }),
         "All is well. Rows agree up to position 77999000."
     );
-    let begun = with(Standing::Comparing { since, position });
+    let begun = with(Finding::Comparing { since, position });
     assert!(begun.starts_with("Nothing is known to be wrong, but not all rows"));
-    assert!(with(Standing::Behind { position: since }).contains("after position 1421 have waited"));
+    assert!(with(Finding::Behind { position: since }).contains("after position 1421 have waited"));
     assert!(all_clear(&healthy()).ends_with("no peer to compare rows with."));
 }

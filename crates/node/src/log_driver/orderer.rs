@@ -46,9 +46,9 @@ pub(super) struct Orderer {
     effects: Vec<Effect>,
     /// Until then, a large entry may still be on its way through this replica.
     large_until: Instant,
-    /// Whether a message has gone, or a tick has passed, since the last excuse. Hearing a peer's
-    /// excuse is no reason to send one: the replicas would echo each other without a pause.
-    owes_excuse: bool,
+    /// Whether a message has gone, or a tick has passed, since the last busy notice. Hearing a peer's
+    /// busy notice is no reason to send one: the replicas would echo each other without a pause.
+    owes_busy_notice: bool,
 }
 
 impl Orderer {
@@ -77,7 +77,7 @@ impl Orderer {
             inputs: Vec::new(),
             effects: Vec::new(),
             large_until: Instant::now(),
-            owes_excuse: false,
+            owes_busy_notice: false,
         };
         assert!(inbox.orderer.set(Mutex::new(orderer)).is_ok(), "an inbox has one core");
         let inbox = inbox.clone();
@@ -137,9 +137,9 @@ impl Orderer {
         }
         self.effects = effects;
         self.inputs.extend(was_busy.then_some(Input::WasBusy));
-        // Each message ends the last excuse, and writing, freeing and feeding the entry all take
+        // Each message ends the last busy notice, and writing, freeing and feeding the entry all take
         // time that nothing here announces.
-        if std::mem::take(&mut self.owes_excuse)
+        if std::mem::take(&mut self.owes_busy_notice)
             && let Some(left) = self.large_until.checked_duration_since(Instant::now())
         {
             self.network.announce_silence(left);
@@ -150,13 +150,13 @@ impl Orderer {
     fn announce_work(&mut self, bytes: usize) -> bool {
         let Some(limit) = Network::time_for_work(bytes) else { return false };
         self.large_until = self.large_until.max(Instant::now() + limit);
-        self.owes_excuse = true;
+        self.owes_busy_notice = true;
         self.network.announce_silence(limit);
         true
     }
 
     fn perform(&mut self, effect: Effect) {
-        self.owes_excuse |= !matches!(effect, Effect::Run(_));
+        self.owes_busy_notice |= !matches!(effect, Effect::Run(_));
         match effect {
             Effect::SendPeer { to, message } => self.sender.send(Letter::Peer(to, message)),
             Effect::SendClient { to: OPERATOR, message } => {
@@ -181,12 +181,12 @@ impl Orderer {
         }
     }
 
-    /// Logs a change of standing, once.
+    /// Logs a change of role, once.
     fn tell_changes(&mut self) {
         let (now, told) = (self.replica.status(), self.told.as_ref());
         self.prover.heard(&now);
-        let standing = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
-        if told.map(standing) != Some(standing(&now)) {
+        let role = |s: &Status| (s.role == Role::Leader, s.term, s.leader, s.confirmed);
+        if told.map(role) != Some(role(&now)) {
             let leader = now.leader.map_or("none".into(), |leader| leader.to_string());
             let (term, confirmed, commit) = (now.term.0, now.confirmed, now.commit.get());
             tracing::info!(term, %leader, confirmed, commit, "standing");
@@ -216,7 +216,7 @@ fn run(inbox: &Inbox) {
         if Instant::now() >= tick {
             tick = Instant::now() + TICK;
             inbox.has_time.store(std::mem::take(&mut orderer.busy) < BUSY, Relaxed);
-            orderer.owes_excuse = true;
+            orderer.owes_busy_notice = true;
             orderer.tell_changes();
         }
         orderer.collect(inbox);

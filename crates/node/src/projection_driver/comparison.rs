@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
-use daybook_evidence::compare::{Comparer, Message, Standing, Surroundings};
+use daybook_evidence::compare::{Comparer, Finding, Message, Surroundings};
 use daybook_format::protocol::Claim;
 use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
@@ -33,7 +33,7 @@ const MAX_DEBT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
-    pub standing: Standing,
+    pub finding: Finding,
     pub items: u64,
     pub passes: u64,
 }
@@ -58,7 +58,7 @@ impl Comparison {
         if let Ok(Some(note)) = disk.read(CONDEMNED) {
             let position =
                 Position::new(String::from_utf8_lossy(&note).trim().parse().unwrap_or(0));
-            progress.lock().standing = Standing::Wrong { position };
+            progress.lock().finding = Finding::Wrong { position };
             projection.fail(Failure::WrongRows { position });
         }
         tokio::spawn(audit_trees(projection.clone()));
@@ -144,24 +144,24 @@ impl Worker {
     }
 
     fn publish(&self, comparer: &Comparer) {
-        let (standing, before) =
-            (comparer.standing(clock::time()), self.progress.lock().standing.clone());
-        match (&before, &standing) {
-            (Standing::Wrong { .. }, _) => return,
-            (_, &Standing::Wrong { position }) => {
+        let (finding, before) =
+            (comparer.finding(clock::time()), self.progress.lock().finding.clone());
+        match (&before, &finding) {
+            (Finding::Wrong { .. }, _) => return,
+            (_, &Finding::Wrong { position }) => {
                 self.projection.fail(Failure::WrongRows { position });
                 if let Err(error) = self.disk.replace(CONDEMNED, format!("{position}\n").as_bytes())
                 {
                     tracing::error!(%error, "cannot note in the data folder that its rows are wrong");
                 }
             }
-            (_, Standing::Disputed { position }) if before != standing => {
+            (_, Finding::Disputed { position }) if before != finding => {
                 tracing::error!(%position, "this projection's rows and a peer's differ");
             }
             _ => {}
         }
         *self.progress.lock() =
-            Progress { standing, items: comparer.items, passes: comparer.passes };
+            Progress { finding, items: comparer.items, passes: comparer.passes };
     }
 }
 

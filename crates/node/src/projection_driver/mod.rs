@@ -155,7 +155,7 @@ impl ProjectionHandle {
             staleness_ms: status.staleness.map(|age| age.as_millis() as u64),
             apply_rate: Some(status.apply_rate),
             source: Some(Peer::Log(status.source)),
-            comparison: Some(self.comparison.progress().standing),
+            comparison: Some(self.comparison.progress().finding),
             sheds_clients: self.shedding.strain().is_shedding,
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),

@@ -1,9 +1,9 @@
 //! The desk: the state that clients and the driver share, under one briefly held lock.
 
+mod backpressure;
 mod commit_points;
 mod groups;
 mod link;
-mod plea;
 mod roll_call;
 mod round_trip;
 mod waiter;
@@ -17,13 +17,13 @@ use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Ti
 use daybook_store::View;
 
 use crate::{Config, Effect, Failure, State};
+use backpressure::Backpressure;
 pub(crate) use commit_points::CommitPoint;
 use commit_points::CommitPoints;
 use groups::Groups;
 pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
 use link::Link;
 pub(crate) use link::{Places, Verdict};
-use plea::Plea;
 use roll_call::RollCall;
 use round_trip::RoundTrip;
 pub(crate) use waiter::{Reply, Waiter};
@@ -33,7 +33,7 @@ const SEARCH_AFTER: Duration = Duration::from_millis(150);
 
 /// A projection further behind than this makes its clients wait until it has applied their
 /// writes. So writers cannot run away from the projections.
-const WORD_LEAD_ENTRIES: u64 = 50_000;
+const NOTICE_LEAD_ENTRIES: u64 = 50_000;
 
 pub(crate) struct Desk {
     logs: u8,
@@ -49,7 +49,7 @@ pub(crate) struct Desk {
     commit_points: CommitPoints,
     round_trip: RoundTrip,
     link: Link,
-    plea: Plea,
+    backpressure: Backpressure,
     groups: Groups,
     roll_call: RollCall,
     /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
@@ -80,7 +80,7 @@ impl Desk {
             commit_points: CommitPoints::new(config.process),
             round_trip: RoundTrip::default(),
             link: Link::new(config.process),
-            plea: Plea::default(),
+            backpressure: Backpressure::default(),
             groups: Groups::default(),
             positions: BTreeMap::new(),
             queries: BTreeMap::new(),
@@ -207,10 +207,10 @@ impl Desk {
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
             self.link.flush(now, |message| effects.push(Effect::ToLog(leader, message)));
             if self.link.pending() > 0 {
-                self.plea.proposed = Some(now);
+                self.backpressure.proposed = Some(now);
             }
             if let Some(link) = self.link.position()
-                && self.plea.is_due(now, self.commit_points.lag(now))
+                && self.backpressure.is_due(now, self.commit_points.lag(now))
             {
                 effects.push(Effect::ToLog(leader, ToLog::Behind { link }));
             }
@@ -258,27 +258,27 @@ impl Desk {
         for (sequence, refusal) in refusals {
             match refusal {
                 Refusal::Conflict { .. } => self.conflicts += 1,
-                Refusal::TooOld { .. } => self.plea.too_old = Some(now),
+                Refusal::TooOld { .. } => self.backpressure.too_old = Some(now),
                 Refusal::Busy | Refusal::Held | Refusal::Lapsed | Refusal::Malformed => {}
             }
             self.link.refused(link, sequence, refusal);
         }
     }
 
-    /// Takes the leader's word that proposals have committed. Returns verdicts, as `applied` does.
+    /// Takes the leader's notice that proposals have committed. Returns verdicts, as `applied` does.
     pub fn committed(
         &mut self,
         link: Position,
         commits: &[(u64, Position)],
         times: &[(Position, Timestamp)],
     ) -> Vec<(Waiter<Verdict>, Verdict)> {
-        let furthest = self.view.tip().position.plus(WORD_LEAD_ENTRIES);
+        let furthest = self.view.tip().position.plus(NOTICE_LEAD_ENTRIES);
         let near = commits.iter().take_while(|(_, position)| *position <= furthest);
         let settle = |&(sequence, position)| {
             self.heard_commit(position);
             let (_, time) =
                 *times[..times.partition_point(|&(from, _)| from <= position)].last()?;
-            Some((self.link.take_on_word(link, sequence)?, Verdict::Committed(position, time)))
+            Some((self.link.take_on_notice(link, sequence)?, Verdict::Committed(position, time)))
         };
         near.filter_map(settle).collect()
     }
@@ -320,7 +320,7 @@ impl Desk {
         assert!(old <= new, "applied moved backward: {old} to {new}");
         self.view = view;
         if old < new {
-            self.plea.applied = Some(now);
+            self.backpressure.applied = Some(now);
         }
         self.heard_commit(new);
         let mut settled = Vec::new();

@@ -59,7 +59,7 @@ impl RollCall {
         if let Some(wanted) = wanted.filter(|_| now.since(self.asked) >= ASK_EVERY) {
             self.asked = now;
             let behind = self.applied.iter().filter(|(_, applied)| **applied < wanted);
-            effects.extend(behind.map(|(&to, _)| Effect::ToPeer(to, PeerMessage::AskStanding)));
+            effects.extend(behind.map(|(&to, _)| Effect::ToPeer(to, PeerMessage::AskPeerStatus)));
         }
     }
 

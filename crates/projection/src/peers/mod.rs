@@ -12,7 +12,7 @@ use daybook_store::StoreError;
 
 use crate::feed::Feed;
 use crate::shared::Shared;
-use crate::{Effect, Failure, PeerMessage, Standing, State};
+use crate::{Effect, Failure, PeerMessage, PeerStatus, State};
 use donor::Donor;
 use rebuild::Rebuild;
 
@@ -75,15 +75,17 @@ impl Peers {
         let serving = shared.desk.lock().serving(Position::ORIGIN).map(|view| view.tip().position);
         let mut reply = |message| effects.push(Effect::ToPeer(from, message));
         match (message, serving) {
-            (PeerMessage::AskStanding, Some(applied)) => reply(PeerMessage::Standing(Standing {
-                applied,
-                durable: shared.store.durable().position,
-                disk_bytes: shared.store.stats().disk_bytes,
-            })),
-            (PeerMessage::AskStanding, None) => {}
-            (PeerMessage::Standing(standing), _) => {
-                shared.desk.lock().roll_call().heard(from, standing.applied);
-                self.rebuild.heard(now, from, standing);
+            (PeerMessage::AskPeerStatus, Some(applied)) => {
+                reply(PeerMessage::PeerStatus(PeerStatus {
+                    applied,
+                    durable: shared.store.durable().position,
+                    disk_bytes: shared.store.stats().disk_bytes,
+                }))
+            }
+            (PeerMessage::AskPeerStatus, None) => {}
+            (PeerMessage::PeerStatus(status), _) => {
+                shared.desk.lock().roll_call().heard(from, status.applied);
+                self.rebuild.heard(now, from, status);
             }
             (PeerMessage::AskManifest { copy }, Some(_)) => {
                 reply(self.donor.pin(now, from, copy, &shared.store));

@@ -13,7 +13,7 @@ use daybook_format::{Position, ProjectionId, Time};
 use daybook_lock::Mutex;
 use daybook_store::{Importer, StoreError};
 
-use super::Standing;
+use super::PeerStatus;
 use super::donor::PIN_LIFE;
 use super::transfer::Transfer;
 use crate::feed::Feed;
@@ -22,7 +22,7 @@ use crate::{Effect, PeerMessage, RebuildProgress};
 
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's answer is believed.
-const STANDING_LIFE: Duration = Duration::from_millis(500);
+const STATUS_LIFE: Duration = Duration::from_millis(500);
 /// A copy is not tried if it has more bytes than this for each entry that it saves replaying.
 const BYTES_PER_ENTRY: u64 = 400;
 /// After a copy has proved slower than replaying, no other is tried for this long.
@@ -33,7 +33,7 @@ pub(super) struct Rebuild {
     /// Since when it has been filling an empty store, until it serves.
     emptied: Option<Time>,
     surveyed: Time,
-    standings: BTreeMap<ProjectionId, (Time, Standing)>,
+    statuses: BTreeMap<ProjectionId, (Time, PeerStatus)>,
     /// How often each donor has let a copy down. The least tried goes first.
     failures: BTreeMap<ProjectionId, u32>,
     transfer: Option<(Transfer, Race)>,
@@ -59,17 +59,17 @@ fn backlog(shared: &Shared) -> (Position, u64) {
 
 impl Rebuild {
     pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
-        let (surveyed, standings, failures, transfer, replay_until, swept) = Default::default();
+        let (surveyed, statuses, failures, transfer, replay_until, swept) = Default::default();
         let emptied = is_empty.then_some(now);
-        Self { feed, emptied, surveyed, standings, failures, transfer, replay_until, swept }
+        Self { feed, emptied, surveyed, statuses, failures, transfer, replay_until, swept }
     }
 
     pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
         self.transfer.as_ref()?.0.progress(now)
     }
 
-    pub fn heard(&mut self, now: Time, peer: ProjectionId, standing: Standing) {
-        self.standings.insert(peer, (now, standing));
+    pub fn heard(&mut self, now: Time, peer: ProjectionId, status: PeerStatus) {
+        self.statuses.insert(peer, (now, status));
     }
 
     pub fn tick(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
@@ -106,8 +106,8 @@ impl Rebuild {
         }
         self.surveyed = now;
         let peers = shared.desk.lock().roll_call().members();
-        effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskStanding)));
-        self.standings.retain(|_, (heard, _)| now.since(*heard) < STANDING_LIFE);
+        effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskPeerStatus)));
+        self.statuses.retain(|_, (heard, _)| now.since(*heard) < STATUS_LIFE);
         if let Some(donor) = self.choose_donor(shared, applied) {
             reached("rebuild-begun");
             let copy = shared.desk.lock().number();
@@ -118,13 +118,13 @@ impl Rebuild {
     }
 
     fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {
-        let helps = |peer: &Standing| {
+        let helps = |peer: &PeerStatus| {
             let saved = peer.durable.since(applied);
             let is_worthwhile = saved >= shared.config.rebuild_backlog / 2
                 && peer.disk_bytes / BYTES_PER_ENTRY < saved;
             saved > 0 && (is_worthwhile || self.emptied.is_some())
         };
-        let donors = self.standings.iter().filter(|(_, (_, standing))| helps(standing));
+        let donors = self.statuses.iter().filter(|(_, (_, status))| helps(status));
         // Peers that rebuild together start at different donors, and return to the same one.
         let order = |peer: &ProjectionId| {
             (self.failures.get(peer).copied(), peer.0.wrapping_sub(shared.config.id.0))
@@ -226,7 +226,7 @@ impl Rebuild {
     fn end_transfer(&mut self, shared: &Shared, failed: bool, effects: &mut Vec<Effect>) {
         if let Some((Transfer { donor, copy, .. }, race)) = self.transfer.take() {
             effects.push(Effect::ToPeer(donor, PeerMessage::Release { copy }));
-            self.standings.remove(&donor);
+            self.statuses.remove(&donor);
             if failed {
                 *self.failures.entry(donor).or_default() += 1;
             }

@@ -6,7 +6,7 @@
 use daybook_value::Result;
 
 use super::defer::deferred;
-use super::join_order::{Access, Choice, Graph, Link, Relation};
+use super::join_order::{Access, Choice, Edge, Graph, Relation};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
@@ -38,8 +38,8 @@ impl Planner<'_> {
         slots.extend(slots_of(members.iter().flat_map(|member| &member.on).chain(&filter)));
         slots.extend(members.iter().flat_map(|member| member.node.free(&[])));
         let sorter = Sorter { filled: &filled, varying: &varying };
-        let (links, last) = sorter.sort_out(filter);
-        let graph = self.graph(members, links, &sorter, &slots, wanted.ordered)?;
+        let (edges, last) = sorter.sort_out(filter);
+        let graph = self.graph(members, edges, &sorter, &slots, wanted.ordered)?;
         let (choices, in_order) = graph.choose(wanted.ordered);
         let first = &graph.relations[0];
         let written_order =
@@ -57,7 +57,7 @@ impl Planner<'_> {
     fn graph(
         self,
         members: Vec<Member>,
-        mut links: Vec<Link>,
+        mut edges: Vec<Edge>,
         sorter: &Sorter,
         slots: &Slots,
         ordered: bool,
@@ -69,14 +69,14 @@ impl Planner<'_> {
             let mut after = lateral.clone();
             after.extend(
                 on.iter()
-                    .flat_map(|link| link.members.clone())
+                    .flat_map(|edge| edge.members.clone())
                     .chain(sorter.members_of(&slots_of(&last))),
             );
             after.retain(|&other| other != index);
-            let own_links = if kind == JoinKind::Inner { &mut links } else { &mut on };
-            let local: Vec<_> = own_links
-                .extract_if(.., |link| link.members == [index])
-                .map(|link| link.condition)
+            let own_edges = if kind == JoinKind::Inner { &mut edges } else { &mut on };
+            let local: Vec<_> = own_edges
+                .extract_if(.., |edge| edge.members == [index])
+                .map(|edge| edge.condition)
                 .collect();
             let ordered = ordered && matches!(kind, JoinKind::Inner | JoinKind::Left);
             let wanted = Wanted {
@@ -87,7 +87,7 @@ impl Planner<'_> {
                 top: None,
             };
             let alone = self.plan(node.clone(), wanted.clone())?;
-            let driven = self.driven(&node, index, own_links, wanted)?;
+            let driven = self.driven(&node, index, own_edges, wanted)?;
             let versions = if let Node::Scan(scan) = &node {
                 self.table_versions(scan)?
             } else {
@@ -118,7 +118,7 @@ impl Planner<'_> {
                     alone.as_scan().and_then(|scan| scan.sampled_rows(env)).unwrap_or(alone.rows);
             }
         }
-        Ok(Graph { relations, links })
+        Ok(Graph { relations, edges })
     }
 
     /// Plans a subquery in FROM a second way: to be run for each row of the members before it,
@@ -127,21 +127,21 @@ impl Planner<'_> {
         self,
         node: &Node,
         index: usize,
-        links: &[Link],
+        edges: &[Edge],
         mut wanted: Wanted,
     ) -> Result<Option<(Step, Vec<usize>)>> {
-        let is_key = |link: &&Link| {
-            link.members.last() == Some(&index)
-                && matches!(link.condition, Expr::Compare { op: Comparison::Eq, .. })
+        let is_key = |edge: &&Edge| {
+            edge.members.last() == Some(&index)
+                && matches!(edge.condition, Expr::Compare { op: Comparison::Eq, .. })
         };
-        let keys: Vec<_> = links.iter().filter(is_key).collect();
+        let keys: Vec<_> = edges.iter().filter(is_key).collect();
         if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
             return Ok(None);
         }
-        wanted.filter.extend(keys.iter().map(|link| link.condition.clone()));
+        wanted.filter.extend(keys.iter().map(|edge| edge.condition.clone()));
         let after = keys
             .iter()
-            .flat_map(|link| &link.members)
+            .flat_map(|edge| &edge.members)
             .copied()
             .filter(|&other| other != index)
             .collect();
@@ -255,8 +255,8 @@ impl Sorter<'_> {
     }
 
     /// The conditions to test as early as possible, and those to test last.
-    fn sort_out(&self, conditions: Vec<Expr>) -> (Vec<Link>, Vec<Expr>) {
-        let (mut links, mut last) = (Vec::new(), Vec::new());
+    fn sort_out(&self, conditions: Vec<Expr>) -> (Vec<Edge>, Vec<Expr>) {
+        let (mut edges, mut last) = (Vec::new(), Vec::new());
         for condition in conditions {
             let members = self.members_of(&condition.slots());
             if condition.is_volatile()
@@ -264,17 +264,17 @@ impl Sorter<'_> {
             {
                 last.push(condition);
             } else if condition.can_fail(self.varying) && !self.is_key(&condition) {
-                links.push(Link {
+                edges.push(Edge {
                     condition: Expr::Tentative(Box::new(condition.clone())),
                     members,
                 });
                 last.push(condition);
             } else {
-                links.push(Link { condition, members });
+                edges.push(Edge { condition, members });
             }
         }
-        links.sort_by_key(|link| matches!(link.condition, Expr::Tentative(_)));
-        (links, last)
+        edges.sort_by_key(|edge| matches!(edge.condition, Expr::Tentative(_)));
+        (edges, last)
     }
 
     /// Whether it is an equality between different members, which a join can hash or look up.

@@ -23,10 +23,10 @@ pub(super) struct Graph {
     /// In the order written.
     pub relations: Vec<Relation>,
     /// The conditions that are not one inner member's own.
-    pub links: Vec<Link>,
+    pub edges: Vec<Edge>,
 }
 
-pub(super) struct Link {
+pub(super) struct Edge {
     pub condition: Expr,
     /// Those whose slots it reads, in rising order.
     pub members: Vec<usize>,
@@ -43,7 +43,7 @@ pub(super) struct Relation {
     /// The conditions on its slots alone.
     pub local: Vec<Expr>,
     /// The rest of an outer, semi or anti join's own conditions: early ones, and last ones.
-    pub on: Vec<Link>,
+    pub on: Vec<Edge>,
     pub last: Vec<Expr>,
     /// Its steps under `local` alone.
     pub alone: Step,
@@ -153,8 +153,8 @@ impl Graph {
         };
         let are_equal = |(&upper, &lower): (&usize, &usize)| {
             let pair = Slots::from([above.slots.column(upper), below.slots.column(lower)]);
-            self.links.iter().any(|link| {
-                matches!(&link.condition, Expr::Compare { op: Comparison::Eq, left, right }
+            self.edges.iter().any(|edge| {
+                matches!(&edge.condition, Expr::Compare { op: Comparison::Eq, left, right }
                     if left.as_slot().zip(right.as_slot()).is_some_and(|sides| Slots::from(<[_; 2]>::from(sides)) == pair))
             })
         };
@@ -173,9 +173,9 @@ impl Graph {
         while let Some(choice) = next {
             progress.joined[choice.member] = true;
             progress.rows = choice.rows;
-            for link in &self.links {
-                if progress.has(&link.members)
-                    && let Expr::Compare { op: Comparison::Eq, left, right } = &link.condition
+            for edge in &self.edges {
+                if progress.has(&edge.members)
+                    && let Expr::Compare { op: Comparison::Eq, left, right } = &edge.condition
                     && let (Some(left), Some(right)) = (left.as_slot(), right.as_slot())
                     && progress.leading.contains(&left) != progress.leading.contains(&right)
                 {
@@ -198,17 +198,17 @@ impl Graph {
     /// The cheapest way to add `member` next.
     fn turn(&self, progress: &Progress, member: usize) -> Choice {
         let relation = &self.relations[member];
-        let becomes_ready = |link: &&Link| {
-            (link.members.contains(&member) || progress.choices.is_empty())
-                && link.members.iter().all(|&other| other == member || progress.joined[other])
+        let becomes_ready = |edge: &&Edge| {
+            (edge.members.contains(&member) || progress.choices.is_empty())
+                && edge.members.iter().all(|&other| other == member || progress.joined[other])
         };
-        let ready: Vec<_> = self.links.iter().filter(becomes_ready).collect();
-        let (links, afterwards) = if relation.kind == JoinKind::Inner {
+        let ready: Vec<_> = self.edges.iter().filter(becomes_ready).collect();
+        let (edges, afterwards) = if relation.kind == JoinKind::Inner {
             (ready, Vec::new())
         } else {
             (relation.on.iter().collect(), ready)
         };
-        let conditions: Vec<_> = links.iter().map(|link| link.condition.clone()).collect();
+        let conditions: Vec<_> = edges.iter().map(|edge| edge.condition.clone()).collect();
         let keys = keys_of(&conditions, &relation.filled);
 
         let others =
@@ -223,7 +223,7 @@ impl Graph {
             JoinKind::Anti => 0.5,
         };
         let from_earlier =
-            keys.iter().filter(|key| links[key.place].members.last() == Some(&member));
+            keys.iter().filter(|key| edges[key.place].members.last() == Some(&member));
         let follows_from_earlier = matches!(relation.kind, JoinKind::Semi | JoinKind::Anti)
             || relation.alone.is_point()
                 && !relation.is_lateral
@@ -237,7 +237,7 @@ impl Graph {
             .filter(|(place, _)| !ensured.contains(place))
             .map(|(_, c)| c)
             .collect();
-        let afterwards = afterwards.into_iter().map(|link| link.condition.clone()).collect();
+        let afterwards = afterwards.into_iter().map(|edge| edge.condition.clone()).collect();
         let rows = (progress.rows * kept).clamp(0.1, 1e30);
         Choice { member, access, conditions, afterwards, rows, cost, follows_from_earlier }
     }

@@ -57,7 +57,7 @@ impl Work {
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
     pub(super) async fn propose(&mut self, steps: usize) -> Result<Finish> {
         self.choose_late_row();
-        let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnWord };
+        let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnNotice };
         self.attempts.set_ack(ack);
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_value::{Result, SqlError};
 
-use super::run::Run;
+use super::run::Attempt;
 use super::{Effect, Order, Work};
 use crate::errors::is_transient;
 
@@ -12,10 +12,11 @@ impl Work {
     /// Returns false if the transaction must run again. An error is final, or transient.
     pub(super) async fn check_deferred(&mut self) -> Result<bool> {
         let Some(last) = self.steps.last() else { return Ok(true) };
-        let check = |run: &mut Run, order: &Order| {
+        let check = |run: &mut Attempt, order: &Order| {
             let catalog = Arc::clone(&run.catalog);
-            let check =
-                |run: &mut daybook_write::Run<'_>| daybook_write::check_deferred(run, &catalog);
+            let check = |run: &mut daybook_write::Execution<'_>| {
+                daybook_write::check_deferred(run, &catalog)
+            };
             order.job.write(run.target(order), &[], check).map(|()| Effect::default())
         };
         let error = match self.lend(last.order.clone(), check).await {

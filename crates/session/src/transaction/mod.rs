@@ -17,7 +17,7 @@ use daybook_write::{Drawn, read_error};
 
 pub use self::budget::Budget;
 use self::budget::Share;
-use self::run::Run;
+use self::run::Attempt;
 pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
 use crate::caller::Caller;
@@ -42,9 +42,9 @@ pub struct Work {
     attempts: Attempts,
     /// `None` before the first run, and after one that was spoilt or while it is `lent`.
     /// Invariant: otherwise it has performed `steps`, up to `failure` if there is one.
-    run: Option<Run>,
+    run: Option<Attempt>,
     /// The run, if the last of `streams` has it.
-    lent: Option<Arc<Run>>,
+    lent: Option<Arc<Attempt>>,
     streams: Vec<Streaming>,
     steps: Vec<Step>,
     /// How many of `steps` the client has been given. Invariant: none until a run has been fresh.
@@ -148,7 +148,7 @@ impl Work {
         order.is_alone &= order.fingerprint.is_none();
         if self.steps.is_empty() && !self.attempts.is_fresh() {
             let txn = self.begin(false).await?;
-            self.run = Some(Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
+            self.run = Some(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
         } else if self.attempts.is_fresh()
             || self.run.as_ref().is_none_or(|run| run.position() < floor)
         {
@@ -200,7 +200,7 @@ impl Work {
         txn
     }
 
-    fn current(&mut self) -> &mut Run {
+    fn current(&mut self) -> &mut Attempt {
         self.run.as_mut().expect("a run has begun")
     }
 
@@ -325,7 +325,7 @@ impl Work {
     async fn lend(
         &mut self,
         order: Order,
-        work: impl FnOnce(&mut Run, &Order) -> Result<Effect> + Send + 'static,
+        work: impl FnOnce(&mut Attempt, &Order) -> Result<Effect> + Send + 'static,
     ) -> Result<Effect> {
         let mut run = self.run.take().expect("a run has begun");
         let (result, run) = self.caller.on_thread(move || (work(&mut run, &order), run)).await?;
@@ -346,6 +346,6 @@ impl Drop for Work {
     }
 }
 
-fn perform_patiently(run: &mut Run, order: &Order) -> Result<Effect> {
+fn perform_patiently(run: &mut Attempt, order: &Order) -> Result<Effect> {
     Ok(run.perform(order, Pace::Patient)?.expect("a patient statement always runs"))
 }

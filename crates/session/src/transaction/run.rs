@@ -109,7 +109,7 @@ pub struct Mark {
     pub scopes: Arc<Scopes>,
 }
 
-pub struct Run {
+pub struct Attempt {
     pub txn: Transaction,
     /// With the transaction's own changes.
     pub catalog: Arc<Catalog>,
@@ -121,7 +121,7 @@ pub struct Run {
     pub repeat: Option<Option<Box<Repeat>>>,
 }
 
-impl Run {
+impl Attempt {
     pub fn new(shared: &Shared, txn: Transaction, drawn: Arc<Drawn>) -> Result<Self> {
         drawn.rewind();
         let catalog = shared.catalogs.of(txn.snapshot())?;

@@ -7,7 +7,7 @@ use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
 use daybook_write::commit_error;
 
-use super::run::Run;
+use super::run::Attempt;
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
 use crate::job::Pace;
@@ -61,7 +61,7 @@ impl Script for Work {
     }
 
     async fn finish(&mut self) -> Result<Finish> {
-        if let Some(repeat) = self.run.as_ref().and_then(Run::repeat) {
+        if let Some(repeat) = self.run.as_ref().and_then(Attempt::repeat) {
             if let Some(error) = repeat.record.error_of_commit(repeat.answered).cloned() {
                 return Err(self.fail_commit(error));
             }
@@ -101,10 +101,10 @@ impl Script for Work {
 }
 
 impl Work {
-    fn next_run(&mut self, txn: Transaction) -> Result<Run> {
+    fn next_run(&mut self, txn: Transaction) -> Result<Attempt> {
         self.run = None;
         self.caller.witness(Event::RunAgain);
-        Run::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))
+        Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))
     }
 
     async fn perform_steps(&mut self) -> Result<()> {
@@ -135,7 +135,7 @@ impl Work {
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {
         let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
         if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
-            let repeat = move |run: &mut Run, order: &Order| {
+            let repeat = move |run: &mut Attempt, order: &Order| {
                 let digest = Digest::new(order.job.layout(&run.query(&order.job)?.1).columns);
                 digest
                     .repeat(earlier, |sink| run.stream(&order.job, false, sink))

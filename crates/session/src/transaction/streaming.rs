@@ -9,7 +9,7 @@ use std::sync::Arc;
 use daybook_format::Position;
 use daybook_value::Result;
 
-use super::run::Run;
+use super::run::Attempt;
 use super::{Effect, Work};
 use crate::job::Job;
 use crate::plans::Plan;
@@ -73,7 +73,7 @@ impl Work {
     /// made again for that, which one that only reads need not while it has the same snapshot.
     pub(super) fn note_rows_taken(&mut self) -> bool {
         self.reclaim();
-        let (mut is_behind, at) = (false, self.run.as_ref().map(Run::position));
+        let (mut is_behind, at) = (false, self.run.as_ref().map(Attempt::position));
         for Streaming { place, position, seen } in &self.streams {
             if let Some(Ok(effect)) = self.steps.get_mut(*place).map(|step| &mut step.result) {
                 let seen = *seen.lock();
@@ -85,6 +85,6 @@ impl Work {
     }
 }
 
-fn take_back(run: Arc<Run>) -> Run {
+fn take_back(run: Arc<Attempt>) -> Attempt {
     Arc::try_unwrap(run).unwrap_or_else(|lent| lent.fork())
 }

@@ -176,7 +176,7 @@ impl Client {
     /// Sends the statements one at a time, and then commits.
     async fn converse(&mut self) -> Result<Position, Stop> {
         let Manner { shown_early, begins_fresh, token, thinking } = self.manner;
-        let ack = if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnWord };
+        let ack = if self.number.is_multiple_of(4) { Ack::OnApply } else { Ack::OnNotice };
         self.attempts.set_ack(ack);
         self.attempts.set_speculation((shown_early == 0 && self.number % 8 != 1).then_some(ROWS));
         let run = match begins_fresh {

@@ -19,7 +19,7 @@ use super::past_entries::{self, Tracing};
 use crate::errors::too_large;
 use crate::limits::{self, MAX_KEY_BYTES};
 use crate::writer::AfterCommit;
-use crate::{Run, Stopped, Writer, keys};
+use crate::{Execution, Stopped, Writer, keys};
 
 /// One transaction stops at whichever it reaches first.
 const BATCH_ROWS: usize = 4096;
@@ -36,7 +36,7 @@ pub(crate) struct Build {
 }
 
 /// Fills an index in the statement's own transaction, and says whether it covers the past.
-pub(super) fn at_once(run: &mut Run<'_>, table: &Table, index: Space) -> Result<bool> {
+pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.space().range())?;
     while let Some(row) = rows.next()? {

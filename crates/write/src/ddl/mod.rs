@@ -32,7 +32,7 @@ use sqlparser::ast::{self, Statement};
 pub(crate) use self::constraints::has_constraint;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
-use crate::{FollowUp, Outcome, Run, dml, keys, names};
+use crate::{Execution, FollowUp, Outcome, dml, keys, names};
 
 /// The command tag of a statement that this module runs.
 pub(crate) fn command(statement: &Statement) -> Option<&'static str> {
@@ -66,14 +66,14 @@ pub(crate) fn execute(
     statement: &Statement,
     command: &'static str,
     before: &Catalog,
-    run: &mut Run<'_>,
+    run: &mut Execution<'_>,
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| editor.edit(statement))
 }
 
 pub(crate) fn set_sequence(
     before: &Catalog,
-    run: &mut Run<'_>,
+    run: &mut Execution<'_>,
     name: &str,
     value: i64,
     is_called: bool,
@@ -84,7 +84,7 @@ pub(crate) fn set_sequence(
 fn with_editor(
     command: &'static str,
     before: &Catalog,
-    run: &mut Run<'_>,
+    run: &mut Execution<'_>,
     edit: impl FnOnce(&mut Editor<'_, '_>) -> Result<()>,
 ) -> Result<Outcome> {
     let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
@@ -96,7 +96,7 @@ fn with_editor(
 
 /// One statement's work in progress.
 struct Editor<'e, 'r> {
-    run: &'e mut Run<'r>,
+    run: &'e mut Execution<'r>,
     before: &'e Catalog,
     catalog: Catalog,
     outcome: Outcome,

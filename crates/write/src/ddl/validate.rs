@@ -17,7 +17,7 @@ use daybook_store::{Reader, Snapshot, Version, Watch};
 use daybook_value::{Result, SqlError, Value};
 use foldhash::HashSet;
 
-use crate::Run;
+use crate::Execution;
 use crate::run::ROWS_PER_CHECK;
 
 /// A thread takes about this many versions at a time.
@@ -47,7 +47,7 @@ struct Test {
 
 /// Tests every row. `refuse` words the error for the first, in key order, that breaks the rule.
 pub(super) fn all_rows(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     table: &Table,
     rule: Rule,
     refuse: impl FnOnce(&[Value]) -> SqlError,
@@ -87,7 +87,7 @@ pub(super) fn all_rows(
 
 /// It leaves half of the cores to the table's writers.
 fn first_failing<'p>(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     test: &Arc<Test>,
     parts: &'p [KeyRange],
 ) -> Result<Option<&'p KeyRange>> {

@@ -8,7 +8,7 @@ use sqlparser::ast;
 
 use super::staging::Staging;
 use super::{Scope, bind_default, columns_of, is_brief};
-use crate::{Run, names};
+use crate::{Execution, names};
 
 #[derive(Clone)]
 pub(super) enum Fill {
@@ -40,7 +40,7 @@ impl Fill {
         &self,
         place: usize,
         row: &[Value],
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<Value> {
         match self {
@@ -114,7 +114,7 @@ impl Assignments {
     pub fn apply(
         &self,
         old: &[Value],
-        context: (&Run<'_>, &Env<'_>),
+        context: (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<Vec<Value>> {
         let (mut new, mut bytes) = (old.to_vec(), RowBytes::default());
@@ -130,7 +130,7 @@ impl Assignments {
         &self,
         key: &[u8],
         old: &[Value],
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<Vec<Value>> {
         let (mut new, columns) = (self.apply(old, (run, env), staging)?, columns_of(self.slots));

@@ -14,7 +14,7 @@ use super::foreign::key_over;
 use super::rules::Rules;
 use super::staging::Staging;
 use super::{Scope, columns_of, is_brief};
-use crate::{Run, names};
+use crate::{Execution, names};
 
 pub(super) struct OnConflict {
     /// The keys whose duplicates it handles: the table's own space, or unique indexes'.
@@ -89,7 +89,7 @@ impl OnConflict {
         &self,
         proposed: &[Value],
         seen: &mut Seen,
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<bool> {
         let table = staging.table();
@@ -127,7 +127,7 @@ impl DoUpdate {
     /// The row of slots that its expressions read.
     fn slots(
         &self,
-        run: &Run<'_>,
+        run: &Execution<'_>,
         table: &Table,
         key: &[u8],
         found: &Version,
@@ -152,7 +152,7 @@ impl DoUpdate {
 
 /// The row that a key of the table, or an entry of a unique index, stands for.
 fn row_behind(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     table: &Table,
     key: Vec<u8>,
     found: Version,

@@ -16,7 +16,7 @@ use sqlparser::parser::Parser;
 
 use super::foreign;
 use crate::ddl::has_constraint;
-use crate::{Run, names};
+use crate::{Execution, names};
 
 #[derive(Debug, Default)]
 pub struct Deferred(Mutex<State>);
@@ -89,11 +89,15 @@ impl Deferred {
 }
 
 /// Tests all that was deferred. Call it before the commit.
-pub fn check_deferred(run: &Run<'_>, catalog: &Catalog) -> Result<()> {
+pub fn check_deferred(run: &Execution<'_>, catalog: &Catalog) -> Result<()> {
     check(run, catalog, |_| true)
 }
 
-fn check(run: &Run<'_>, catalog: &Catalog, is_due: impl Fn(&ForeignKey) -> bool) -> Result<()> {
+fn check(
+    run: &Execution<'_>,
+    catalog: &Catalog,
+    is_due: impl Fn(&ForeignKey) -> bool,
+) -> Result<()> {
     let missing = run.drawn.deferred.0.lock().missing.clone();
     for (link, keys) in missing {
         run.env().check()?;
@@ -108,7 +112,11 @@ fn check(run: &Run<'_>, catalog: &Catalog, is_due: impl Fn(&ForeignKey) -> bool)
     Ok(())
 }
 
-pub(crate) fn set_constraints(run: &Run<'_>, catalog: &Catalog, statement: &Carried) -> Result<()> {
+pub(crate) fn set_constraints(
+    run: &Execution<'_>,
+    catalog: &Catalog,
+    statement: &Carried,
+) -> Result<()> {
     let (written, defers) = statement.parse(|parser| {
         let names = match parser.parse_keyword(Keyword::ALL) {
             true => Vec::new(),

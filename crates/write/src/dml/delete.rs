@@ -8,7 +8,7 @@ use sqlparser::ast;
 use super::returning::Returning;
 use super::staging::Staging;
 use super::{Dml, Scope, Verb, columns_of, is_brief};
-use crate::Run;
+use crate::Execution;
 use crate::errors::refuse_if;
 
 pub(super) struct Delete {
@@ -51,7 +51,7 @@ pub(super) fn bind(delete: &ast::Delete, scope: &mut Scope<'_, '_>) -> Result<Dm
 }
 
 impl Delete {
-    pub fn stage(&self, run: &Run<'_>, staging: &mut Staging<'_>) -> Result<()> {
+    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
         let env = run.env();
         self.target.for_each(&env, &mut |key, row| {
             staging.delete(key, &row[columns_of(self.slots)])?;

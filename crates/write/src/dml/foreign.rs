@@ -12,7 +12,7 @@ use daybook_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
 
 use super::rules::{Referrer, Rules, with_key};
 use super::staging::{Staging, differ};
-use crate::Run;
+use crate::Execution;
 
 /// Parent keys that went, each with the values that took its place, or `None` for a delete.
 type Departures = BTreeMap<Vec<u8>, Option<Vec<Value>>>;
@@ -74,7 +74,7 @@ pub(super) fn key_over(space: Space, places: &[usize], row: &[Value]) -> Option<
 
 /// Refuses if one of these keys is missing while a row points at it.
 pub(super) fn require_parents_of_children(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     catalog: &Catalog,
     child: &Arc<Table>,
     foreign: &ForeignKey,
@@ -92,7 +92,7 @@ pub(super) fn require_parents_of_children(
 }
 
 pub(crate) fn no_parent(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     catalog: &Catalog,
     child: &Table,
     foreign: &ForeignKey,
@@ -110,7 +110,7 @@ pub(crate) fn no_parent(
 
 /// Carries out every cascade that follows from written rows, then tests what is left.
 pub(super) fn settle(
-    run: &mut Run<'_>,
+    run: &mut Execution<'_>,
     catalog: &Catalog,
     rules: &Rules,
     references: References,
@@ -156,7 +156,7 @@ pub(super) fn settle(
 
 /// Deletes or updates the children of departed keys. As in PostgreSQL, it needs no privilege.
 fn cascade(
-    run: &mut Run<'_>,
+    run: &mut Execution<'_>,
     catalog: &Catalog,
     rules: &Rules,
     referrer: &Referrer,
@@ -188,7 +188,7 @@ fn cascade(
 }
 
 fn require_no_children(
-    run: &Run<'_>,
+    run: &Execution<'_>,
     catalog: &Catalog,
     referrer: &Referrer,
     keys: Departures,
@@ -231,7 +231,7 @@ impl Referrer {
     /// Without a key or an index that starts with the referring columns, it reads the whole table.
     fn for_each_child(
         &self,
-        run: &Run<'_>,
+        run: &Execution<'_>,
         parents: &Departures,
         mut visit: impl FnMut(&[u8], &[Value], &[u8]) -> Result<()>,
     ) -> Result<()> {

@@ -12,7 +12,7 @@ use super::returning::Returning;
 use super::staging::Staging;
 use super::{Dml, Scope, Verb, columns_of, has_only_with};
 use crate::errors::refuse_if;
-use crate::{Run, names};
+use crate::{Execution, names};
 
 /// An insert of more rows than this leaves the network's threads.
 const DIRECT_ROWS: usize = 16;
@@ -59,7 +59,7 @@ impl Layout {
     pub fn complete(
         &self,
         row: &mut [Value],
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<()> {
         let mut bytes = RowBytes::default();
@@ -200,7 +200,7 @@ fn plain_values(query: &ast::Query) -> Option<&ast::Values> {
 }
 
 impl Insert {
-    pub fn stage(&self, run: &Run<'_>, staging: &mut Staging<'_>) -> Result<()> {
+    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
         let (env, columns) = (run.env(), columns_of(self.slots));
         let mut slots = Vec::new();
         slots.resize_with(columns.start + self.slots.width(), Value::default);

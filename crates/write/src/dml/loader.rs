@@ -13,7 +13,7 @@ use super::new_keys::NewKeys;
 use super::rules::Rules;
 use super::staging::Staging;
 use crate::run::ROWS_PER_CHECK;
-use crate::{Run, names};
+use crate::{Execution, names};
 
 /// Inserts rows that already have their columns' types. Like a [`crate::Plan`], it may only run in
 /// a transaction that sees its catalog, and it may block its thread.
@@ -54,7 +54,7 @@ impl Loader {
     /// it only checks the privilege.
     pub fn load(
         &self,
-        run: &mut Run<'_>,
+        run: &mut Execution<'_>,
         rows: impl IntoIterator<Item = Vec<Value>>,
     ) -> Result<u64> {
         let (mut staging, mut row) = self.start(run)?;
@@ -79,7 +79,7 @@ impl Loader {
     /// duplicates are found only at the end, so an error need not be the first.
     pub fn load_in_bulk(
         &self,
-        run: &mut Run<'_>,
+        run: &mut Execution<'_>,
         pieces: Vec<impl Iterator<Item = Result<Vec<Value>>> + Send>,
     ) -> Result<u64> {
         let (mut all, _) = self.start(run)?;
@@ -105,7 +105,7 @@ impl Loader {
     }
 
     /// Checks the privilege, and gives room for changes and for one row.
-    fn start(&self, run: &Run<'_>) -> Result<(Staging<'_>, Vec<Value>)> {
+    fn start(&self, run: &Execution<'_>) -> Result<(Staging<'_>, Vec<Value>)> {
         let table = &self.rules.table;
         self.catalog.check(run.role, table.id, &table.name, Privileges::INSERT)?;
         Ok((Staging::new(&self.catalog, &self.rules, None), vec![Value::Null; table.columns.len()]))
@@ -115,7 +115,7 @@ impl Loader {
         &self,
         values: Vec<Value>,
         row: &mut [Value],
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<()> {
         if staging.count() % ROWS_PER_CHECK == ROWS_PER_CHECK - 1 {

@@ -38,7 +38,7 @@ pub(crate) use rules::{bind_check, bind_default};
 use self::returning::Returning;
 use self::rules::Rules;
 use self::staging::Staging;
-use crate::{Outcome, Run, names};
+use crate::{Execution, Outcome, names};
 
 /// A bound `INSERT`, `UPDATE` or `DELETE`.
 pub(crate) struct Dml {
@@ -94,7 +94,7 @@ impl Dml {
         self.is_direct
     }
 
-    pub fn execute(&self, catalog: &Catalog, run: &mut Run<'_>) -> Result<Outcome> {
+    pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
         let table = &self.rules.table;
         catalog.check(run.role, table.id, &table.name, self.privileges)?;
         let mut staging = Staging::new(catalog, &self.rules, Some(&self.returning));

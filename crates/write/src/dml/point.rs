@@ -15,7 +15,7 @@ use super::rebase::Shape;
 use super::returning::Returning;
 use super::rules::Rules;
 use super::staging::{CELL_CAPACITY, KEY_CAPACITY, Staging};
-use crate::Run;
+use crate::Execution;
 
 pub(super) struct Point {
     shape: Shape,
@@ -57,7 +57,7 @@ impl Point {
         &self,
         target: &Target,
         assignments: &Assignments,
-        (run, env): (&Run<'_>, &Env<'_>),
+        (run, env): (&Execution<'_>, &Env<'_>),
         staging: &mut Staging<'_>,
     ) -> Result<bool> {
         let table = staging.table();

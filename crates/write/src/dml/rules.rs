@@ -12,7 +12,7 @@ use daybook_value::{
 };
 
 use crate::errors::refuse_if;
-use crate::{Run, names};
+use crate::{Execution, names};
 
 /// The most of one value that an error shows.
 const SHOWN_BYTES: usize = 64;
@@ -167,7 +167,7 @@ impl Broken {
     #[cold]
     pub fn into_error(
         self,
-        run: &Run<'_>,
+        run: &Execution<'_>,
         catalog: &Catalog,
         table: &Table,
         row: &[Value],
@@ -213,7 +213,7 @@ impl Broken {
 #[cold]
 pub(super) fn with_key(
     error: SqlError,
-    (run, catalog): (&Run<'_>, &Catalog),
+    (run, catalog): (&Execution<'_>, &Catalog),
     (table, places): (&Table, &[usize]),
     key: &[u8],
     predicate: &str,
@@ -232,7 +232,7 @@ pub(super) fn with_key(
     }
 }
 
-fn show(run: &Run<'_>, table: &Table, place: usize, value: &Value) -> String {
+fn show(run: &Execution<'_>, table: &Table, place: usize, value: &Value) -> String {
     if value.is_null() {
         return "null".to_owned();
     }

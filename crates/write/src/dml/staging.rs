@@ -16,7 +16,7 @@ use super::late::LateRow;
 use super::new_keys::NewKeys;
 use super::returning::Returning;
 use super::rules::{Rules, with_key};
-use crate::Run;
+use crate::Execution;
 use crate::errors::{too_large, write_error};
 use crate::identity::OwnCounters;
 use crate::limits::{self, MAX_KEY_BYTES, MAX_ROW_BYTES};
@@ -84,13 +84,13 @@ impl<'s> Staging<'s> {
 
     /// Tests a whole row against `NOT NULL` and the checks.
     #[inline]
-    pub fn test(&self, run: &Run<'_>, env: &Env<'_>, row: &[Value]) -> Result<()> {
+    pub fn test(&self, run: &Execution<'_>, env: &Env<'_>, row: &[Value]) -> Result<()> {
         let verdict = self.rules.test(row, None, env);
         verdict.map_err(|broken| broken.into_error(run, self.catalog, self.table(), row))
     }
 
     /// Stages a row that has passed [`Staging::test`].
-    pub fn insert(&mut self, run: &Run<'_>, row: &[Value]) -> Result<()> {
+    pub fn insert(&mut self, run: &Execution<'_>, row: &[Value]) -> Result<()> {
         let (mut key, mut kind) = (self.key(row), Kind::AddUnique);
         if self.table().key.is_empty() {
             put_hidden_key(run, &mut key);
@@ -136,7 +136,12 @@ impl<'s> Staging<'s> {
 
     /// Counts a row as affected, and evaluates `RETURNING` on its slots.
     #[inline]
-    pub fn report(&mut self, run: &Run<'_>, env: &Env<'_>, slots: &mut [Value]) -> Result<()> {
+    pub fn report(
+        &mut self,
+        run: &Execution<'_>,
+        env: &Env<'_>,
+        slots: &mut [Value],
+    ) -> Result<()> {
         self.count += 1;
         let Some(returning) = self.returning else { return Ok(()) };
         let row = returning.eval(slots, run.actor(self.catalog), env)?;
@@ -207,7 +212,7 @@ impl<'s> Staging<'s> {
 
     /// Writes the changes, with all that foreign keys make of them.
     #[inline]
-    pub fn write(&mut self, run: &mut Run<'_>) -> Result<()> {
+    pub fn write(&mut self, run: &mut Execution<'_>) -> Result<()> {
         let references = self.write_own(run)?;
         if references.is_empty() {
             return Ok(());
@@ -216,14 +221,14 @@ impl<'s> Staging<'s> {
     }
 
     /// Writes this table's changes, and returns what foreign keys have yet to make of them.
-    pub fn write_own(&mut self, run: &mut Run<'_>) -> Result<References> {
+    pub fn write_own(&mut self, run: &mut Execution<'_>) -> Result<References> {
         self.write_keys(run)?;
         self.counters.save(run.txn)?;
         Ok(std::mem::take(&mut self.references))
     }
 
     /// Writes the keys staged so far. All removals go first, so that rows may trade unique values.
-    pub fn write_keys(&mut self, run: &mut Run<'_>) -> Result<()> {
+    pub fn write_keys(&mut self, run: &mut Execution<'_>) -> Result<()> {
         for Staged { kind, key, value } in &mut self.writes {
             match kind {
                 Kind::Remove => {
@@ -265,7 +270,7 @@ impl<'s> Staging<'s> {
 
     /// Writes moved keys from the greatest down. Each then goes at the front of the transaction's
     /// tree, for one comparison a level and no cache miss.
-    pub fn write_new_keys(&self, run: &mut Run<'_>, pieces: Vec<NewKeys>) -> Result<()> {
+    pub fn write_new_keys(&self, run: &mut Execution<'_>, pieces: Vec<NewKeys>) -> Result<()> {
         NewKeys::descending(pieces, |key, value, is_unique| {
             if is_unique && run.txn.get(key)?.is_some() {
                 return Err(self.duplicate(run, key));
@@ -275,7 +280,7 @@ impl<'s> Staging<'s> {
     }
 
     #[cold]
-    fn duplicate(&self, run: &Run<'_>, key: &[u8]) -> SqlError {
+    fn duplicate(&self, run: &Execution<'_>, key: &[u8]) -> SqlError {
         let table = self.table();
         let (name, places) = match Space::of(key).and_then(|space| table.index(space)) {
             Some(index) => (&index.name, &index.columns),
@@ -301,7 +306,7 @@ fn entry(index: &Index, row: &[Value], row_key: &[u8]) -> (Vec<u8>, Vec<u8>) {
 
 /// Leaves a delete on the entry's key even if it is absent, to stop a backfill that has already
 /// read the row (see `ddl::backfill`).
-fn remove_unbuilt(run: &mut Run<'_>, key: &[u8], value: &[u8]) -> Result<()> {
+fn remove_unbuilt(run: &mut Execution<'_>, key: &[u8], value: &[u8]) -> Result<()> {
     // Until a unique index is valid, its entry may be that of another row with the same values.
     // Whoever wrote that entry has stopped the backfill already.
     if !value.is_empty() && run.txn.get(key)?.is_some_and(|entry| entry.value != value) {
@@ -313,7 +318,7 @@ fn remove_unbuilt(run: &mut Run<'_>, key: &[u8], value: &[u8]) -> Result<()> {
 
 /// The snapshot's position, then a count that each process starts at random. A session's rows
 /// therefore sort in the order of their insertion, and no two inserts read a common key.
-fn put_hidden_key(run: &Run<'_>, key: &mut Vec<u8>) {
+fn put_hidden_key(run: &Execution<'_>, key: &mut Vec<u8>) {
     static COUNT: LazyLock<AtomicU64> =
         LazyLock::new(|| AtomicU64::new(rand::random::<u64>() >> 1));
     key.extend_from_slice(&run.txn.position().get().to_be_bytes());

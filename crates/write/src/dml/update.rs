@@ -10,7 +10,7 @@ use super::point::Point;
 use super::returning::Returning;
 use super::staging::Staging;
 use super::{Dml, Scope, Verb, is_brief, reads_table};
-use crate::Run;
+use crate::Execution;
 use crate::errors::refuse_if;
 
 pub(super) struct Update {
@@ -65,7 +65,7 @@ pub(super) fn bind(update: &ast::Update, scope: &mut Scope<'_, '_>) -> Result<Dm
 }
 
 impl Update {
-    pub fn stage(&self, run: &Run<'_>, staging: &mut Staging<'_>) -> Result<()> {
+    pub fn stage(&self, run: &Execution<'_>, staging: &mut Staging<'_>) -> Result<()> {
         let env = run.env();
         if let Some(point) = &self.point
             && point.try_stage(&self.target, &self.assignments, (run, &env), staging)?

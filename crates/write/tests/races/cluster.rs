@@ -12,7 +12,7 @@ use daybook_query::{Binder, Context, Env, NoExtensions, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState, Type, Value, text};
 use daybook_write::{
-    Drawn, FollowUp, Plan, Run, Stopped, WaitBudget, Writer, commit_error, is_write,
+    Drawn, Execution, FollowUp, Plan, Stopped, WaitBudget, Writer, commit_error, is_write,
 };
 use pollster::block_on;
 
@@ -157,7 +157,7 @@ impl Open<'_> {
             return Ok(rows.join("; "));
         }
         let plan = Plan::new(statement, &catalog, &NoExtensions, Vec::new())?;
-        let outcome = plan.execute(&mut Run {
+        let outcome = plan.execute(&mut Execution {
             writer: &self.node.writer,
             txn: &mut self.txn,
             role,

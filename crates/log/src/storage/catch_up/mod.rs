@@ -184,8 +184,8 @@ impl Storage {
     }
 
     fn new_refill(&self) -> Refill {
-        let (tip, roster) = (self.last(), self.roster.clone());
-        let summary = Summary { tip, term: self.last_term, time: self.last_time, roster };
+        let (tip, incarnations) = (self.last(), self.incarnations.clone());
+        let summary = Summary { tip, term: self.last_term, time: self.last_time, incarnations };
         let writer = Writer::new(self.catalog.disk.clone(), summary, &self.config.sizes);
         Refill { tip, writer: Some(Box::new(writer)) }
     }
@@ -237,7 +237,7 @@ impl Storage {
     }
 
     /// The log now ends with a sealed segment that the writer has made durable.
-    fn adopt_sealed(&mut self, Summary { tip, term, time, roster }: Summary) {
+    fn adopt_sealed(&mut self, Summary { tip, term, time, incarnations }: Summary) {
         reached("log-segment-refilled");
         assert!(
             self.catalog.open.is_empty() && self.durable == self.last(),
@@ -246,6 +246,6 @@ impl Storage {
         self.catalog.add_sealed(tip.position);
         (self.tail, self.durable) = (Tail::new(tip), tip);
         (self.commit, self.commit_on_disk) = (tip.position, tip.position);
-        (self.last_term, self.last_time, self.roster) = (term, time, roster);
+        (self.last_term, self.last_time, self.incarnations) = (term, time, incarnations);
     }
 }

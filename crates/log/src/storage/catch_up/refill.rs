@@ -56,7 +56,7 @@ impl Writer {
         };
         draft.add_packed(&block, parsed.ending)?;
         *bytes += stretch.entries.len_bytes();
-        parsed.namings.iter().for_each(|(at, kind)| self.summary.roster.record(*at, kind));
+        parsed.namings.iter().for_each(|(at, kind)| self.summary.incarnations.record(*at, kind));
         self.summary.tip = block.after;
         (self.summary.term, self.summary.time) = parsed.ending;
         Ok(())
@@ -67,7 +67,7 @@ impl Writer {
         let Some((draft, _)) = self.draft.take_if(|(_, bytes)| *bytes >= least_bytes) else {
             return Ok(None);
         };
-        draft.finish(self.summary.roster.clone())?;
+        draft.finish(self.summary.incarnations.clone())?;
         Ok(Some(self.summary.clone()))
     }
 }

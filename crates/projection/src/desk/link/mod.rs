@@ -143,7 +143,10 @@ impl Link {
             }
             let seconds = (proposals.len_bytes() / SLOW_BYTES_PER_SECOND) as u64;
             if seconds > 0 {
-                send(ToLog::Excuse { link: open.position, silence: Duration::from_secs(seconds) });
+                send(ToLog::AllowSilence {
+                    link: open.position,
+                    silence: Duration::from_secs(seconds),
+                });
             }
             send(ToLog::Propose { link: open.position, proposals: proposals.finish() });
         }
@@ -183,7 +186,7 @@ impl Link {
     }
 
     /// The leader says that a proposal has committed. Returns its waiter, if that is enough for it.
-    pub fn take_on_word(&mut self, link: Position, sequence: u64) -> Option<Waiter<Verdict>> {
+    pub fn take_on_notice(&mut self, link: Position, sequence: u64) -> Option<Waiter<Verdict>> {
         let is_enough = self.position() == Some(link) && !self.on_apply.contains(&sequence);
         Some(is_enough.then(|| self.sent.remove(&sequence))??.1)
     }

@@ -18,17 +18,17 @@ use crate::{Config, LogError, record};
 pub const FILE: &str = "marker";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct HardState {
     pub vote: Vote,
     pub incarnation: Incarnation,
     /// Invariant: once true, it stays true for this incarnation.
     pub confirmed: bool,
-    /// The last roster entry that a leader has announced, with that leader's term. This
+    /// The last incarnation entry that a leader has announced, with that leader's term. This
     /// incarnation stays unconfirmed until its disk holds it.
     pub must_hold: (Term, Position),
 }
 
-impl Standing {
+impl HardState {
     pub fn unconfirmed(vote: Vote, incarnation: Incarnation) -> Self {
         Self { vote, incarnation, confirmed: false, must_hold: Default::default() }
     }
@@ -37,7 +37,7 @@ impl Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Contents {
     owner: (ClusterId, LogId, u128),
-    standing: Standing,
+    hard_state: HardState,
     durable: Tip,
 }
 
@@ -57,24 +57,24 @@ impl Marker {
         Ok(Self { file: file.map_err(LogError::io("create", FILE))?, owner, written })
     }
 
-    /// The last process's standing, if the disk has all that it had. Otherwise a new
+    /// The last process's hard state, if the disk has all that it had. Otherwise a new
     /// incarnation's. `vote` is the one on disk.
-    pub fn resume(&self, storage: &Storage, vote: Vote, fresh: Incarnation) -> Standing {
-        let Some(Contents { standing, durable, .. }) = self.written else {
-            return Standing::unconfirmed(vote, fresh);
+    pub fn resume(&self, storage: &Storage, vote: Vote, fresh: Incarnation) -> HardState {
+        let Some(Contents { hard_state, durable, .. }) = self.written else {
+            return HardState::unconfirmed(vote, fresh);
         };
         let found = storage.read_now(durable.position, durable.position);
-        if found.is_ok_and(|found| found.after == durable) && standing.vote >= vote {
+        if found.is_ok_and(|found| found.after == durable) && hard_state.vote >= vote {
             reached("log-vouched-by-marker");
-            return standing;
+            return hard_state;
         }
         reached("log-disk-behind-marker");
-        Standing::unconfirmed(vote.max(standing.vote), fresh)
+        HardState::unconfirmed(vote.max(hard_state.vote), fresh)
     }
 
     /// Must come before any message or commit that depends on these values is seen.
-    pub fn write(&mut self, standing: Standing, durable: Tip) -> Result<(), LogError> {
-        let contents = Contents { owner: self.owner, standing, durable };
+    pub fn write(&mut self, hard_state: HardState, durable: Tip) -> Result<(), LogError> {
+        let contents = Contents { owner: self.owner, hard_state, durable };
         if self.written != Some(contents) {
             self.file
                 .write_at(0, &record::encode(&contents))

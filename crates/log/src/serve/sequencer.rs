@@ -1,4 +1,4 @@
-//! The leader's desk: links, and turning proposals into entries.
+//! The leader's sequencer: links, and turning proposals into entries.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,14 +18,14 @@ use crate::{ClientId, Counters};
 
 /// Gives entries their headers.
 #[derive(Debug)]
-pub struct Pen {
+pub struct Appender {
     /// For the next entries. Never below the last entry's.
     pub time: Timestamp,
     header: Vec<u8>,
     salts: ChaCha12Rng,
 }
 
-impl Pen {
+impl Appender {
     /// For one term, which has salts of its own.
     pub fn new(core: &Core) -> Self {
         let mut salts = ChaCha12Rng::from_seed(core.config.salt_key);
@@ -57,7 +57,7 @@ struct Link {
 
 /// Made anew for each term.
 #[derive(Debug)]
-pub struct Desk {
+pub struct Sequencer {
     /// The open links, by the position of their entries.
     links: BTreeMap<Position, Link>,
     /// Each process's highest count, and that link.
@@ -68,7 +68,7 @@ pub struct Desk {
     rebased_writes: Vec<WriteAt>,
 }
 
-impl Desk {
+impl Sequencer {
     /// `last` is the last entry before this term.
     pub fn new(last: Position, table: KeyTable) -> Self {
         Self {
@@ -89,7 +89,7 @@ impl Desk {
         self.links.values().map(|link| link.client)
     }
 
-    /// Tells each projection which of its proposals have committed. This desk ends with its
+    /// Tells each projection which of its proposals have committed. This sequencer ends with its
     /// term, so the entries at those positions are still the ones that it appended.
     pub fn announce_commits(&mut self, core: &mut Core) {
         let storage = &core.storage;
@@ -115,7 +115,7 @@ impl Desk {
     pub fn serve(
         &mut self,
         core: &mut Core,
-        pen: &mut Pen,
+        appender: &mut Appender,
         client: ClientId,
         message: ToLog,
         is_open: bool,
@@ -128,30 +128,38 @@ impl Desk {
                 core.out.client(client, FromLog::LinkEnded { link });
             }
             ToLog::Propose { link, proposals } => {
-                self.propose(core, pen, client, link, &proposals, is_open)
+                self.propose(core, appender, client, link, &proposals, is_open)
             }
             ToLog::Queue { link, notes } => {
                 notes.into_iter().for_each(|note| self.queue.hear(core, client, link, note))
             }
-            ToLog::Excuse { link, silence } => self.queue.excuse(link, core.now.time, silence),
-            ToLog::Behind { link } if is_ours(link) => {
-                self.links.entry(link).and_modify(|link| link.brake.plead(core.now.time));
+            ToLog::AllowSilence { link, silence } => {
+                self.queue.allow_silence(link, core.now.time, silence)
             }
-            ToLog::OpenLink(name) if is_open => self.open_link(core, pen, client, name),
+            ToLog::Behind { link } if is_ours(link) => {
+                self.links.entry(link).and_modify(|link| link.brake.ask(core.now.time));
+            }
+            ToLog::OpenLink(name) if is_open => self.open_link(core, appender, client, name),
             ToLog::AskMark { after }
-                if is_open && core.storage.last_time <= after && after < pen.time =>
+                if is_open && core.storage.last_time <= after && after < appender.time =>
             {
-                pen.append(core, Kind::Mark, Body::EMPTY);
+                appender.append(core, Kind::Mark, Body::EMPTY);
             }
             _ => {}
         }
     }
 
-    fn open_link(&mut self, core: &mut Core, pen: &mut Pen, client: ClientId, name: LinkName) {
+    fn open_link(
+        &mut self,
+        core: &mut Core,
+        appender: &mut Appender,
+        client: ClientId,
+        name: LinkName,
+    ) {
         if self.processes.get(&name.process).is_some_and(|&(count, _)| count >= name.count) {
             return;
         }
-        let link = pen.append(core, Kind::Link(name), Body::EMPTY);
+        let link = appender.append(core, Kind::Link(name), Body::EMPTY);
         if let Some((_, earlier)) = self.processes.insert(name.process, (name.count, link)) {
             self.links.remove(&earlier);
             self.queue.end_link(earlier);
@@ -163,7 +171,7 @@ impl Desk {
     fn propose(
         &mut self,
         core: &mut Core,
-        pen: &mut Pen,
+        appender: &mut Appender,
         client: ClientId,
         link: Position,
         proposals: &Proposals,
@@ -188,13 +196,13 @@ impl Desk {
                 reached("log-bulk-held");
             }
             let verdict = if is_open && !is_held && has_room(core) {
-                self.judge(core, pen, link, &proposal)
+                self.judge(core, appender, link, &proposal)
             } else {
                 Err(Refusal::Busy)
             };
             *counter(&mut core.storage.counters, verdict) += 1;
             accepted.extend(
-                verdict.is_ok().then(|| (sequence, core.storage.last().position, pen.time)),
+                verdict.is_ok().then(|| (sequence, core.storage.last().position, appender.time)),
             );
             refusals.extend(verdict.err().map(|refusal| (sequence, refusal)));
         }
@@ -207,7 +215,7 @@ impl Desk {
     fn judge(
         &mut self,
         core: &mut Core,
-        pen: &mut Pen,
+        appender: &mut Appender,
         link: Position,
         proposal: &Proposed<'_>,
     ) -> Result<(), Refusal> {
@@ -226,7 +234,7 @@ impl Desk {
             WriteAt::index(body, &mut self.rebased_writes).map_err(|_| Refusal::Malformed)?;
             writes = &self.rebased_writes;
         }
-        let position = pen.append(core, Kind::Transaction { link, sequence }, body);
+        let position = appender.append(core, Kind::Transaction { link, sequence }, body);
         self.certifier.record(position, body, writes);
         place.into_iter().for_each(|place| self.queue.used((link, place)));
         Ok(())

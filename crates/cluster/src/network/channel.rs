@@ -70,7 +70,7 @@ impl Outbox {
     }
 }
 
-struct Link<'a> {
+struct Channel<'a> {
     shared: &'a Shared,
     outbox: &'a Outbox,
     peer: Peer,
@@ -81,20 +81,20 @@ struct Link<'a> {
     /// The driver is behind, so the socket is not being read, and silence means nothing.
     stalled: AtomicBool,
     /// Further silent beats that the peer has announced, since its last message.
-    excused: AtomicU32,
+    grace: AtomicU32,
 }
 
 /// Runs a connection, and returns why it ended.
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
     let Connection { version, peer, lane, certificate, stream } = connection;
-    let (heard, wrote, stalled, excused) = Default::default();
-    let link = Link { shared, outbox, peer, lane, heard, wrote, stalled, excused };
+    let (heard, wrote, stalled, grace) = Default::default();
+    let channel = Channel { shared, outbox, peer, lane, heard, wrote, stalled, grace };
     let (reader, writer) = tokio::io::split(stream);
     let Err(reason) = tokio::select! {
         biased;
-        failure = link.write(writer) => failure,
-        failure = link.read(reader) => failure,
-        failure = link.supervise(&certificate, version) => failure,
+        failure = channel.write(writer) => failure,
+        failure = channel.read(reader) => failure,
+        failure = channel.supervise(&certificate, version) => failure,
     };
     match reason.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the peer closed it"),
@@ -102,7 +102,7 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
     }
 }
 
-impl Link<'_> {
+impl Channel<'_> {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
         let mut queue = Vec::new();
         loop {
@@ -157,13 +157,13 @@ impl Link<'_> {
                     Ok(kind) if kind == Kind::Busy as u8 => {
                         let limit = LONGEST_WORK.min(frame::decode(&message)?);
                         self.shared.note_work(limit);
-                        self.excused.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
+                        self.grace.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
                         if self.lane == Lane::Main {
                             self.deliver(Event::Busy(self.peer, limit)).await?;
                         }
                     }
                     Ok(_) => {
-                        self.excused.store(0, Relaxed);
+                        self.grace.store(0, Relaxed);
                         self.deliver(Event::Message { from: self.peer, message }).await?;
                     }
                 }
@@ -189,7 +189,7 @@ impl Link<'_> {
         }
     }
 
-    /// Keeps the beat, and passes each new roster and cluster version on. Ends the link if its key
+    /// Keeps the beat, and passes each new roster and cluster version on. Ends the connection if its key
     /// is revoked, or its `version` is left behind.
     async fn supervise(
         &self,
@@ -233,7 +233,7 @@ impl Link<'_> {
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {
             Ok(0)
-        } else if silent + 1 < SILENT_BEATS + self.excused.load(Relaxed) {
+        } else if silent + 1 < SILENT_BEATS + self.grace.load(Relaxed) {
             Ok(silent + 1)
         } else {
             Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"))

@@ -28,7 +28,7 @@ struct Heard {
 }
 
 #[derive(Debug, Default)]
-struct Link {
+struct Latency {
     heard: Option<Heard>,
     /// The ping to echo next.
     owed: Option<Heard>,
@@ -39,10 +39,10 @@ struct Link {
 }
 
 #[derive(Debug)]
-pub struct Links {
+pub struct Latencies {
     timing: Timing,
     /// By replica. This one's own is unused.
-    links: Vec<Link>,
+    latencies: Vec<Latency>,
     /// Gaps in the pings of whoever led. One that cost a live leader its place teaches the
     /// followers to wait longer for the next, which has the same work to do.
     leader_gaps: Peak,
@@ -70,11 +70,11 @@ pub fn is_clearly_slower(round_trip: Duration, than: Duration) -> bool {
     round_trip > than * 2 + Duration::from_millis(8)
 }
 
-impl Links {
+impl Latencies {
     pub fn new(config: &Config) -> Self {
         Self {
             timing: config.timing,
-            links: (0..config.replicas).map(|_| Link::default()).collect(),
+            latencies: (0..config.replicas).map(|_| Latency::default()).collect(),
             leader_gaps: Peak::default(),
             ping_due: Time::default(),
             large_entry_until: Time::default(),
@@ -87,18 +87,18 @@ impl Links {
     }
 
     pub fn round_trip(&self, now: Time, peer: LogId) -> Option<Duration> {
-        self.links[peer.index()].round_trips.level(self.overdue(now, peer))
+        self.latencies[peer.index()].round_trips.level(self.overdue(now, peer))
     }
 
     /// How late that peer's next ping is already. Its round trip will be no shorter.
     pub fn overdue(&self, now: Time, peer: LogId) -> Duration {
-        let silence = self.links[peer.index()].heard.map(|heard| now.since(heard.at));
+        let silence = self.latencies[peer.index()].heard.map(|heard| now.since(heard.at));
         silence.unwrap_or_default().saturating_sub(self.timing.ping + TICK)
     }
 
     /// How long `leader` may be silent.
     pub fn election_timeout(&self, now: Time, leader: LogId) -> Duration {
-        self.timeout(now, self.links[leader.index()].distance.unwrap_or(LONGEST_DISTANCE))
+        self.timeout(now, self.latencies[leader.index()].distance.unwrap_or(LONGEST_DISTANCE))
     }
 
     /// How long a leader's followers may be silent. It is longer than theirs, so that a leader
@@ -144,14 +144,14 @@ impl Links {
 
     /// The silence that follows a closed connection is an outage, and no sample of the usual.
     pub fn disconnected(&mut self, peer: LogId) {
-        if let Some(link) = self.links.get_mut(peer.index()) {
-            (link.heard, link.owed) = (None, None);
+        if let Some(latency) = self.latencies.get_mut(peer.index()) {
+            (latency.heard, latency.owed) = (None, None);
         }
     }
 
     /// The peers whose last ping is too recent for them to be thought gone.
     fn live(&self, now: Time) -> impl Iterator<Item = &Heard> {
-        let heard = self.links.iter().filter_map(|link| link.heard.as_ref());
+        let heard = self.latencies.iter().filter_map(|latency| latency.heard.as_ref());
         heard.filter(move |it| now.since(it.at) < self.election_timeout(now, it.member.id))
     }
 
@@ -167,17 +167,17 @@ impl Links {
     }
 
     pub fn hear(core: &mut Core, (id, incarnation): (LogId, Incarnation), term: Term, ping: Ping) {
-        let (now, this) = (core.now.time, &mut core.links);
+        let (now, this) = (core.now.time, &mut core.latencies);
         let is_usual = !this.carries_large_entry(now);
-        let link = &mut this.links[id.index()];
-        if let Some(last) = link.heard.filter(|last| last.member.incarnation == incarnation) {
+        let latency = &mut this.latencies[id.index()];
+        if let Some(last) = latency.heard.filter(|last| last.member.incarnation == incarnation) {
             if ping.sent < last.ping.sent {
                 return;
             }
             let gap = now.since(last.at);
             // No timeout would have covered a longer one, so it was an outage too.
             if is_usual && gap < this.timing.election {
-                link.gaps.record(now, gap);
+                latency.gaps.record(now, gap);
                 if last.ping.leads {
                     this.leader_gaps.record(now, gap);
                 }
@@ -185,24 +185,24 @@ impl Links {
         }
         let member = Member { id, incarnation, confirmed: ping.confirmed };
         let heard = Heard { at: now, term, member, ping };
-        (link.heard, link.owed) = (Some(heard), link.owed.or(Some(heard)));
+        (latency.heard, latency.owed) = (Some(heard), latency.owed.or(Some(heard)));
         if let Some(echo) = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now) {
             let round_trip = now.since(echo.sent).saturating_sub(echo.held);
-            link.round_trips.record(round_trip);
-            link.distance = Some(link.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));
+            latency.round_trips.record(round_trip);
+            latency.distance = Some(latency.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));
         }
     }
 
     pub fn ping_if_due(core: &mut Core, leads: bool, finds_leader_slow: bool) {
         let now = core.now.time;
-        if now < core.links.ping_due {
+        if now < core.latencies.ping_due {
             return;
         }
         // Half a tick early, or a driver that steps only on ticks would often miss by a hair.
-        core.links.ping_due = now + (core.config.timing.ping - TICK / 2);
-        core.links.summary = Self::summarize(core, leads);
+        core.latencies.ping_due = now + (core.config.timing.ping - TICK / 2);
+        core.latencies.summary = Self::summarize(core, leads);
         for peer in core.config.peers() {
-            let echo = core.links.links[peer.index()].owed.take().map(|owed| Echo {
+            let echo = core.latencies.latencies[peer.index()].owed.take().map(|owed| Echo {
                 to: owed.member.incarnation,
                 sent: owed.ping.sent,
                 held: now.since(owed.at),
@@ -214,25 +214,25 @@ impl Links {
                 finds_leader_slow,
                 confirmed: core.me.confirmed,
                 stalled: core.storage.is_stalled(),
-                quorum_round_trip: core.links.summary.quorum_round_trip,
+                quorum_round_trip: core.latencies.summary.quorum_round_trip,
             };
             core.say(peer, Says::Ping(ping));
         }
     }
 
     fn summarize(core: &Core, leads: bool) -> Summary {
-        let (now, this) = (core.now.time, &core.links);
+        let (now, this) = (core.now.time, &core.latencies);
         let fit = || this.live(now).filter(|it| core.counts(it.member) && !it.ping.stalled);
         // With itself, a leader needs one fewer than a majority.
         let of_quorum = |times| ranked(times, core.config.majority() - 1);
         let quorum_round_trip =
             of_quorum(fit().filter_map(|it| this.round_trip(now, it.member.id)).collect());
-        let distances = this.links.iter().filter_map(|link| link.distance).collect();
+        let distances = this.latencies.iter().filter_map(|latency| latency.distance).collect();
         let could_lead = !leads && core.counts(core.member()) && !core.storage.is_stalled();
         let others = fit().filter(|it| !it.ping.leads).map(|it| it.ping.quorum_round_trip);
         // One peer's gaps may be its own fault. What two show, the leader may show next.
-        let gaps = this.links.iter().map(|link| link.gaps.get(now)).collect();
-        let shared_gap = ranked(gaps, this.links.len() - 1).unwrap_or_default();
+        let gaps = this.latencies.iter().map(|latency| latency.gaps.get(now)).collect();
+        let shared_gap = ranked(gaps, this.latencies.len() - 1).unwrap_or_default();
         Summary {
             quorum_round_trip,
             quorum_distance: of_quorum(distances).unwrap_or_default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use daybook_format::Time;
 
 /// Well within the time for which the leader heeds one.
-const PLEAD_EVERY: Duration = Duration::from_millis(40);
+const ASK_EVERY: Duration = Duration::from_millis(40);
 /// The lag that is borne for as long as the leader can still certify this projection's proposals.
 const BEARABLE_LAG: Duration = Duration::from_millis(500);
 /// The same once it has refused one as too old.
@@ -17,14 +17,14 @@ const STUCK_AFTER: Duration = Duration::from_millis(250);
 
 /// When each of these last happened.
 #[derive(Default)]
-pub(super) struct Plea {
+pub(super) struct Backpressure {
     pub proposed: Option<Time>,
     pub too_old: Option<Time>,
     pub applied: Option<Time>,
     sent: Option<Time>,
 }
 
-impl Plea {
+impl Backpressure {
     /// Whether to send one now.
     pub fn is_due(&mut self, now: Time, lag: Duration) -> bool {
         let within = |time: Option<Time>, limit| time.is_some_and(|time| now.since(time) < limit);
@@ -32,7 +32,7 @@ impl Plea {
         let is_due = lag > bearable
             && within(self.proposed, WRITERS_STAY)
             && within(self.applied, STUCK_AFTER)
-            && !within(self.sent, PLEAD_EVERY);
+            && !within(self.sent, ASK_EVERY);
         if is_due {
             self.sent = Some(now);
         }

@@ -22,7 +22,7 @@ const THREAD_GAP: Duration = Duration::from_millis(5);
 const MOST_THREADS: usize = 8;
 
 /// One pharmacy or auditor.
-pub struct Link {
+pub struct Line {
     pub role: Role,
     /// The pharmacy whose login it uses, if it has its own.
     pub login: Option<u32>,
@@ -36,7 +36,7 @@ pub struct Link {
     pub retiring: bool,
 }
 
-impl Link {
+impl Line {
     pub fn new(role: Role, login: Option<u32>, turn: usize) -> Self {
         Self {
             role,
@@ -80,10 +80,10 @@ impl Routes {
     }
 }
 
-/// Reconnects lost links side by side, as separate clients would.
+/// Reconnects lost lines side by side, as separate clients would.
 ///
 /// Starting hundreds of threads can take a second, in which the lane would send nothing. So another
-/// thread starts them, for as long as any link is waiting for one.
+/// thread starts them, for as long as any line is waiting for one.
 pub struct Redialler {
     routes: Arc<Routes>,
     /// Threads hold this weakly, and give up once the lane has ended.
@@ -106,7 +106,7 @@ impl Redialler {
         Ok(Self { routes, waker, dials, bell, sender, receiver })
     }
 
-    pub fn redial(&self, index: usize, &Link { role, login, turn, .. }: &Link) -> io::Result<()> {
+    pub fn redial(&self, index: usize, &Line { role, login, turn, .. }: &Line) -> io::Result<()> {
         let (routes, sender) = (self.routes.clone(), self.sender.clone());
         let waker = Arc::downgrade(&self.waker);
         let dial = move || {

@@ -5,19 +5,21 @@ use serde::{Deserialize, Serialize};
 
 /// For each replica, its incarnations in order, with the position that first named each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster(Vec<Vec<(Position, Incarnation)>>);
+pub struct Incarnations(Vec<Vec<(Position, Incarnation)>>);
 
-impl Roster {
-    /// Whether an entry of this kind can change a roster.
+impl Incarnations {
+    /// Whether an entry of this kind can name incarnations.
     pub fn is_changed_by(kind: &Kind) -> bool {
-        matches!(kind, Kind::Genesis { .. } | Kind::Roster(_))
+        matches!(kind, Kind::Genesis { .. } | Kind::Incarnations(_))
     }
 
     /// Takes account of the entry at `position`. Entries must come in order.
     pub fn record(&mut self, position: Position, kind: &Kind) {
         match kind {
-            Kind::Genesis { roster, .. } => self.name(position, roster.iter().copied().map(Some)),
-            Kind::Roster(roster) => self.name(position, roster.iter().copied()),
+            Kind::Genesis { incarnations, .. } => {
+                self.name(position, incarnations.iter().copied().map(Some))
+            }
+            Kind::Incarnations(incarnations) => self.name(position, incarnations.iter().copied()),
             _ => {}
         }
     }
