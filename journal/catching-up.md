@@ -49,3 +49,38 @@ Each passed or broke promise 5's bound by wasting part of its one spare second.
 
 Considered for dead sources, and not built: leaving out peers whose pings have stopped. A replica that has just started has
 heard from few peers, so it would go to the leader in the very case that must spare it.
+
+## The budget on real links
+
+The modelled path had a steady delay. Real ones do not, and on separate machines an emptied projection used 42% of its link.
+The base is the least round trip ever seen, so ordinary jitter looked like a queue of the fetch's own making.
+Drawing a further delay every 2 ms reproduced it. Shares of a 250 MB/s path, with the longest queue in ten seconds:
+
+| Allowed above the base | No jitter | A mean of 1 ms | 3 ms | 6 ms |
+|---|---|---|---|---|
+| 2 ms | 100%, 5.5 ms | 90%, 7.8 ms | 37%, 5.8 ms | 8%, 4.6 ms |
+| 2 ms plus three times the jitter, up to 10 | 100%, 9.5 ms | 100%, 31 ms | 99%, 51 ms | 90%, 49 ms |
+| Twice the jitter, from 2 to 8 ms | 100%, 5.5 ms | 96%, 16 ms | 94%, 34 ms | 79%, 32 ms |
+| **The same, moving half of the way each round** | 100%, 4.3 ms | 95%, 13 ms | 95%, 27 ms | 82%, 30 ms |
+| Three times, up to 8 ms, moving a quarter of the way | 100%, 3.2 ms | 99%, 15 ms | 96%, 24 ms | 83%, 23 ms |
+
+Jitter is the usual change from one round trip to the next. The second row counted the budget's own swings as jitter, and so fed them.
+The last row looks best, but would be slow to make way when live traffic rises, which this model does not vary.
+
+On separate machines, in turn, at 25,000 writes a second over a link of 67 MB/s:
+
+| | 2 ms | With jitter |
+|---|---|---|
+| A projection | 829 MB in 31.6 s | 799 MB in 16.1 s |
+| A log replica | 928 MB in 15.5 s | 861 MB in 15.4 s |
+
+Behind 200 Mbit/s a log replica still took 1,350 MB in 88 s, and under load 1,567 MB in 101 s: about 62% of the link.
+Jitter was only 0.6 ms there, but the round trip was 2 ms above the base with the link far from full. The likely cause is that the
+base is measured with pieces of 4 KiB, and larger ones take longer to pass. So the time for one burst is now allowed too.
+
+I first tried to tune this on one machine, among other work. Allowing 2 or 6 ms made no difference there, since processors were the limit.
+
+## A pause during a copy
+
+A projection paused for 16 s loses its pin. That counted against the donor, so the copy went to another, which has other files:
+all that had come was lost. It now returns to the same donor (`paused-copy`).
