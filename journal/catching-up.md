@@ -84,3 +84,6 @@ I first tried to tune this on one machine, among other work. Allowing 2 or 6 ms 
 
 A projection paused for 16 s loses its pin. That counted against the donor, so the copy went to another, which has other files:
 all that had come was lost. It now returns to the same donor (`paused-copy`).
+
+With that and the allowance for bursts, a log replica took 24.5 MB/s of the 25 over 100 s. A copy that is paused early still has all its bytes to move,
+so the third failure meets 2 s only with a small store.

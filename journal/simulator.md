@@ -50,6 +50,11 @@ Each of these makes something easier for the system, so each needs a second read
 5. **Five scenarios set `repair_trial=600s`**: `slow-rebuild`, `donor-dies`, `donor-cleans-up`, `third-failure` and
    `full-disk`. Each tells of a long copy, in a log so short that a damaged projection would now replay it instead. The
    setting keeps the copy going, and their commands, limits and output are unchanged. Random seeds use the default.
+   That setting has since gone: the scenarios run at the defaults, and make the *world* slow to replay (`old-entries`).
+6. **`donor-cleans-up` keeps replay slow until the copy ends**, where it did so for half of it. It had relied on a projection
+   staying with a copy that had become the slower way, which missed the catch-up bound.
+7. **There are 400 fixed seeds, where there were 300.** An eighth now go to plots without disk faults, and the count of rare paths
+   never reached stood at its limit. The limit is unchanged.
 
 ## Widening the faults
 
@@ -70,41 +75,64 @@ Two planted bugs were still missed by 1,500 seeds:
 
 ## Seeds to catch each planted bug
 
-`scripts/planted-bugs 700000`, at 7f22236: 29 of 29. Each catching seed passes without the bug.
+`scripts/planted-bugs 900000`, at de0badc: 41 of 41. Each catching seed passes without the bug.
 The five marked * are the weaker rules from the design's small model. The counts move with any change of timing:
-`no-incarnation-in-votes` took 3 seeds at a942357, and `no-last-incarnation-check` 48.
+`no-incarnation-in-votes` has taken from 3 to 201 seeds, and `endless-freshness` from 400 to 1,649.
+The fetch's six bugs cost only time, and its own tests catch them.
 
 | Bug | Seeds | Caught by |
 |---|---|---|
 | `ack-before-sync` | 1 | Committed with too few synced |
-| `ack-overtaken-proposal` | 1 | Acknowledged, but not committed |
-| `catch-up-then-vote` * | 3 | Two leaders in a term |
-| `commit-old-term` | 1 | The rule itself |
-| `dropped-delete` | 8 | A wrong answer |
-| `endless-freshness` | 522 | An answer below the horizon in force |
+| `ack-overtaken-proposal` | 2 | Acknowledged, but not committed |
+| `catch-up-then-vote` * | 29 | A confirmed replica has forgotten |
+| `commit-old-term` | 2 | The rule itself |
+| `dropped-delete` | 4 | A wrong result |
+| `endless-freshness` | 1,649 | An answer below the horizon |
 | `feed-before-commit` | 1 | A feed past the commit point |
-| `file-removed-under-reader` | 1 | Damage on a healthy disk |
-| `fresh-read-does-not-wait` | 1 | A stale read |
-| `guess-of-refused-write` | 9 | A transaction's wrong results |
-| `guess-unchecked` | 2 | Not serializable |
+| `file-removed-under-reader` | 2 | Damage on a healthy disk |
+| `follower-runs-lost` | 12 | A wrong result |
+| `fresh-read-does-not-wait` | 3 | A stale result |
+| `grant-not-awaited` | 16 | `40001` with no fault |
+| `granted-row-shown` | 4 | A wrong result |
+| `guess-of-refused-write` | 4 | A wrong result |
+| `guess-unchecked` | 6 | Not serializable |
+| `heir-needs-no-vote` | 156 | An entry in the future |
+| `held-row-written` | 16 | `40001` with no fault |
 | `horizon-checked-before-pin` | 8 | An answer below the horizon |
-| `index-keys-unchecked` | 1 | Not serializable |
-| `leader-trusts-its-clock` | 11 | An entry in the future |
-| `manifest-before-files` | 8 | A recovered store is damaged |
-| `marker-only-before-replies` * | 16 | A confirmed replica has forgotten |
-| `no-incarnation-in-votes` * | 201 | Elected without a committed entry |
-| `no-last-incarnation-check` * | 3 | Elected without a committed entry |
+| `index-keys-unchecked` | 2 | A wrong result |
+| `lapsed-lock-commits` | 436 | Two holders of one lock |
+| `last-pass-skipped` | 16 | A wrong result |
+| `leader-trusts-its-clock` | 8 | An entry in the future |
+| `manifest-before-files` | 9 | A recovered store is damaged |
+| `marker-only-before-replies` * | 118 | A confirmed replica has forgotten |
+| `no-incarnation-in-votes` * | 99 | Two leaders in a term |
+| `no-last-incarnation-check` * | 295 | A fork |
+| `no-trial-of-new-leader` | 192 | Elections under overload |
+| `one-tree-is-enough` | 4 | A false root signed |
 | `plain-raft` * | 1 | A confirmed replica has forgotten |
-| `retry-after-snapshot` | 12 | Committed twice |
-| `retry-on-timeout` | 1 | Refused, then committed |
-| `serve-before-catch-up` | 1 | The visible position fell |
+| `queue-served-backward` | 16 | A client starved |
+| `retry-after-snapshot` | 8 | Committed twice |
+| `retry-on-timeout` | 3 | Committed, then refused |
+| `serve-before-catch-up` | 3 | The visible position fell |
 | `skipped-read-check` | 1 | Not serializable |
-| `stale-no-op` | 1 | A stale result |
-| `stale-read-index` | 117 | A stale result |
-| `token-ignored` | 1 | Ran before its token |
-| `too-old-unchecked` | 1 | Not serializable |
-| `unconfirmed-vote-counted` | 3 | A confirmed replica has forgotten |
+| `stale-no-op` | 3 | A stale result |
+| `stale-read-index` | 55 | `40003` without cause |
+| `stale-result-shown` | 2 | A stale result |
+| `stand-on-one-complaint` | 113 | The bound on waits beside one fault |
+| `token-ignored` | 1 | A refusal without cause |
+| `too-old-unchecked` | 4 | Not serializable |
+| `unconfirmed-vote-counted` | 16 | The cluster did not start |
 | `word-before-commit` | 1 | Acknowledged, but not committed |
+
+Three of these first catches are side effects. An heir that needs no vote has heard no other clock, so the check of entry times fires
+before any two leaders meet. An hour earlier, `stale-read-index` was caught by a stale result and `unconfirmed-vote-counted` by a fork.
+
+## Crossing 2^32
+
+No run can write four billion entries. One way is to start each disk with a gap in place of its history. But a missing
+segment is damage, and an emptied node could not refill, so most faults would have to be left out. Instead a build feature moves
+`Position::ORIGIN` to 2^32 - 128, and every fault stays. The product needed four changes, where it had written 0 for the origin.
+It found no bug. The Merkle tree counts leaves from position 1, so that build has none, and trees past 2^32 are not simulated.
 
 ## Smaller decisions
 
