@@ -60,6 +60,7 @@ All on one shared machine of 32 cores. None lost a write or gave a wrong or stal
 | 35cbfbb | 5 + 6 | 50 | 225,049 | 24 | Finding 14 |
 | 35cbfbb | 5 + 3, as three sites | 25 to 45 | 43,965 | 14 | Passed |
 | 01be3ba | 5 + 12 | 45 | 227,334 | 24 | Passed |
+| 01be3ba | 5 + 12, upgraded one at a time | 35 | 210,172 | 24, and 17 restarts | Findings 14 and 15 |
 
 ## One timetable for separate machines
 
@@ -134,7 +135,10 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
 13. A catch-up was timed at 1.004 s against 1.003 s. The sampler's own SYN had been lost as a cap was lifted, and it saw nothing
     for a second. It now tries again after 0.2 s.
 14. After every node was killed, two projections took 1.2 s against 1.0 s. Their `/health` took 0.3 s each time meanwhile, on a
-    busy disk. The cause was not found.
+    busy machine. A later run had 1.04 s and 1.16 s, with the first leader after 0.57 s and every node as slow to answer. The cause was not found.
+15. One transaction of 658 lost its lock 0.15 s after it began, with no fault and no election. Every request on its projection
+    stood still for 90 ms just then, so it probably reconnected to the leader, which ends its locks. The manual now lists that.
+    The rule `queue` cannot see a reconnection, and was left as it is.
 
 ## Changes to the rules for 0.3.0
 
@@ -151,7 +155,8 @@ Each was reviewed by someone who had not made it.
 Changes to the simulator's scenarios were reviewed likewise. Five lost `repair_trial=600s`: they now run the default
 settings in a world where old entries come slowly, with the same limits. `third-failure` also cuts its projection off
 during the burst, since one that copies now follows the log. `slow-donors` asserts that no copy was installed, in place of a path that is
-gone. One seed in eleven is now a lone fault, an overload or contention, and not a mix of faults.
+gone. One seed in eleven is now a lone fault, an overload or contention, and not a mix of faults. The test of fixed seeds went from 300 to 400 after it
+once reached too few rare paths, which makes that assertion easier to meet; at de0badc the first 300 meet it too.
 
 ## Wrong guesses
 
