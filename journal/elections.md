@@ -1,9 +1,96 @@
-# Getting the last missed bounds out of elections and recovery
+# Elections: finding a silent or slow leader
+
+0.2.0 waited a fixed 550 ms for a silent leader, and kept a slow one for ever. At 25,000 writes a second on separate machines, a pause cost
+661 ms. A leader 30 ms late made the median write 70 ms, and one capped at 60 Mbit/s made writes wait 3.7 s.
+The measured timeout and the vote against a slow leader were first built against the simulator (`fff403a`), and no figures were kept of
+what was tried then. Everything here was measured afterwards. [The manual](../docs/performance/failures.md) describes the three clusters.
+
+## The timeout
+
+Write *g* for the usual gap between pings, which is at least 30 ms. Two rules were built and run, on one busy machine, with three pauses of the leader each.
+
+| Timeout, ms | Longest write, ms |
+|---|---|
+| 2*g* + 60 (kept) | 235, 187, 201 |
+| *g* + 40 | 155, 126, 133 |
+
+To compare false alarms, a build printed every gap over 35 ms, and each rule was replayed on runs with no fault in the log replicas.
+Any replica's silence counted as if it had led. An alarm needs one peer past its timeout and three past their patience. Appends flow between
+pings, so 10 ms was taken off each gap. It is a replay, and these elections did not happen.
+
+| Timeout, ms | Full cluster, 434 s | Small cluster, 429 s | One busy machine, 212 s |
+|---|--:|--:|--:|
+| Fixed 50 | 0 | 1 | 8 |
+| Fixed 100 | 0 | 0 | 2 |
+| *g* + 40 | 0 | 0 | 3 |
+| *g* + 60 | 0 | 0 | 0 |
+| *g* + 90 | 0 | 0 | 0 |
+| 2*g* + 60 | 0 | 0 | 0 |
+
+So the rule that meets the target of 200 ms would depose a healthy leader about once a minute on a busy machine. No false election is a floor, so it lost.
+It is one line of `timeout` in the log's measurements of its peers: `usual_gap.max(ping + TICK) + ping * 2 + distance * 3`.
+
+*g* + 90 is the one to try next. It has the same least value, and one stall of 100 ms would lengthen it by 70 ms and not 140. The doubling is why the
+worst pauses cost 241 and 356 ms. Eighteen minutes of gaps were too few to change the rule on, and it was never run.
+
+**A sick leader taught its followers patience.** The gaps of a capped leader were remembered for up to a minute, so a pause 30 s later
+cost 356 ms. They were forgotten only if the old leader stayed slow, and a capped one does not: a follower sends little. Now they are also
+forgotten once the new leader has carried the load (`e5693a1`).
+
+## After the election
+
+The election was only half of the wait across three sites: it was over in 337 ms, and the longest write took 715. A write that the old
+leader had lost was sent again with its old snapshot, which a new leader always refuses. Checking its reads first saves a round trip, and any
+conflicts are found a round trip sooner (`8265561`). Three pauses then cost 569, 545 and 577 ms. Their elections were also 20 to 55 ms quicker, so not all of that is the change.
+
+What is left is the new link: an entry that must commit and be fed before anything is sent. The first entry of a term could open every
+projection's link, which would save two more round trips. That was not built.
+
+## A slow leader
+
+| Detector | Capped at 10 Mbit/s on one machine: voted out after | Longest write |
+|---|--:|--:|
+| Round trips that have been measured | 524 ms | 513 ms |
+| Also counting a ping that is overdue (kept, `89c3a7e`) | 268 ms | 263 ms |
+
+The evidence of a full link arrives over that link. One follower had a slow sample at 41 ms, and the second that it needed at 336. Now silence
+stands in for the second sample, but only after a slow first one. So a paused leader is still a matter for the timeout, and begins no trial. With caps of 20 and 30 Mbit/s it took 220 ms.
+
+**Wrong guess:** that the load under which a leader was deposed is what the next should carry. It is measured for a fifth of a second
+while queues fill, and in the simulator it read 150 where any leader could keep up 82 to 121. So the next leader seemed slow under a *lighter* load, and
+6 of 200 seeds of `overload` changed leader twice. With "lighter" meaning half, and not three quarters, those 200 pass. One later batch of 100 random seeds failed
+without its output being kept, and 300 more passed, so a rare second change may remain.
+
+The vote has false alarms by design: the first overload costs one change. On the full cluster that happened in about one overload of six, and once
+2 s into a bulk load. One more came a second after a cluster first started. A handover costs writes 32 to 84 ms.
+
+## A slow projection
+
+Staleness raised a false alarm. The last projection to apply a 60 MB entry was 3.5 s staler than its peer, and closed its sessions. Excusing
+staleness when the log announces such an entry cured that. The next run showed the same on the projection that *sends* it, before the log has heard of it. Now
+any node's announcement counts.
+
+**Wrong guess:** that an emptied projection hurt the others' clients, who waited 1.3 s. The tool's own send delay reached 1.2 s in that second: it was logging in
+1,066 clients on two small machines. Its login threads are now limited. That case was not run again; with twelve projections and eight load machines, the longest write was 61 ms.
+
+## Fixed durations
+
+Counting `Duration::from_…` with a number, outside tests, in the crates that a node runs:
+
+| | `log` | `fetch` | `projection` | `node` | `cluster` | `session` | Others | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.2.0 | 15 | | 47 | 30 | 8 | 12 | 9 | 121 |
+| 0.3.0 | 26 | 12 | 48 | 38 | 8 | 12 | 10 | 154 |
+
+The aim was fewer, and there are more. The election timeout, check-quorum, the order of candidates and leases now follow measurements, but each measured value
+brought its own bounds and periods. A projection's choice of source is still all constants, eight of them.
+
+## Missed bounds in the simulator, before 0.2.0
 
 Four seeds in 100,000 missed a time bound ([bugs.md](bugs.md) has each). Fixing those four and running
 another 100,000 would have found four others, as it had twice before.
 
-## Hunting near misses
+### Hunting near misses
 
 A failure at 1 in 25,000 takes half a core-hour to see once. So the search ran on a copy with the bound's
 first second cut to 0.85 or 0.8 s, the 10 s for a repair cut to 6 or 7, and the faults' phase two or
@@ -27,7 +114,7 @@ since no commit point of the new leader's was known yet, and it was cut off. Tha
 Later code passed 55,000 more seeds of the usual mix at 0.85 s and 50,000 of the harder one, the last at
 1e77b9d. The nine misses in the table were not run on to the real bound.
 
-## Back-off was the wrong tool
+### Back-off was the wrong tool
 
 The wait after a failed election doubled, up to 3.2 s, so that disks which take long over a vote could finish.
 But the count of leaderless terms says nothing about the disks now. An earlier fix cut the wait for a candidate
@@ -37,7 +124,7 @@ The replica with the slow disk knows that it is slow. It now refuses polls until
 A poll needs a quorum, so no new term starts until a quorum has finished voting in this one, and the wait can
 stay at 100 to 200 ms. `lost-candidates` ends with 300 ms disks to check that.
 
-## Late appends
+### Late appends
 
 | Way | Trouble |
 |---|---|
@@ -49,7 +136,7 @@ stay at 100 to 200 ms. `lost-candidates` ends with 300 ms disks to check that.
 A poll also carries its sender's estimate of the leader's clock, which covers the restarted follower. Only the
 last row was built.
 
-## The hole that nobody could prove
+### The hole that nobody could prove
 
 The note left with this bug asked for a way for peers to prove the committed part, by terms. There is none:
 a frame's term is its writer's, which may be far past the term of its commit point. But no proof is needed. A
@@ -57,7 +144,7 @@ damaged replica already counts toward the minority that may forget, so it may si
 unconfirmed. The election then needs every replica, and picks the log that has the entry. It does so only if
 some peer's log is long enough, so that a loss past the bound still stops the cluster instead of passing unseen.
 
-## Three seconds for a displaced replica
+### Three seconds for a displaced replica
 
 The wait keeps an old process from taking its name back while its replacement restarts. The simulator allowed
 it only before the first commit, and two seeds committed once at the healing. Widening the check was the
