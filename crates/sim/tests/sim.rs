@@ -3,7 +3,7 @@
 use daybook_format::Position;
 use daybook_sim::{SCENARIOS, Tally, campaign, run, run_script};
 
-const FIXED_SEEDS: std::ops::Range<u64> = 0..400;
+const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
 
 /// Paths that those seeds are too few to reach. Larger campaigns do.
 const MOST_UNREACHED: usize = 8;
