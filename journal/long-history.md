@@ -43,6 +43,22 @@ long at ten million rows as at 100,000, and then took 1.1 times; the first figur
 
 My wrong guess was that the sync of each read's record explained the gap to PostgreSQL. A role that does not wait for it gained only 10 to 44%.
 
+On 8 cores at `cfc2c4b` and then `e4dbed9`, with a million rows and 64 clients, in statements a second for 3 s. Daybook gained little over 4 cores, and I did not find out why.
+
+| Statement | Daybook | PostgreSQL | Ratio |
+|---|--:|--:|--:|
+| One key | 41,255; 35,780 | 80,614; 86,130 | 0.51; 0.42 |
+| `ORDER BY key DESC LIMIT 10` | 28,195; 28,697 | 77,745; 77,865 | 0.36; 0.37 |
+| `min` and `max` | 26,333; 20,930 | 70,003; 66,317 | 0.38; 0.32 |
+| `ORDER BY indexed LIMIT 10` | 26,170; 21,103 | 80,778; 64,297 | 0.32; 0.33 |
+| `indexed IS NULL` | 27,097; 25,048 | 87,490; 67,735 | 0.31; 0.37 |
+| `OR` across two indexes | 21,149; 19,690 | 50,482; 33,958 | 0.42; 0.58 |
+| Ten rows by an index | 26,255; 22,562 | 58,529; 47,782 | 0.45; 0.47 |
+| The same, with a join | 20,472; 19,280 | 45,813; 33,269 | 0.45; 0.58 |
+| The head of a queue | 29,786; 27,216 | 91,993; 82,243 | 0.32; 0.33 |
+| A read by a primary key added later | 39,239; 34,657 | 83,152; 75,722 | 0.47; 0.46 |
+| An update by that key | 25,723; 28,830 | 20,451; 25,101 | 1.26; 1.15 |
+
 ## Ten billion versions
 
 The fill ended with cleanup at position 94 million and the horizon near 227 million, and with checks at 150 a second. `docs/performance/history.md` has the causes.
