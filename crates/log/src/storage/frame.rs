@@ -82,10 +82,19 @@ pub fn encode(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, entries: 
     encode_as(FIRST_VERSION, out, salt, offset, stamp, entries);
 }
 
-/// The same for an open segment, which takes the batch compressed if that is worth it.
+/// Segments are filled, read and sealed by their bytes on disk. This bounds the memory and time
+/// that those bytes stand for.
+const MOST_SHRINKAGE: usize = 8;
+
+/// The batch compressed, if an open segment takes it so.
+pub fn packed_payload(Stretch { entries, .. }: &Stretch) -> Option<&bytes::Bytes> {
+    entries.packed().filter(|packed| entries.len_bytes() <= packed.len() * MOST_SHRINKAGE)
+}
+
+/// As [`encode`] for an open segment, which takes the batch compressed if that is worth it.
 pub fn encode_open(out: &mut Vec<u8>, salt: u64, offset: u64, stamp: Stamp, stretch: &Stretch) {
     let plain = Slice::of(stretch);
-    match stretch.entries.packed() {
+    match packed_payload(stretch) {
         Some(bytes) => {
             encode_as(PACKED_VERSION, out, salt, offset, stamp, Slice { bytes, ..plain })
         }

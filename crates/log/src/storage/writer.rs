@@ -89,7 +89,7 @@ impl Placement {
         for entries in &done.synced {
             let segment = catalog.open.back_mut().expect("frames go to an open segment");
             let start = segment.used_bytes();
-            let payload = entries.entries.packed().unwrap_or(entries.entries.bytes());
+            let payload = super::frame::packed_payload(entries).unwrap_or(entries.entries.bytes());
             let frame = start..start + (HEADER_BYTES + payload.len()) as u64;
             segment.add_frame(
                 entries.before.position..entries.after.position,
