@@ -41,3 +41,13 @@ gives up at most 7% of the space. It compresses shorter ones again, and the clus
 
 With a request id and a reason an entry is 430 bytes, and 208 at level 1 in batches of 300. The id is in the entry twice, which compression
 removes. Of the 69 bytes that are left, 16 are the id's randomness and 20 the statements' fingerprints.
+
+## Compressed frames broke a bound on memory
+
+Open segments are filled, and sealed in steps, by their bytes on disk. Once frames were appended compressed, those bytes no
+longer said how much they held. It showed by accident: the script that records a stored cluster writes repeated words until a
+segment is sealed, and took minutes where it had taken seconds. With 3 GB of such rows, in entries of 3 MB, a 1 MiB segment
+held 2.3 GB. The replica peaked at 2,099 MiB, and a 64 MiB segment would have held far more.
+
+Counting uncompressed bytes in every budget would touch each reader of segments. Instead a batch that shrinks more than eight
+times is appended plain, and compressed when it is sealed. The same rows then peaked at 211 MiB (one run each).

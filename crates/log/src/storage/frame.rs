@@ -179,3 +179,23 @@ impl<'a> Frame<'a> {
         Ok(Self { offset, version, stamp, entries })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn appended_bytes(entries: Vec<u8>) -> usize {
+        let entries = Batch::new(entries.into());
+        let (stretch, mut out) =
+            (Stretch { before: Tip::ORIGIN, entries, after: Tip::ORIGIN }, Vec::new());
+        encode_open(&mut out, 0, 0, Stamp::default(), &stretch);
+        out.len() - HEADER_BYTES
+    }
+
+    #[test]
+    fn an_open_segment_takes_a_batch_compressed_unless_it_would_all_but_vanish() {
+        let digits: String = (0..20_000u32).map(|n| n.wrapping_pow(3).to_string()).collect();
+        assert!(appended_bytes(digits.clone().into()) < digits.len() * 2 / 3);
+        assert_eq!(appended_bytes(vec![0; 100_000]), 100_000);
+    }
+}
