@@ -58,8 +58,8 @@ stands in for the second sample, but only after a slow first one. So a paused le
 
 **Wrong guess:** that the load under which a leader was deposed is what the next should carry. It is measured for a fifth of a second
 while queues fill, and in the simulator it read 150 where any leader could keep up 82 to 121. So the next leader seemed slow under a *lighter* load, and
-6 of 200 seeds of `overload` changed leader twice. With "lighter" meaning half, and not three quarters, those 200 pass. One later batch of 100 random seeds failed
-without its output being kept, and 300 more passed, so a rare second change may remain.
+6 of 200 seeds of `overload` changed leader twice. With "lighter" meaning half, and not three quarters, those 200 pass. It is rarer and not gone. On `de0badc`, 2 of 600 random seeds
+fail: 110322415943478 changes leader twice, and in 110322415943661 a leader that turns slow afterwards is left after 6 s, not 3.
 
 The vote has false alarms by design: the first overload costs one change. On the full cluster that happened in about one overload of six, and once
 2 s into a bulk load. One more came a second after a cluster first started. A handover costs writes 32 to 84 ms.
