@@ -30,6 +30,7 @@ The synced record of reads had also arrived by then. [client-threads.md](client-
 
 Sealed segments filled a log replica's page cache. The virtual machine reclaimed those pages every five seconds, and stalled as it returned them to
 its host. Replicas also sealed at the same instants. Sealing now leaves nothing in the cache, and replicas' segments differ in size (`a288fd6`).
+Five minutes at 60,000 a second later showed no period. The stall was seen at 120,000, where I did not run so long again.
 
 ## 4. The round of a connection
 
@@ -100,10 +101,13 @@ At the ceiling the projections' machines are 70% busy, the leader's 70%, and the
 
 But the number is set far below that, by the lookups' slowest 1%. Exactly 1% of lookups are histories, which wait for a fresh commit point. At 60,000 a second,
 from the slowest load machine, a history took 10.7 ms at the median and another lookup 4.2. So histories alone use up most of the 1% that may pass 10 ms, and
-the hosts' own pauses use the rest. Nothing above shortens that path, and the synced record of reads lengthens every lookup by about 0.3 ms.
+the hosts' own pauses use the rest. Nothing above shortens that path, and every lookup is about 0.4 ms slower than in 0.2.0, probably for its synced record. So the ceiling rose by a third, and the number not at all.
 
 | Not built | Why |
 |---|---|
 | A lease, so that the leader answers without a quorum | A fresh read would then depend on clocks |
 | The projection asks the leader and the followers at once | It saves a round trip, but then waits for the entries to arrive. By the times above, the gain is under 1 ms |
 | Followers tell projections what they have synced | It saves half a round trip of three, and puts the old-disk rule into every projection |
+
+**Wrong guess:** that the number follows the ceiling. I spent most of the machines' time on closed-loop probes, and took full minutes late. Two of the last were lost to my own
+timetable, which switched builds in mid-run: this build's ceiling again, and 0.2.0 at 90,000. Not tried: the number with the read log's `batched` mode, which would show what the sync costs it.
