@@ -111,3 +111,11 @@ the hosts' own pauses use the rest. Nothing above shortens that path, and every 
 
 **Wrong guess:** that the number follows the ceiling. I spent most of the machines' time on closed-loop probes, and took full minutes late. Two of the last were lost to my own
 timetable, which switched builds in mid-run: this build's ceiling again, and 0.2.0 at 90,000. Not tried: the number with the read log's `batched` mode, which would show what the sync costs it.
+
+## Runs that show nothing
+
+PostgreSQL 18, with a primary of 4 cores and 3 million prescriptions, acknowledged at most 4,971 a second, met the limits for a minute at 1,000, and missed at 2,500.
+Another benchmark turned out to have been running on the same machines, so those figures are too low.
+
+With 3,000 logins and 50 changes of password a second, a minute at 5,000 a second had no failed request or wrong answer. Its median write was 2.4 ms and its median lookup 0.9, against
+4.8 and 1.7 for a second cluster without them at the same time. Both were on one overloaded machine, so this shows only that nothing is many times slower.
