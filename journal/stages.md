@@ -57,3 +57,12 @@ The test that commits 60 MB without an election failed, and had now and then bef
 | Sharing the thread stretched round trips, and the followers found the leader slow | A large frame is announced while it arrives |
 
 It then passed ten times in ten, on a machine with a load average of 40 to 60.
+The experimental build, with the other losing designs, is `experiments/live-settings/settings.patch` applied to `aa4a08f`. Each line of `settings.txt` is pairs such as `7=1 9=1`:
+
+| Settings | Change |
+|---|---|
+| 0, 1, 14 | Proposals: batches out; the longest gap in µs; leave on the leader's word |
+| 2, 15 | The leader's gap in µs; batches out |
+| 4, 5, 6, 7 | What runs inline: µs of each tick, bytes to compress, bytes of input; socket threads |
+| 9, 12 | Write to the socket from the sending thread; flush proposals from a client's thread |
+| 10, 11; 13, 18, 19 | Spinning; naps in µs |
