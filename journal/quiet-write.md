@@ -52,4 +52,4 @@ None is kept.
 - **One thread** is already a setting. [client-threads.md](client-threads.md) says why it is not the default.
 
 In that run the allowance was 1.64 ms by the loop's sync and 2.02 by the rested one, with a lookup as the round trip. The
-current figures are in [the short experiments](../docs/performance/experiments.md).
+figures are in [those of 0.2.0](figures-0.2.0.md).

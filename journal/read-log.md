@@ -95,6 +95,30 @@ matters more than it seems: a damaged batch, once committed, would make `daybook
 one that is sent. A recovered batch keeps its key, so the read of that key, which already settled commits in doubt, settles this too.
 Files are filled with zeros first, since a store into a hole on a full disk is `SIGBUS`. A copy-on-write file system can still do that.
 
+## Outliving a power cut
+
+`synced` is the default since `be04810`: an answer waits until its record is synced or committed. Ordinary writes replaced the
+mapped file, and one thread syncs for all who wait. It proved to be the dearest thing added since 0.2.0.
+
+| Cost | Figure |
+|---|---|
+| A sync | About 150 µs of CPU time. At 830 lookups a second few share one, so it takes 8 to 11% of a core on each projection |
+| One machine, at 140,000 writes a second | Slowest 1% of lookups 18 to 24 ms against 4.4 without syncs; of **writes** 36 to 85 against 14 |
+| Closed-loop lookups from 16 clients | A third of `batched`'s rate |
+
+Writes suffer because the logs' syncs queue behind the same flushes of one disk.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Wake only the readers that a sync covers, with one timer each | Not measured alone | Yes |
+| Ask for the commit after 10 ms, not 2 | The median sync took nearly 2 ms, so many readers were ending a batch. One run gave 27 / 14.5 ms for the slowest 1% of writes / lookups; later runs did not repeat the gain | Yes. A disk known to be slow gets no wait at all |
+| At least 2 ms between syncs | 26 / 17.7 against 29 / 20 at 130,000: syncs already took about that long | No |
+| All projections of a machine sync on one beat of its clock, while crowded | 2 ms: 23 / 14.2 and 32 / 16.5. **3 ms: 20 / 13.0 and 19 / 12.1.** 4 ms: 31 / 15.9 and 19 / 13.3. None: 38 / 21.8 and 41 / 18.0 | At 3 ms. It adds 1.4 ms to the median lookup |
+| Direct writes with `O_DSYNC`, in a program of its own | A quarter less CPU time with one writer, and the same waits. The flush is the cost | No |
+
+Not built: starting a sync only when the client thread has run out of work. It should make closed-loop lookups share
+more, and is the first thing to try for the missed floor on lookups for each core.
+
 ## Left open
 
 Records outlive the retention horizon. Deleting old batches would be a small sweep, but
