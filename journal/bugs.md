@@ -152,3 +152,20 @@ the same reading found about privileges.
 |---|---|---|
 | A role with only a view of February set `TimeZone` and saw rows of January | The view is stored as text, and was bound in the reader's settings | No test read a view in another zone than its creator's |
 | After the first fix, `at::date BETWEEN ...` and `extract(month FROM at) = 2` still leaked | That fix pinned constants, as PostgreSQL does. Casts and calls still took the session's zone | Its test was the reported query. An independent check tried others of the kind. Each cast, call, aggregate and frame in a view now carries the zone |
+
+## The past through today's schema
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| `diff()` and the feed gave changes that never happened, across a table that was dropped and made again or swapped | They read only the table that has the name today | The random script altered tables, but never replaced one |
+| A `diff()` lost its update once the column was dropped; `history()` showed a default that a row never had | Old rows were decoded with today's columns | The script never asked an old question again after a later change. It now checks every span against `AS OF` as it was answered then |
+| A span of `history()` below the horizon gave no rows; an open transaction still saw expired versions | Only `AS OF` and `diff()`'s ends were checked, against the snapshot's own horizon | Tests of the horizon asked for whole histories, in new statements |
+| Below the horizon, `history()` showed NULL for a default that was added in the entry that wrote the row | There, only a row's own cells tell whether it had the column, and it was written before the `ALTER` | One seed in twelve shows it, and the twelve fixed seeds did not. Such rows are now widened. Those that 0.2.0 wrote are not |
+
+## Other values than PostgreSQL's
+
+| What happened | Cause | Why the tests missed it |
+|---|---|---|
+| `to_timestamp` and `to_date` misread quoted text and separators in a template | Their rules for skipping input were not PostgreSQL's | The comparison with PostgreSQL had no such templates |
+| `DISTINCT ON` dropped rows of a set-returning function | It ran after the function, where PostgreSQL runs it before | No compared query had both |
+| `interval(0)`, `'\101'::"char"` and `\s` beyond ASCII gave other values | Each spelling was accepted, and a part of its meaning ignored | None was among the compared values. They are now |

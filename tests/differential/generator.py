@@ -151,6 +151,8 @@ class Generator:
         page = f"LIMIT {self.pick('1', '4', 'ALL')} OFFSET {self.pick('0', '2')}"
         order = self.pick("", "DESC", "NULLS FIRST")
         combine = self.pick("UNION", "INTERSECT", "EXCEPT") + self.maybe(" ALL")
+        # Of equal numbers with different scales, a set operation may keep either.
+        member = "round(c_num, 9)" if key == "c_num" else key
         return self.pick(
             f"SELECT a.id, b.id, {shown} FROM {joined}{where}",
             f"SELECT {shown}, {total} FROM {joined}{where} GROUP BY 1"
@@ -159,7 +161,7 @@ class Generator:
             f"SELECT a.id, {self.window()}, {self.window()} FROM {alone}",
             f"SELECT * FROM {alone} ORDER BY {key} {order}, id {page} -- ordered",
             f"SELECT DISTINCT ON ({key}) * FROM {alone} ORDER BY {key} {order}, id -- ordered",
-            f"SELECT id, {key} FROM {alone} {combine} SELECT ref, {key} FROM {other}",
+            f"SELECT id, {member} FROM {alone} {combine} SELECT ref, {member} FROM {other}",
             f"SELECT a.id, (SELECT {self.aggregate('b')} FROM {other} b WHERE {on}) FROM {alone}",
             f"WITH a AS (SELECT * FROM {alone}) SELECT * FROM a {join} {other} b USING ({key})",
         )
