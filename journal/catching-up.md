@@ -87,3 +87,15 @@ all that had come was lost. It now returns to the same donor (`paused-copy`).
 
 With that and the allowance for bursts, a log replica took 24.5 MB/s of the 25 over 100 s. A copy that is paused early still has all its bytes to move,
 so the third failure meets 2 s only with a small store.
+
+## Still open
+
+Three of 106,000 fresh seeds at de0badc missed promise 5's bound. All had two of five replicas broken, tiny sizes and slow disks.
+
+| Seed | Bound | Seen |
+|---|--:|---|
+| 20012493 | 1.44 s | It copied a slow donor three times, and fetched no entry between. Probably each start or end of following makes the fetch forget its dead sources, which cost 200 ms each. |
+| 20016020 | 1.19 s | It was told to fetch for over a second, and no entry came. A copy was under way. The cause was not found. |
+| 20017309 | 1.01 s | The election took 0.6 s, and the projection heard its first new commit point 0.4 s after that. |
+
+60,000 seeds on a build of half an hour earlier had none. At this rate, that does not show a regression.

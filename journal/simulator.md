@@ -53,8 +53,8 @@ Each of these makes something easier for the system, so each needs a second read
    That setting has since gone: the scenarios run at the defaults, and make the *world* slow to replay (`old-entries`).
 6. **`donor-cleans-up` keeps replay slow until the copy ends**, where it did so for half of it. It had relied on a projection
    staying with a copy that had become the slower way, which missed the catch-up bound.
-7. **There are 400 fixed seeds, where there were 300.** An eighth now go to plots without disk faults, and the count of rare paths
-   never reached stood at its limit. The limit is unchanged.
+7. **Tried and taken back: 400 fixed seeds in place of 300**, after the count of rare paths never reached passed its limit once.
+   The reviewer called that a loosening, and it was. The count is 6 against a limit of 8, and moves with any change of timing.
 
 ## Widening the faults
 
