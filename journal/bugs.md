@@ -155,6 +155,8 @@ the same reading found about privileges.
 
 ## The past through today's schema
 
+In this section and the next, the causes and the gaps in the tests were worked out afterwards, from the fixes (`5579aef`, `cc49d32`).
+
 | What happened | Cause | Why the tests missed it |
 |---|---|---|
 | `diff()` and the feed gave changes that never happened, across a table that was dropped and made again or swapped | They read only the table that has the name today | The random script altered tables, but never replaced one |
