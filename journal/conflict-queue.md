@@ -75,6 +75,20 @@ That machine's processors are the limit, and it has no round trip to save. The o
 which no longer waits 30 ms before it asks. Three rows are about a tenth lower in both runs, and I did not find why. The main job
 at 30,000 a second cost the projections 1.7% more processor time in each of two pairs of runs.
 
+On seven 4-core machines (3 log replicas, 3 projections, pgbench), with 300 clients, or 39 for `FOR UPDATE`. The queue is `de0badc`. One
+run each. Logins took much of each run's start, so the medians are steadier than the rates.
+
+| Shape | Turns | Median, ms | Queue | Median, ms |
+|---|--:|--:|--:|--:|
+| `x = x * 2 % p` | 8,024 | 24.8 | 9,920 | 15.6 |
+| The row and one of three others | 5,964 | 24.6 | 14,201 | 16.0 |
+| `x * 2` from two projections | 6,982 | 21.1 | 6,951 | 17.4 |
+| ...beside `n + 1` from the third | 1,865 | 47.4 | 4,459 | 14.0 |
+| Reading `_position` | 138 | 1,250 | 153 | 1,444 |
+| `FOR UPDATE` on ten rows | 676 | 47.7 | 881 | 36.0 |
+
+With a real round trip, rows in the grant take a third off a group's wait.
+
 ## What I got wrong
 
 - **A group's grant is fresh only for the rows that it claimed.** A turn waited for the whole log, so its snapshot had everything.
