@@ -156,7 +156,7 @@ Changes to the simulator's scenarios were reviewed likewise. Five lost `repair_t
 settings in a world where old entries come slowly, with the same limits. `third-failure` also cuts its projection off
 during the burst, since one that copies now follows the log. `slow-donors` asserts that no copy was installed, in place of a path that is
 gone. One seed in eleven is now a lone fault, an overload or contention, and not a mix of faults. The test of fixed seeds went from 300 to 400 after it
-once reached too few rare paths, which makes that assertion easier to meet; at de0badc the first 300 meet it too.
+once reached too few rare paths. The review called that a loosening, and it is 300 again.
 
 ## Wrong guesses
 
