@@ -61,3 +61,12 @@ looking for.
   `ALTER COLUMN ... TYPE VARCHAR(255) UNIQUE`, which is not PostgreSQL's grammar either.
 - That migrations only widen types. Django's reverse migrations narrow them. A shorter `VARCHAR` now works, since its bytes are the
   same. A narrower number is still refused: an earlier version might not fit it.
+- That five machines which were idle when pgbench began stayed so. Another benchmark started on them 15 s later. These runs of 12 s gave
+  4.6 to 6.8 times PostgreSQL, best against best, and were replaced by [runs on idle machines](../docs/performance/pgbench.md), which gave less.
+
+| Clients | PostgreSQL | Daybook |
+|--:|--:|--:|
+| 16 | 747, 465, 518 | 618, 591, 699 |
+| 64 | 667, 646, 758 | 2,240, 1,872, 1,845 |
+| 256 | 437, 762, 617 | 5,047, 4,567, 3,464 |
+| 512 | 486, 876, 444 | 4,063, 4,748, 3,497 |
