@@ -234,8 +234,9 @@ impl Projection {
 
     pub fn status(&self) -> Status {
         let shared = &*self.0;
-        let durable = shared.store.durable();
         let desk = shared.desk.lock();
+        // Under that lock, so that a repair cannot begin or end between this and the state.
+        let durable = shared.store.durable();
         let Gauges { source, apply_rate, rebuild, .. } = *shared.gauges.lock();
         let tip = desk.view().tip();
         Status {

@@ -339,15 +339,20 @@ impl Desk {
         if view.tip().position < self.view.tip().position {
             self.stop_serving();
         }
-        (self.view, self.repairing) = (view, false);
+        self.view = view;
         self.link.skipped_entries();
         self.take_stock(now);
     }
 
-    /// Answers nothing until the store has been replaced.
+    /// Answers nothing until [`Desk::end_repair`].
     pub fn begin_repair(&mut self) {
         self.repairing = true;
         self.stop_serving();
+    }
+
+    pub fn end_repair(&mut self, now: Time) {
+        self.repairing = false;
+        self.take_stock(now);
     }
 
     /// Answers nothing more until a commit point asked for from now on has been applied.

@@ -32,6 +32,8 @@ pub(super) struct Rebuild {
     feed: Arc<Mutex<Feed>>,
     /// Since when it has been filling an empty store, until it serves.
     emptied: Option<Time>,
+    /// The durable position that damage took away. It serves again only once that is back.
+    lost: Option<Position>,
     surveyed: Time,
     statuses: BTreeMap<ProjectionId, (Time, PeerStatus)>,
     /// How often each donor has let a copy down. The least tried goes first.
@@ -61,7 +63,17 @@ impl Rebuild {
     pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
         let (surveyed, statuses, failures, transfer, replay_until, swept) = Default::default();
         let emptied = is_empty.then_some(now);
-        Self { feed, emptied, surveyed, statuses, failures, transfer, replay_until, swept }
+        Self {
+            feed,
+            emptied,
+            lost: None,
+            surveyed,
+            statuses,
+            failures,
+            transfer,
+            replay_until,
+            swept,
+        }
     }
 
     pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
@@ -79,9 +91,17 @@ impl Rebuild {
             shared.desk.lock().begin_repair();
             self.end_transfer(shared, false, effects);
             let mut feed = self.feed.lock();
+            self.lost = self.lost.max(Some(shared.store.durable().position));
             shared.store.reset()?;
             start_from_new_store(shared, &mut feed, effects);
             (self.emptied, self.replay_until) = (Some(now), now);
+        }
+        if let Some(lost) = self.lost.filter(|&lost| lost <= shared.store.view().tip().position) {
+            if shared.store.durable().position < lost {
+                shared.store.flush()?;
+            }
+            self.lost = None;
+            shared.desk.lock().end_repair(now);
         }
         let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
         // Replaying has filled it. A copy would now only leave its clients' writes in doubt.
