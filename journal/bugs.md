@@ -171,3 +171,12 @@ In this section and the next, the causes and the gaps in the tests were worked o
 | `to_timestamp` and `to_date` misread quoted text and separators in a template | Their rules for skipping input were not PostgreSQL's | The comparison with PostgreSQL had no such templates |
 | `DISTINCT ON` dropped rows of a set-returning function | It ran after the function, where PostgreSQL runs it before | No compared query had both |
 | `interval(0)`, `'\101'::"char"` and `\s` beyond ASCII gave other values | Each spelling was accepted, and a part of its meaning ignored | None was among the compared values. They are now |
+
+## Serving with a durable position of zero
+
+The fault runner's short form failed its `monotonic` rule once, at 5103fb5. A projection found damage, emptied its store, replayed 4,797 entries
+and served again, all between two samples 50 ms apart. It then reported a durable position of 0 while `serving`. No answer was wrong.
+The rule allows one fall after damage, but only while `recovering`, and earlier runs had always caught it in that state.
+
+Letting the rule accept any state would have been looser. Now a repaired projection flushes as soon as it has replayed to its old durable
+position, and serves only after that (4f6ff38).
