@@ -49,7 +49,7 @@ The simulator's last long run for 0.2.0, also at abe95f0, was 100,000 fresh seed
 
 ## Runs on the way to 0.3.0
 
-All on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
+All but the last were on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
 [Fault testing](../docs/fault-testing.md#results) has the runs on the release.
 
 | Build | Processes | Load average | Operations | Faults | Result |
@@ -61,6 +61,8 @@ All on one shared machine of 32 cores. None lost a write or gave a wrong or stal
 | 35cbfbb | 5 + 3, as three sites | 25 to 45 | 43,965 | 14 | Passed |
 | 01be3ba | 5 + 12 | 45 | 227,334 | 24 | Passed |
 | 01be3ba | 5 + 12, upgraded one at a time | 35 | 210,172 | 24, and 17 restarts | Findings 14 and 15 |
+| 5103fb5 | 5 + 3, the short form | | | 24 | Finding 16 |
+| 16c6b3e | 5 + 12 separate machines | | 709,871 | 31 | Passed |
 
 ## One timetable for separate machines
 
@@ -139,6 +141,15 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
 15. One transaction of 658 lost its lock 0.15 s after it began, with no fault and no election. Every request on its projection
     stood still for 90 ms just then, so it probably reconnected to the leader, which ends its locks. The manual now lists that.
     The rule `queue` cannot see a reconnection, and was left as it is.
+16. A damaged projection emptied its store, replayed a short log and was serving again between two samples, with a durable
+    position of 0. The rule was kept, and the projection now stays `recovering` until its old durable position is back (4f6ff38).
+17. **Not fixed.** The 30 minutes on 8 cores missed promise 5's bound 18 times in 1,836, and were not run again. Twelve followed the
+    killing of most or all nodes, by up to 0.31 s, like finding 14. On separate machines that took 0.3 s in all, so sharing cores
+    is the likely cause. Six followed emptied disks, 0.5 to 1 million entries behind, by 0.2 to 2.46 s. In each of those, the
+    projection's last report of `A` was 9 to 46% above the rate measured, and a high report tightens the bound. 0.2.0 missed 5 of 2,520
+    on such a machine, by at most 0.54 s, under a rule that was kinder and another load.
+18. **Not fixed.** In the same run, 2 of 16,635 transactions lost a lock with no fault, 2.4 and 4.8 s after disks had been emptied. Both were
+    refused, as they must be then. The cause may be that of finding 15.
 
 ## Changes to the rules for 0.3.0
 
