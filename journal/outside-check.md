@@ -49,7 +49,7 @@ The simulator's last long run for 0.2.0, also at abe95f0, was 100,000 fresh seed
 
 ## Runs on the way to 0.3.0
 
-All but the last were on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
+All but the last two were on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
 [Fault testing](../docs/fault-testing.md#results) has the runs on the release.
 
 | Build | Processes | Load average | Operations | Faults | Result |
@@ -63,6 +63,7 @@ All but the last were on one shared machine of 32 cores. None lost a write or ga
 | 01be3ba | 5 + 12, upgraded one at a time | 35 | 210,172 | 24, and 17 restarts | Findings 14 and 15 |
 | 5103fb5 | 5 + 3, the short form | | | 24 | Finding 16 |
 | 16c6b3e | 5 + 12 separate machines | | 709,871 | 31 | Passed |
+| 16c6b3e | The same, as three sites | | 174,279 | 27 | Passed; one catch-up took 1.12 s against 1.13 s |
 
 ## One timetable for separate machines
 
@@ -150,6 +151,9 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
     on such a machine, by at most 0.54 s, under a rule that was kinder and another load.
 18. **Not fixed.** In the same run, 2 of 16,635 transactions lost a lock with no fault, 2.4 and 4.8 s after disks had been emptied. Both were
     refused, as they must be then. The cause may be that of finding 15.
+19. **Not fixed.** Across three sites, two damaged projections took 1.64 s and 2.01 s against 1.15 s. Each chose to copy a peer, and its replayed
+    position stood still for the 1.1 to 1.3 s that this took. An emptied projection 63,000 entries behind needed 0.65 s in the same run, so
+    replaying these 24,000 would probably have won. The wait that 4f6ff38 added was at most one sample.
 
 ## Changes to the rules for 0.3.0
 
