@@ -57,8 +57,8 @@ All but the last two were on one shared machine of 32 cores. None lost a write o
 | f62957b | 5 + 12, and 5 + 3 | 45 to 60 | 166,126 and 97,119 | 24 and 13 | Findings 7 and 8. A slip in the new load spoiled the model: see the wrong guesses |
 | 0941bf0 | 5 + 12 | 80 to 120 | 299,681 | 35 | Findings 7 and 9. 33 of 384 catch-ups passed their bound, by up to 4.3 s; at that load this says little |
 | b02f485 | 5 + 6 | 90 | 233,568 | 24 | Findings 9 to 13 |
-| 35cbfbb | 5 + 6 | 50 | 225,049 | 24 | Finding 14 |
-| 35cbfbb | 5 + 3, as three sites | 25 to 45 | 43,965 | 14 | Passed |
+| 2f0f54b | 5 + 6 | 50 | 225,049 | 24 | Finding 14 |
+| 2f0f54b | 5 + 3, as three sites | 25 to 45 | 43,965 | 14 | Passed |
 | 01be3ba | 5 + 12 | 45 | 227,334 | 24 | Passed |
 | 01be3ba | 5 + 12, upgraded one at a time | 35 | 210,172 | 24, and 17 restarts | Findings 14 and 15 |
 | 5103fb5 | 5 + 3, the short form | | | 24 | Finding 16 |
