@@ -121,7 +121,9 @@ fn tree(page: &mut Page, tree: daybook_proof::TreeStatus) {
 fn projection(page: &mut Page, handle: &ProjectionHandle) {
     let status = handle.projection.status();
     page.add("projection_applied_position", status.replayed, "The last entry applied, or replayed while recovering.");
-    page.add("projection_durable_position", status.durable.position, "The last entry that its files hold.");
+    if let Some(durable) = status.durable {
+        page.add("projection_durable_position", durable.position, "The last entry that its files hold.");
+    }
     page.add("projection_commit_position", status.commit, "The highest commit point that it has heard of.");
     page.add("projection_horizon_position", status.horizon, "The oldest position that it answers for.");
     if let Some(age) = status.staleness {

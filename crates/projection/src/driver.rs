@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use daybook_fetch::Block;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
-use daybook_format::{LogId, Position, Time};
+use daybook_format::{LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
 use daybook_store::{Store, View};
 
@@ -86,6 +86,9 @@ impl Projection {
         let is_empty = store.durable().position == Position::ORIGIN;
         let peers = Mutex::new(Peers::new(host.now(), is_empty, feed.clone()));
         let desk = Mutex::new(Desk::new(&config, store.view()));
+        if store.is_under_repair() {
+            desk.lock().begin_repair();
+        }
         let shared = Shared { config, host, store, desk, gauges: Mutex::new(gauges) };
         Self(Arc::new(Parts { peers, feed, catch_up, shared }))
     }
@@ -237,13 +240,14 @@ impl Projection {
         let desk = shared.desk.lock();
         // Under that lock, so that a repair cannot begin or end between this and the state.
         let durable = shared.store.durable();
+        let is_blank = *desk.state() == State::Recovering && durable == Tip::ORIGIN;
         let Gauges { source, apply_rate, rebuild, .. } = *shared.gauges.lock();
         let tip = desk.view().tip();
         Status {
             state: desk.state().clone(),
             applied: (*desk.state() == State::Serving).then_some(tip),
             replayed: tip.position,
-            durable,
+            durable: (!is_blank && !desk.is_repairing()).then_some(durable),
             horizon: desk.view().horizon(),
             commit: desk.commit(),
             staleness: desk.staleness(shared.host.now()),

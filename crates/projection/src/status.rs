@@ -22,7 +22,8 @@ pub struct Status {
     pub applied: Option<Tip>,
     /// How far recovery has got. Unlike `applied`, it starts lower after a restart.
     pub replayed: Position,
-    pub durable: Tip,
+    /// `None` while it recovers with nothing on its disk, or mends damage. So it never falls.
+    pub durable: Option<Tip>,
     pub horizon: Position,
     /// The highest commit point heard of.
     pub commit: Position,

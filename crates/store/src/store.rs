@@ -18,6 +18,9 @@ use crate::transfer::{self, Export, Importer};
 use crate::view::Parts;
 use crate::{Options, Result, StoreError, View};
 
+/// An empty file that is there from before damage takes the durable position away until it is back.
+const REPAIR: &str = "repair";
+
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
@@ -169,8 +172,8 @@ impl Store {
     /// Opens the store at its last manifest, or empty if there is none.
     ///
     /// It reads only the manifest and the folder's list. A missing file does not stop it, and is
-    /// reported by [`Store::damage`]. It uses only the names `manifest`, `import`, `*.run` and
-    /// `*.part`, so the folder may hold other files.
+    /// reported by [`Store::damage`]. It uses only the names `manifest`, `import`, `repair`,
+    /// `*.run` and `*.part`, so the folder may hold other files.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         options.check()?;
         let folder = Folder::open(disk, &options)?;
@@ -206,6 +209,7 @@ impl Store {
 
     /// Empties a store that [`Store::open`] refused as damaged. Its files go once it is opened.
     pub fn erase(disk: &dyn Disk) -> Result<()> {
+        disk.replace(REPAIR, &[]).map_err(|cause| folder::io_error(REPAIR, cause))?;
         folder::remove(disk, MANIFEST)
     }
 
@@ -288,7 +292,18 @@ impl Store {
 
     /// Durably returns to the origin. Open views stay valid.
     pub fn reset(&self) -> Result<()> {
+        self.0.folder.replace_small(REPAIR, &[])?;
         self.0.replace(Layout::default())
+    }
+
+    /// Whether it has been reset or erased since the last [`Store::end_repair`], so that its durable
+    /// position may be lower than an earlier one. It counts as so if the disk cannot say.
+    pub fn is_under_repair(&self) -> bool {
+        !matches!(self.0.folder.read_small(REPAIR), Ok(None))
+    }
+
+    pub fn end_repair(&self) -> Result<()> {
+        self.0.folder.remove_small(REPAIR)
     }
 
     /// Pins the durable state until the result is dropped.

@@ -137,7 +137,7 @@ impl Worker {
         work(&Surroundings {
             now: clock::time(),
             view: view.as_ref(),
-            durable: status.durable.position,
+            durable: status.durable.map(|tip| tip.position).unwrap_or_default(),
             peers: &peers.collect::<Vec<_>>(),
             log: &self.log,
         });

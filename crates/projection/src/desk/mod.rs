@@ -344,10 +344,14 @@ impl Desk {
         self.take_stock(now);
     }
 
-    /// Answers nothing until [`Desk::end_repair`].
-    pub fn begin_repair(&mut self) {
-        self.repairing = true;
+    /// Answers nothing until [`Desk::end_repair`]. Returns `false` if a repair was under way.
+    pub fn begin_repair(&mut self) -> bool {
         self.stop_serving();
+        !std::mem::replace(&mut self.repairing, true)
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.repairing
     }
 
     pub fn end_repair(&mut self, now: Time) {

@@ -32,7 +32,8 @@ pub(super) struct Rebuild {
     feed: Arc<Mutex<Feed>>,
     /// Since when it has been filling an empty store, until it serves.
     emptied: Option<Time>,
-    /// The durable position that damage took away. It serves again only once that is back.
+    /// The durable position that damage took away, or a later one. It serves again only once that is
+    /// back. `None` too after a restart in mid-repair, until it has applied a fresh commit point.
     lost: Option<Position>,
     surveyed: Time,
     statuses: BTreeMap<ProjectionId, (Time, PeerStatus)>,
@@ -88,21 +89,16 @@ impl Rebuild {
         let now = shared.host.now();
         if shared.store.damage().is_some() {
             reached("store-damage-found");
-            shared.desk.lock().begin_repair();
+            if shared.desk.lock().begin_repair() {
+                self.lost = Some(shared.store.durable().position);
+            }
             self.end_transfer(shared, false, effects);
             let mut feed = self.feed.lock();
-            self.lost = self.lost.max(Some(shared.store.durable().position));
             shared.store.reset()?;
             start_from_new_store(shared, &mut feed, effects);
             (self.emptied, self.replay_until) = (Some(now), now);
         }
-        if let Some(lost) = self.lost.filter(|&lost| lost <= shared.store.view().tip().position) {
-            if shared.store.durable().position < lost {
-                shared.store.flush()?;
-            }
-            self.lost = None;
-            shared.desk.lock().end_repair(now);
-        }
+        self.finish_repair(shared, now)?;
         let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
         // Replaying has filled it. A copy would now only leave its clients' writes in doubt.
         if self.emptied.take_if(|_| is_serving).is_some() {
@@ -135,6 +131,23 @@ impl Rebuild {
             self.swept = false;
         }
         self.advance(shared, Ok(()), effects)
+    }
+
+    fn finish_repair(&mut self, shared: &Shared, now: Time) -> Result<(), StoreError> {
+        let desk = shared.desk.lock();
+        let applied = desk.view().tip().position;
+        if desk.is_repairing() && desk.staleness(now).is_some() {
+            self.lost.get_or_insert(applied);
+        }
+        drop(desk);
+        let Some(lost) = self.lost.filter(|&lost| lost <= applied) else { return Ok(()) };
+        if shared.store.durable().position < lost {
+            shared.store.flush()?;
+        }
+        shared.store.end_repair()?;
+        self.lost = None;
+        shared.desk.lock().end_repair(now);
+        Ok(())
     }
 
     fn choose_donor(&self, shared: &Shared, applied: Position) -> Option<ProjectionId> {

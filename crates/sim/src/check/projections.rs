@@ -49,12 +49,14 @@ impl Projections {
         if let State::Failed(failure) = &status.state {
             panic!("proj{name} stopped: {failure}");
         }
-        log.expect(status.durable, || format!("proj{name}'s durable position"));
-        let (old, new) = (seen.durable, status.durable.position);
-        // A damaged store with no donor starts again from nothing.
-        let emptied = seen.damaged && new == Position::ORIGIN;
-        assert!(old <= new || emptied, "proj{name}'s durable position fell from {old} to {new}");
-        seen.durable = new;
+        if let Some(durable) = status.durable {
+            log.expect(durable, || format!("proj{name}'s durable position"));
+            let (old, new) = (seen.durable, durable.position);
+            assert!(old <= new, "proj{name}'s durable position fell from {old} to {new}");
+            seen.durable = new;
+        } else {
+            assert!(status.applied.is_none(), "proj{name} serves with no durable position");
+        }
         if let Some(applied) = status.applied {
             log.expect(applied, || format!("proj{name}'s applied position"));
             let (old, new) = (seen.visible, applied.position);

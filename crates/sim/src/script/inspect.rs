@@ -148,10 +148,11 @@ impl World {
     pub(super) fn is_in_state(&self, index: usize, state: &str, commit: Position) -> bool {
         let Some(projection) = self.projections[index].projection() else { return false };
         let (status, stats) = (projection.status(), || projection.store().stats());
+        let is_durable = status.durable.is_some_and(|tip| tip.position >= commit);
         match state {
             "serving" => self.has_applied(index, commit),
-            "durable" => status.durable.position >= commit,
-            "cleaned" => status.durable.position >= commit && stats().cleaned >= status.horizon,
+            "durable" => is_durable,
+            "cleaned" => is_durable && stats().cleaned >= status.horizon,
             "copying" => status.rebuild.is_some(),
             "half-copied" => status.rebuild.is_some_and(|it| it.copied_bytes > it.total_bytes / 2),
             "not-copying" => status.rebuild.is_none(),

@@ -52,6 +52,9 @@ fn a_missing_file_is_reported_at_once_and_a_reset_recovers() {
     assert!(names(&node.store.damage().unwrap(), &name));
     node.store.reset().unwrap();
     assert_eq!(node.store.view().tip(), Tip::ORIGIN);
+    node.reopen();
+    assert!(node.store.is_under_repair());
+    node.store.end_repair().unwrap();
     node.settle(&mut model);
     assert!(node.store.damage().is_none());
     check_all(&node.store.view(), &model).unwrap();
@@ -66,6 +69,8 @@ fn a_damaged_manifest_is_refused_until_erased() {
     assert!(names(&error, "manifest"));
     Store::erase(&node.disk).unwrap();
     node.reopen();
+    assert!(node.store.is_under_repair());
+    node.store.end_repair().unwrap();
     node.settle(&mut model);
     check_all(&node.store.view(), &model).unwrap();
     node.assert_tidy();
