@@ -162,7 +162,7 @@ In this section and the next, the causes and the gaps in the tests were worked o
 | `diff()` and the feed gave changes that never happened, across a table that was dropped and made again or swapped | They read only the table that has the name today | The random script altered tables, but never replaced one |
 | A `diff()` lost its update once the column was dropped; `history()` showed a default that a row never had | Old rows were decoded with today's columns | The script never asked an old question again after a later change. It now checks every span against `AS OF` as it was answered then |
 | A span of `history()` below the horizon gave no rows; an open transaction still saw expired versions | Only `AS OF` and `diff()`'s ends were checked, against the snapshot's own horizon | Tests of the horizon asked for whole histories, in new statements |
-| Below the horizon, `history()` showed NULL for a default that was added in the entry that wrote the row | There, only a row's own cells tell whether it had the column, and it was written before the `ALTER` | One seed in twelve shows it, and the twelve fixed seeds did not. Such rows are now widened. Those that 0.2.0 wrote are not |
+| Below the horizon, `history()` showed NULL for a default that was added in the entry that wrote the row | There, only a row's own cells tell whether it had the column, and it was written before the `ALTER` | One seed in twelve shows it, and the twelve fixed seeds did not. Such rows are now widened. For those that 0.2.0 wrote, `history()` asks the log whether the row's entry added the column. No test had stored data with that shape; one now does |
 
 ## Other values than PostgreSQL's
 

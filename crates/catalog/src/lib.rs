@@ -23,7 +23,7 @@ pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};
 pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
 pub use genesis::genesis;
-pub use lineage::{Lineage, namesakes};
+pub use lineage::{Lineage, defined_by, namesakes};
 pub use record::{CATALOG_VERSION, Change};
 pub use rows::encode_key;
 pub use secret::{ClusterKey, Verifier};

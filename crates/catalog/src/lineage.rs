@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use daybook_format::{KeyRange, Op, Position, Space};
+use daybook_format::{Body, KeyRange, Op, Position, Space};
 use daybook_store::Reader;
 use daybook_value::Result;
 
@@ -17,7 +17,7 @@ pub struct Lineage(Vec<(Position, Arc<Table>)>);
 impl Lineage {
     /// Empty for a table that has no committed definition.
     pub fn read(reader: &dyn Reader, table: Space) -> Result<Self> {
-        let key = [&relations_range().start[..], &table.prefix()].concat();
+        let key = definition_key(table);
         let (mut records, mut definitions) = (reader.history(&KeyRange::single(&key))?, Vec::new());
         while let Some(record) = records.next()? {
             if record.op != Op::Delete
@@ -42,6 +42,20 @@ impl Lineage {
     /// The entry of the first definition that passes `test`, or [`Position::UNCOMMITTED`].
     pub fn first(&self, test: impl Fn(&Table) -> bool) -> Position {
         self.0.iter().find(|(_, table)| test(table)).map_or(Position::UNCOMMITTED, |found| found.0)
+    }
+}
+
+fn definition_key(table: Space) -> Vec<u8> {
+    [&relations_range().start[..], &table.prefix()].concat()
+}
+
+/// The definition that an entry gave a table, if it gave one.
+pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> {
+    let key = definition_key(table);
+    let written = entry.writes().find(|write| write.key == key && write.op != Op::Delete);
+    match written.map(|write| decode(write.value)).transpose()? {
+        Some(Relation::Table(table)) => Ok(Some(table)),
+        _ => Ok(None),
     }
 }
 

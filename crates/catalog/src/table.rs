@@ -55,6 +55,9 @@ pub struct Column {
     pub comment: Option<String>,
     /// The cell of a row written before the column was added, in the column's first type.
     pub missing: Option<Vec<u8>>,
+    /// The entry that added it gave the cell to every row that it wrote. Releases before 0.3.0 did not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub widened_rows: bool,
     /// The types that it had with another encoding, oldest first.
     pub earlier: Vec<EarlierType>,
 }
@@ -165,6 +168,7 @@ impl Column {
             sequence: None,
             comment: None,
             missing: None,
+            widened_rows: false,
             earlier: Vec::new(),
         }
     }

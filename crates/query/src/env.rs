@@ -120,6 +120,14 @@ impl<'a> Env<'a> {
         Ok(())
     }
 
+    /// Ends a brief execution, whose thread must not wait.
+    pub(crate) fn may_wait(&self) -> Result<()> {
+        if self.mode == Mode::Brief {
+            self.checks.fetch_add(BRIEF_CHECKS, Relaxed);
+        }
+        self.check_time()
+    }
+
     /// Whether a brief execution ended because it was not brief.
     pub(crate) fn gave_up(&self) -> bool {
         self.checks.load(Relaxed) > BRIEF_CHECKS

@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use daybook_format::Position;
 use daybook_value::{Result, SqlError, Type, Value};
 
 /// A table, or a function that gives rows.
@@ -73,6 +74,11 @@ pub trait Host: Sync {
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()>;
+
+    /// The bytes of a committed entry. It may wait for the log.
+    fn entry(&self, _position: Position) -> Result<Vec<u8>> {
+        Err(SqlError::unsupported("reading the log here"))
+    }
 }
 
 /// For statements that may name only what is in the catalog.

@@ -16,12 +16,17 @@ fn records() -> Vec<PathBuf> {
     records
 }
 
-/// A stopped copy, with the record's backup, public keys and receipt beside it.
-async fn unpack(record: &Path) -> Cluster {
+async fn untar(folder: &Path) -> Cluster {
     let cluster = Cluster::empty();
     let mut tar = Command::new("tar");
-    tar.arg("--no-same-owner").arg("-xzf").arg(record.join("cluster.tar.gz"));
+    tar.arg("--no-same-owner").arg("-xzf").arg(folder.join("cluster.tar.gz"));
     assert!(tar.current_dir(cluster.scratch()).status().await.unwrap().success());
+    cluster
+}
+
+/// A stopped copy, with the record's backup, public keys and receipt beside it.
+async fn unpack(record: &Path) -> Cluster {
+    let cluster = untar(record).await;
     for name in ["keys.txt", "receipt.json"] {
         fs::copy(record.join(name), cluster.scratch().join(name)).unwrap();
     }
@@ -100,5 +105,23 @@ async fn a_stored_backup_restores_to_the_same_answers() {
         cluster.run(&format!("restore --from backup --keys old --dir daybook-data {layout}")).await;
         cluster.start_up("").await;
         check_answers(&cluster, &record).await;
+    }
+}
+
+/// See `tests/late-default/record`. The horizon has passed both entries that added a column.
+#[tokio::test]
+async fn a_row_that_an_older_release_wrote_as_it_added_a_default_has_that_default() {
+    let mut cluster = untar(&Path::new(RECORDS).with_file_name("late-default")).await;
+    cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+    let row = |id: u32| {
+        let [ward, consented] =
+            [(id > 50, "east"), (id > 52, "t")].map(|(has, value)| has.then(|| value.to_owned()));
+        vec![Some(id.to_string()), ward, consented]
+    };
+    let history = "SELECT id, ward, consented FROM history('patients')";
+    assert_eq!(cluster.sql("proj1", history).await.rows, Vec::from_iter((1..=53).map(row)));
+    for id in [1, 50, 51, 52, 53] {
+        let one = cluster.sql("proj1", &format!("{history} WHERE id = {id}")).await;
+        assert_eq!(one.rows, [row(id)]);
     }
 }

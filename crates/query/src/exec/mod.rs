@@ -5,6 +5,7 @@
 //! part, pushing one row through all the steps above it. How the rows are cut into parts varies,
 //! and no answer may depend on it.
 
+mod added;
 mod decode;
 mod eras;
 mod group;

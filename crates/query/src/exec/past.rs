@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::{Column, Lineage, Table, namesakes};
-use daybook_format::{KeyRange, Op, Position, row};
+use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
+use super::added::Added;
 use super::eras::{Era, SplicedDiff, moved};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr};
@@ -23,9 +24,8 @@ pub(crate) struct Past {
     /// As the statement sees it: a view may know it by other names.
     table: Arc<Table>,
     pub lineage: Lineage,
-    /// The columns that were added with a default, by place, and the entries that added them.
-    /// Any other column reads as NULL in an earlier row by itself.
-    defaulted: Vec<(usize, Position)>,
+    /// The columns that were added with a default. Any other reads as NULL in an earlier row by itself.
+    defaulted: Vec<Added>,
     namesakes: OnceLock<Result<Vec<Range<Position>>>>,
 }
 
@@ -44,7 +44,7 @@ impl Past {
         let added = |column: &Column| lineage.first(|then| has(then, column));
         let columns = table.columns.iter().enumerate();
         let defaulted = columns.filter(|(_, column)| column.missing.is_some());
-        let defaulted = defaulted.map(|(place, column)| (place, added(column))).collect();
+        let defaulted = defaulted.map(|(place, column)| Added::new(place, added(column))).collect();
         let (table, namesakes) = (Arc::clone(table), OnceLock::new());
         Ok(&all[all.push(Self { table, lineage, defaulted, namesakes })])
     }
@@ -62,19 +62,15 @@ impl Past {
         values: &mut [Value],
         env: &Env,
     ) -> Result<()> {
-        for &(place, added) in &Self::of(&scan.table, env)?.defaulted {
+        let past = Self::of(&scan.table, env)?;
+        for added in &past.defaulted {
             let is_later = match &scan.versions {
                 Versions::Live => false,
-                Versions::Diff(ends) => position(&ends[1], values, env)? < added,
-                Versions::History if version.op == Op::Delete => version.position <= added,
-                // Below the horizon `added` is only a bound, but a row has the cells of its day.
-                Versions::History => {
-                    let cell = usize::from(scan.table.columns[place].cell);
-                    version.position < added && row::cells(version.value).nth(cell).is_none()
-                }
+                Versions::Diff(ends) => position(&ends[1], values, env)? < added.by,
+                Versions::History => added.is_after(version, (&past.table, &past.lineage), env)?,
             };
             if is_later {
-                values[scan.slots.column(place).0] = Value::Null;
+                values[scan.slots.column(added.place).0] = Value::Null;
             }
         }
         Ok(())

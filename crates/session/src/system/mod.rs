@@ -15,6 +15,7 @@ use std::time::Instant;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows};
+use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
@@ -197,5 +198,10 @@ impl Host for System<'_> {
             return rows.rows(id, args, bounds, emit);
         }
         (TABLES[id as usize].rows)(self, args, bounds, emit)
+    }
+
+    fn entry(&self, position: Position) -> Result<Vec<u8>> {
+        let stretch = self.fetch(position.previous(), position)?;
+        Ok(stretch.entries.entries().next().expect("a checked stretch is not empty")?.to_vec())
     }
 }

@@ -84,7 +84,7 @@ impl Editor<'_, '_> {
             self.fill_existing_rows(&table, &mut column)?;
         }
         let has_default = column.missing.is_some();
-        table.add_column(column);
+        table.add_column(Column { widened_rows: has_default, ..column });
         if has_default {
             self.widen_own_rows(&table)?;
         }
@@ -93,7 +93,7 @@ impl Editor<'_, '_> {
     }
 
     /// Gives this transaction's rows the new cell. Once the horizon has passed the entry that added
-    /// the column, only that tells `history()` that they never lacked it.
+    /// the column, that tells `history()` that they never lacked it.
     fn widen_own_rows(&mut self, table: &Table) -> Result<()> {
         for key in self.run.txn.written_keys(&table.space().range()) {
             let Some(row) = self.run.txn.get(&key)? else { continue };
