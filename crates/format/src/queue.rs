@@ -46,18 +46,19 @@ pub struct Span {
 pub struct Claim {
     /// Granted all at once.
     pub spans: Vec<Span>,
-    /// Once it has been held this long, its place ends as soon as another waits for it.
+    /// Once it has been held this long, it ends as soon as another waits for it. So does its place,
+    /// unless that has locks and this is not one of them.
     pub lease: Duration,
     /// The projection has applied this position, so the grant speaks only of later writes.
     pub applied: Position,
     pub wants_rows: bool,
     /// If not, it is granted at once or denied.
     pub may_wait: bool,
-    /// The place ends when a proposal that names it is accepted.
-    pub is_for_one_commit: bool,
+    /// A place with a lock ends when a proposal that names it is accepted.
+    pub is_lock: bool,
 }
 
-/// From a projection. Places are numbered within a link, in rising order.
+/// From a projection. Its process numbers places in rising order, and they pass to its next link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     /// Step 0 takes the place. Each later step adds a claim, once the last has been answered.
@@ -101,6 +102,8 @@ pub enum Denial {
     Taken,
     /// It would wait for a place that waits for this one.
     Deadlock,
+    /// Its message was lost. Claim again.
+    Unheard,
 }
 
 /// What had been written to a claim's reads when it was granted.

@@ -50,6 +50,8 @@ impl World {
             }
         }
         self.check_whole();
+        self.suffer_hiccups();
+        self.check_whole();
     }
 
     fn contend(&mut self, client: usize) -> Request {

@@ -17,6 +17,7 @@ mod check;
 mod contention;
 mod faults;
 mod heal;
+mod hiccups;
 mod lone_fault;
 mod overload;
 mod planted;

@@ -38,6 +38,12 @@ struct Place {
     denial: Option<Denial>,
 }
 
+impl Place {
+    fn has_lock(&self) -> bool {
+        self.held.iter().any(|(claim, _)| claim.is_lock)
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Queue {
     /// By ticket, which is the order of arrival.
@@ -82,7 +88,11 @@ impl Queue {
                 place.step = step;
                 self.claim(now, ticket, claim);
             }
-            Note::Keep { awaited: Some(step), .. } if step > place.step => self.evict(core, ticket),
+            Note::Keep { awaited: Some(step), .. } if step > place.step => {
+                reached("log-claim-unheard");
+                (place.step, place.denial) = (step, Some(Denial::Unheard));
+                self.answered.insert(ticket);
+            }
             Note::Keep { awaited: Some(_), .. } if place.wanted.is_none() => {
                 self.answered.insert(ticket);
             }
@@ -181,10 +191,16 @@ impl Queue {
         own.for_each(|place| place.heard = now + silence.min(LONGEST_EXCUSE));
     }
 
-    pub fn end_link(&mut self, link: Position) {
-        let own = self.tickets.range((link, 0)..=(link, u64::MAX)).map(|(_, &ticket)| ticket);
-        own.collect::<Vec<_>>().into_iter().for_each(|ticket| self.remove(ticket));
-        self.joined.remove(&link);
+    /// Passes a link's places to the one that replaces it.
+    pub fn relink(&mut self, earlier: Position, link: Position) {
+        let own = self.places.iter_mut().filter(|(_, place)| place.name.0 == earlier);
+        for (&ticket, place) in own.filter(|_| !planted("reconnection-ends-locks")) {
+            self.tickets.remove(&place.name);
+            place.name.0 = link;
+            self.tickets.insert(place.name, ticket);
+        }
+        let highest = self.joined.remove(&earlier);
+        self.joined.extend(highest.map(|highest| (link, highest)));
     }
 
     /// Refuses a proposal whose place has ended, or that writes what another place holds.
@@ -207,7 +223,7 @@ impl Queue {
     /// A proposal that names this place has been accepted.
     pub fn used(&mut self, name: PlaceName) {
         if let Some(&ticket) = self.tickets.get(&name)
-            && self.places[&ticket].held.iter().any(|(claim, _)| claim.is_for_one_commit)
+            && self.places[&ticket].has_lock()
         {
             self.remove(ticket);
         }
@@ -245,17 +261,43 @@ impl Queue {
 
     fn sweep(&mut self, core: &mut Core) {
         let now = core.now.time;
-        let is_over = |ticket: u64, place: &Place| {
-            let overdue = place.held.iter().filter(|(_, ends)| now >= *ends);
-            let opposed = overdue.flat_map(|(claim, _)| self.lines.opposed(&claim.spans));
-            let mut waiters = opposed.flat_map(|marks| marks.range(Mark::FIRST_WAITER..));
-            now.since(place.heard) >= LONGEST_SILENCE || waiters.any(|it| it.ticket() != ticket)
-        };
-        let over = self.places.iter().filter(|(ticket, place)| is_over(**ticket, place));
-        for ticket in over.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-            reached("log-place-lapsed");
-            self.evict(core, ticket);
+        let mut lapsed = Vec::new();
+        for (&ticket, place) in &self.places {
+            let is_wanted = |claim: &Claim| {
+                let opposed = self.lines.opposed(&claim.spans);
+                opposed
+                    .flat_map(|it| it.range(Mark::FIRST_WAITER..))
+                    .any(|it| it.ticket() != ticket)
+            };
+            let over = place.held.iter().filter(|(claim, ends)| now >= *ends && is_wanted(claim));
+            let is_lock_over = over.map(|(claim, _)| claim.is_lock).max();
+            if now.since(place.heard) >= LONGEST_SILENCE {
+                lapsed.push((ticket, false));
+            } else if let Some(is_lock_over) = is_lock_over {
+                lapsed.push((ticket, !is_lock_over && place.has_lock()));
+            }
         }
+        for (ticket, keeps_locks) in lapsed {
+            if keeps_locks && !planted("brief-claim-ends-locks") {
+                reached("log-claim-lapsed");
+                self.keep_only_locks(ticket);
+            } else {
+                reached("log-place-lapsed");
+                self.evict(core, ticket);
+            }
+        }
+    }
+
+    fn keep_only_locks(&mut self, ticket: u64) {
+        let held = &mut self.places.get_mut(&ticket).expect("a ticket has a place").held;
+        for (claim, _) in held.extract_if(.., |(claim, _)| !claim.is_lock) {
+            self.spans -= claim.spans.len();
+            self.lines.remove(&claim.spans, Mark::Holds(ticket));
+            self.hopeful.extend(self.lines.fronts(&claim.spans));
+        }
+        // Claims may overlap, and a place has one mark in a line.
+        held.iter().for_each(|(lock, _)| self.lines.add(&lock.spans, Mark::Holds(ticket)));
+        self.hopeful.extend(&self.growing);
     }
 }
 

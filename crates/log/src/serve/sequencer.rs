@@ -162,7 +162,7 @@ impl Sequencer {
         let link = appender.append(core, Kind::Link(name), Body::EMPTY);
         if let Some((_, earlier)) = self.processes.insert(name.process, (name.count, link)) {
             self.links.remove(&earlier);
-            self.queue.end_link(earlier);
+            self.queue.relink(earlier, link);
         }
         let (accepted, brake) = Default::default();
         self.links.insert(link, Link { client, judged: None, accepted, brake });

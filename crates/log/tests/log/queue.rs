@@ -22,7 +22,7 @@ fn claim(access: Access, names: &[&str]) -> Claim {
         applied: Position::ORIGIN,
         wants_rows: true,
         may_wait: true,
-        is_for_one_commit: false,
+        is_lock: false,
     }
 }
 
@@ -48,6 +48,7 @@ fn heard(cluster: &Cluster) -> String {
             News::Answer { answer: Ok(_), .. } => format!("{place}"),
             News::Answer { answer: Err(Denial::Taken), .. } => format!("{place}:taken"),
             News::Answer { answer: Err(Denial::Deadlock), .. } => format!("{place}:deadlock"),
+            News::Answer { answer: Err(Denial::Unheard), .. } => format!("{place}:unheard"),
             News::Ended => format!("{place}:ended"),
         },
         other => panic!("{other:?}"),
@@ -140,6 +141,23 @@ fn a_place_ends_when_it_is_overdue_and_wanted_or_silent_and_never_comes_back() {
     assert_eq!(heard(cluster), "2");
     cluster.run(200);
     assert_eq!(heard(cluster), "2 2:ended");
+}
+
+#[test]
+fn a_lock_outlasts_a_brief_claim_beside_it_and_one_that_was_lost() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let lease = Duration::from_secs(2);
+    let lock = Claim { is_lock: true, lease, ..claim(Access::Both, &["a"]) };
+    say(cluster, script, [Note::Join { place: 1, step: 0, claim: lock }]);
+    let brief = Note::Join { place: 1, step: 1, claim: claim(Access::Write, &["a", "b"]) };
+    let others = [join(2, Access::Both, &["b"]), join(3, Access::Read, &["a"])];
+    assert_eq!(say(cluster, script, [&[brief][..], &others].concat()), "1");
+    cluster.run(300);
+    assert_eq!(heard(cluster), "1 2");
+    assert_eq!(say(cluster, script, [Note::Keep { place: 1, awaited: Some(2) }]), "1:unheard");
+    say(cluster, script, [leave(3)]);
+    assert_eq!(script.propose(cluster, write(script, "a", None)), Err(Refusal::Held));
+    assert!(script.propose(cluster, write(script, "a", Some(1))).is_ok());
 }
 
 #[test]

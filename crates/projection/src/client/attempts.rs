@@ -240,7 +240,7 @@ impl Attempts {
         reached("holder-waited-for");
         match self.claim(self.brief_claim(run.write_spans(), sending), self.waits.for_queue()).await
         {
-            Ok(_) => Ok(()),
+            Ok(_) | Err(Unmet::Denied(Denial::Unheard)) => Ok(()),
             Err(Unmet::Denied(Denial::Taken | Denial::Deadlock)) => {
                 self.lose_locks(CommitError::Deadlock)
             }

@@ -64,6 +64,7 @@ impl Attempts {
                     self.lose_locks(CommitError::Deadlock)?;
                     continue;
                 }
+                Err(Unmet::Denied(Denial::Unheard)) => continue,
                 Err(Unmet::Ended) => None,
             };
             let Some((grant, view)) = granted else {
@@ -94,7 +95,7 @@ impl Attempts {
             applied: run.position(),
             wants_rows: planted("granted-row-shown"),
             may_wait,
-            is_for_one_commit: true,
+            is_lock: true,
             ..self.brief_claim(spans.into_iter().collect(), lease)
         })
     }

@@ -49,6 +49,8 @@ impl Attempts {
 
     /// Adds a claim to its place, taking one if it has none.
     pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Unmet> {
+        // The place ends with the wait, so a holder gives up only when its whole limit is over.
+        let longest = if self.is_locking() { self.waits.left } else { longest };
         let place = &mut self.queueing.place;
         let answer = self.waits.reply(longest, |desk, by| {
             let place = *place.get_or_insert_with(|| desk.places().open());
@@ -66,7 +68,7 @@ impl Attempts {
             applied: self.waits.projection.view().tip().position,
             wants_rows: false,
             may_wait: true,
-            is_for_one_commit: false,
+            is_lock: false,
         }
     }
 
@@ -80,7 +82,7 @@ impl Attempts {
     ) -> Result<Grant, Unmet> {
         let may_wait = !self.is_locking();
         let claim = Claim { wants_rows, may_wait, ..self.brief_claim(spans, work) };
-        self.claim(claim, if may_wait { longest } else { self.waits.left }).await
+        self.claim(claim, longest).await
     }
 
     /// A view that has `after`. That entry may never commit, but then the place ends too.

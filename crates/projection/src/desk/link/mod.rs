@@ -156,12 +156,10 @@ impl Link {
         }
     }
 
-    /// Stops using the link. What was sent over it is settled once the next link is applied.
+    /// Stops using the link. What was sent over it is settled once the next link is applied, and
+    /// its places pass to that one if the term is the same.
     pub fn abandon(&mut self) {
-        if self.usable {
-            self.name.count += 1;
-            self.places.end_all();
-        }
+        self.name.count += u64::from(self.usable);
         (self.usable, self.open_sent) = (false, None);
     }
 
@@ -197,6 +195,7 @@ impl Link {
         if self.opened.is_some_and(|opened| opened.term < header.term) {
             self.settle_all(Verdict::Lost);
             self.abandon();
+            self.places.end_all();
             self.opened = None;
         }
         match header.kind {
@@ -232,6 +231,7 @@ impl Link {
             Verdict::Unknown
         });
         self.abandon();
+        self.places.end_all();
         // The entry that opens the current name may be among those skipped.
         self.name.count += 1;
         self.opened = None;
