@@ -10,6 +10,7 @@ mod entry;
 pub mod key;
 mod names;
 pub mod packable;
+pub mod poll;
 mod position;
 pub mod probe;
 mod proposal;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::poll::{Footprint, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
 use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp, Tip};
@@ -40,6 +41,9 @@ pub enum ToLog {
     /// To the leader: this link's projection has writers, and is falling behind. For a moment,
     /// refuse as busy the bulk proposals of other links. It affects progress only.
     Behind { link: Position },
+    /// To every replica at once. Only the leader's copy has footprints. A leader that has not yet
+    /// committed in its term also takes it as an `AskCommit`.
+    Poll { ask: u64, footprints: Vec<Footprint> },
 }
 
 /// A proposal is bulk if its body has this many bytes.
@@ -110,6 +114,10 @@ pub enum FromLog {
     Answer {
         ask: u64,
         answer: Answer,
+    },
+    Polled {
+        ask: u64,
+        standing: Standing,
     },
 }
 

@@ -1,5 +1,6 @@
 //! A replica that is taking part: routes each input, and ends each step.
 
+use daybook_format::poll::Standing;
 use daybook_format::probe::planted;
 use daybook_format::protocol::{FromLog, Query, ToLog};
 use daybook_format::{Incarnation, Now, Position};
@@ -120,6 +121,13 @@ impl Running {
             // The tree is kept beside the replica, and its driver takes what that can answer.
             (ToLog::Query { ask, .. }, _) => {
                 core.out.answer(client, ask, None);
+            }
+            (ToLog::Poll { ask, footprints }, leader) => {
+                let report = leader.as_mut().and_then(|it| it.poll(core, client, ask, &footprints));
+                let confirmed = core.me.confirmed.then_some(core.me.incarnation);
+                let standing =
+                    Standing { leadership: self.raft.leadership(core), confirmed, report };
+                core.out.client(client, FromLog::Polled { ask, standing });
             }
             (message, Some(leader)) => leader.serve(core, client, message),
             (_, None) => {

@@ -193,6 +193,9 @@ impl Projection {
                 desk.heard_of(leader);
                 desk.commit_point(now, ask, commit, clock);
             }
+            FromLog::Polled { ask, standing } => {
+                shared.desk.lock().polled(now, ask, from, standing)
+            }
             FromLog::Answer { ask, answer } => {
                 let mut feed = shared.feed.lock();
                 if feed.source.probe_number() == Some(ask) && answer != Answer::Unavailable {

@@ -23,7 +23,9 @@ mod source;
 pub mod standalone;
 mod status;
 
-pub use client::{Attempts, Finish, LastWrite, Lock, ReadAt, Savepoint, Script, Transaction};
+pub use client::{
+    Attempts, EarlyRead, Finish, Freshness, LastWrite, Lock, ReadAt, Savepoint, Script, Transaction,
+};
 pub use config::{Ack, Config, FeedFrom, Host, TICK};
 pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};

@@ -50,8 +50,8 @@ pub struct Sight<'a> {
     pub has_own_schema: bool,
     /// If set, a patient query gives rows of one value, which holds any number of encoded rows.
     pub packer: Option<&'a CopyEncoder>,
-    /// The query is going on after a stop, and has been recorded already.
-    pub is_resumed: bool,
+    /// The query is going on after a stop and has its record, or will get one if it is confirmed.
+    pub is_recorded_apart: bool,
 }
 
 impl Job {
@@ -174,10 +174,13 @@ impl Job {
         self.within_catalog(sight.snapshot, sight.today, planned.catalog.as_ref(), |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);
-            let (asked, at) = (
-                self.call.asking(source).with_sight(sight),
-                (sight.reader.position(), sight.today),
-            );
+            let record = |may_block| match sight.is_recorded_apart {
+                true => Ok(()),
+                false => {
+                    let asked = self.call.asking(source).with_sight(sight);
+                    self.witness_read(asked, (sight.reader.position(), sight.today), may_block)
+                }
+            };
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
                 let account = context.limits.brief_account();
@@ -185,11 +188,9 @@ impl Job {
                 let Some(result) = result.filter(|_| !account.is_past_turnover()) else {
                     return Ok(false);
                 };
-                return self.witness_read(asked, at, false).and(result).map(|_| true);
+                return record(false).and(result).map(|_| true);
             }
-            if !sight.is_resumed {
-                self.witness_read(asked, at, true)?;
-            }
+            record(true)?;
             context.limits.account().charge(|| match plan.explain {
                 None if let Some(packer) = sight.packer => {
                     let sink = &mut |bytes: &[u8]| sink(&[Value::bytes(bytes)]);

@@ -83,6 +83,8 @@ pub struct ReadPlan {
     pub explain: Option<Explain>,
     /// Whether it, or a view beneath it, may ask what time it is.
     pub uses_clock: bool,
+    /// Whether it names a system table or function, which may look at more than the rows.
+    pub uses_system: bool,
 }
 
 impl ReadPlan {
@@ -258,7 +260,9 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            plan = Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock }));
+            let uses_system = names.is_used.get();
+            plan =
+                Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock, uses_system }));
         }
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());

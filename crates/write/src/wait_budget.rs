@@ -52,7 +52,15 @@ impl WaitBudget {
     }
 
     pub async fn read(&self, projection: &Projection, at: ReadAt) -> Result<Snapshot> {
-        self.spend(|left| projection.read(at, left)).await.map_err(|mut error| {
+        self.wait(|left| projection.read(at, left)).await
+    }
+
+    /// [`WaitBudget::spend`], for a wait on the projection.
+    pub async fn wait<T, F>(&self, wait: impl FnOnce(Duration) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        self.spend(wait).await.map_err(|mut error| {
             if let ReadError::WaitLimit { limit, .. } = &mut error {
                 *limit = self.limit();
             }

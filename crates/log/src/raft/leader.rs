@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
 use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp, Tip};
@@ -186,6 +187,29 @@ impl Leader {
         let is_open = !self.handover.is_under_way() && with_room >= core.config.majority();
         self.appender.time = self.time(core);
         self.sequencer.serve(core, &mut self.appender, client, message, is_open);
+    }
+
+    /// Answers at once: the projection hears from the followers itself whether this term is over.
+    /// Until the term's first entry commits there is nothing to report, so the poll waits as an ask.
+    pub fn poll(
+        &mut self,
+        core: &mut Core,
+        client: ClientId,
+        ask: u64,
+        footprints: &[Footprint],
+    ) -> Option<LeaderReport> {
+        if core.storage.commit() < self.first && !planted("poll-before-first-commit") {
+            self.serve(core, client, ToLog::AskCommit { ask });
+            return None;
+        }
+        let (storage, replicas) = (&core.storage, (0..core.config.replicas as u8).map(LogId));
+        let footprints = footprints.iter().take(MAX_FOOTPRINTS);
+        Some(LeaderReport {
+            commit: storage.commit_tip(),
+            clock: self.time(core),
+            incarnations: replicas.map(|id| storage.incarnations.current(id)).collect(),
+            unchanged: footprints.map(|it| self.sequencer.is_unchanged(storage, it)).collect(),
+        })
     }
 
     /// Commits, answers and sends. Returns whether to go on leading.

@@ -4,6 +4,7 @@
 //! its oldest write, so a key that is not in it was last written no later than any that is.
 
 use daybook_format::codec::Decoder;
+use daybook_format::poll::Footprint;
 use daybook_format::probe::{planted, reached};
 use daybook_format::queue::{Claim, Grant, GrantedRow};
 use daybook_format::{
@@ -139,6 +140,19 @@ impl Certifier {
         }
         self.check_speculative(storage, snapshot, &reads.speculative)?;
         self.check_live(storage, snapshot, &reads.live)
+    }
+
+    /// Whether a query would give the same answer after any later entry, committed or not. It says
+    /// no if it does not know, or would need long to find out.
+    pub fn is_unchanged(&self, storage: &Storage, footprint: &Footprint) -> bool {
+        let (snapshot, ranges) = (footprint.snapshot.position, &footprint.ranges);
+        let holds = |keys: &[KeyHash]| self.check_keys(snapshot, keys).is_ok();
+        storage.tail.tip_at(snapshot) == Some(footprint.snapshot)
+            && (holds(&[KeyHash::of(key::HORIZON)]) || planted("early-read-ignores-horizon"))
+            && (holds(&footprint.keys) || planted("early-read-ignores-keys"))
+            && (ranges.is_empty()
+                || planted("early-read-ignores-ranges")
+                || self.written.holds_briefly(snapshot, &RangeSet::new(ranges.clone())))
     }
 
     fn check_keys(&self, snapshot: Position, keys: &[KeyHash]) -> Result<(), Refusal> {

@@ -8,6 +8,9 @@ use daybook_format::{KeyRange, Position, Refusal, Space};
 /// Past that it is too old, and the projection checks most of the way itself.
 const MAX_CHECKED_WRITES: usize = 1 << 14;
 
+/// A query's ranges are checked against no more than this many in each space. It can wait instead.
+const MAX_BRIEF_WRITES: usize = 1 << 11;
+
 /// What a remembered key costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 48;
 
@@ -111,6 +114,15 @@ impl WrittenKeys {
         if self.bytes > self.max_bytes {
             (self.spaces, self.bytes, self.forgotten) = (BTreeMap::new(), 0, position);
         }
+    }
+
+    /// Whether [`WrittenKeys::check`] has little to go through, and passes.
+    pub fn holds_briefly(&self, snapshot: Position, ranges: &RangeSet) -> bool {
+        let mut entered = self.spaces.iter().filter(|(space, _)| ranges.enters(**space));
+        let has_few = |space: &SpaceWrites| {
+            space.writes.iter().nth_back(MAX_BRIEF_WRITES).is_none_or(|write| write.0 <= snapshot)
+        };
+        entered.all(|(_, space)| has_few(space)) && self.check(snapshot, ranges).is_ok()
     }
 
     /// Refuses if a key in `ranges` was, or may have been, written after `snapshot`.

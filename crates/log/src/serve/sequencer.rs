@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use daybook_format::poll::Footprint;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
@@ -14,6 +15,7 @@ use super::brake::Brake;
 use super::certifier::{Certifier, KeyTable};
 use super::queue::Queue;
 use crate::core::Core;
+use crate::storage::Storage;
 use crate::{ClientId, Counters};
 
 /// Gives entries their headers.
@@ -105,6 +107,10 @@ impl Sequencer {
                 core.out.client(*client, FromLog::Committed { link, commits, times });
             }
         }
+    }
+
+    pub fn is_unchanged(&self, storage: &Storage, footprint: &Footprint) -> bool {
+        self.certifier.is_unchanged(storage, footprint)
     }
 
     pub fn advance_queue(&mut self, core: &mut Core) {

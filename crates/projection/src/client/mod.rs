@@ -1,6 +1,7 @@
 //! The clients' side of a projection: reads at a position, and transactions.
 
 mod attempts;
+mod early_read;
 mod evidence;
 mod last_write;
 mod locks;
@@ -15,6 +16,7 @@ mod transaction;
 mod waits;
 
 pub use attempts::{Attempts, Finish};
+pub use early_read::{EarlyRead, Freshness};
 pub use last_write::LastWrite;
 pub use locks::Lock;
 pub use read::ReadAt;

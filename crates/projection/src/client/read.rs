@@ -82,7 +82,7 @@ async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
     if view.time() > time {
         return Ok(view);
     }
-    let point = waits.commit_point().await?;
+    let point = waits.commit_point(None).await?;
     view = waits.applied(point.position).await?;
     if view.time() <= time && point.clock < time {
         let (clock, commit) = (point.clock, point.position);

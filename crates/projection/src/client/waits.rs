@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_format::poll::Footprint;
 use daybook_format::probe::planted;
 use daybook_format::{Position, Time};
 use daybook_store::View;
@@ -98,8 +99,11 @@ impl Waits {
     }
 
     /// A commit point that holds every write acknowledged, anywhere, before this call.
-    pub async fn commit_point(&mut self) -> Result<CommitPoint, ReadError> {
-        let point = self.reply(self.left, Desk::await_commit_point).await;
+    pub async fn commit_point(
+        &mut self,
+        footprint: Option<Footprint>,
+    ) -> Result<CommitPoint, ReadError> {
+        let point = self.reply(self.left, |desk, by| desk.await_commit_point(footprint, by)).await;
         point.ok_or_else(|| self.refusal(Awaited::CommitPoint))
     }
 
@@ -119,7 +123,7 @@ impl Waits {
 
     /// A view at a fresh commit point or later. Refuses at once if `floor` has not committed.
     pub async fn fresh(&mut self, floor: Position) -> Result<View, ReadError> {
-        let commit = self.commit_point().await?.position;
+        let commit = self.commit_point(None).await?.position;
         if floor > commit {
             return Err(ReadError::BeyondCommit { requested: floor, commit });
         }

@@ -1,17 +1,22 @@
 //! Fresh commit points: asking for them in batches, and how long each lets local reads go on.
+//!
+//! For clients it polls every replica, which takes one round trip. At intervals it also asks the
+//! leader to hear a quorum itself. That takes two, but needs no path from here to the followers.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use daybook_format::{Position, Time, Timestamp};
+use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS, Standing};
+use daybook_format::{LogId, Position, Time, Timestamp};
 
+use super::tally::Tally;
 use super::waiter::{Reply, Waiter};
 
 /// The longest gap between asks, so that lag and a lost leader are noticed soon.
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The same once an ask has gone unanswered for that long, so that a new leader is found soon.
 const SEARCH_EVERY: Duration = Duration::from_millis(30);
-/// Further clients share the next ask, instead of each sending one.
+/// Further clients share the next poll, instead of each sending one.
 const MAX_IN_FLIGHT: usize = 4;
 const MAX_REMEMBERED: usize = 256;
 /// A projection is current if it has applied every commit point that it heard this long ago.
@@ -25,14 +30,25 @@ const LEAST_GAIN: Duration = Duration::from_millis(10);
 pub(crate) struct CommitPoint {
     pub position: Position,
     pub clock: Timestamp,
+    /// The leader vouches that the waiter's footprint is the same here as at its snapshot.
+    pub is_unchanged: bool,
 }
 
-#[derive(Clone, Copy)]
+/// An ask or a poll.
 pub(super) struct Ask {
     pub number: u64,
     pub sent: Time,
     /// What had been applied when it was sent. The answer can never be lower.
     pub applied: Position,
+    tally: Tally,
+}
+
+struct Reader {
+    /// The first ask or poll that was sent after it arrived.
+    first: u64,
+    /// Its place among that poll's footprints.
+    footprint: Option<usize>,
+    waiter: Waiter<CommitPoint>,
 }
 
 struct Unapplied {
@@ -44,10 +60,13 @@ struct Unapplied {
 pub(super) struct CommitPoints {
     /// Starts at a random number, so that an answer to an earlier process matches no ask.
     next: u64,
+    /// Of an ask, and not a poll.
     last_sent: Option<Time>,
     unanswered: VecDeque<Ask>,
-    /// Each with the first ask that was sent after it arrived. Rising.
-    waiters: VecDeque<(u64, Waiter<CommitPoint>)>,
+    /// Oldest first.
+    readers: VecDeque<Reader>,
+    /// For the poll numbered `next`.
+    footprints: Vec<Footprint>,
     /// Rising.
     unapplied: VecDeque<Unapplied>,
     /// The least time from hearing a commit point to applying it, and how many were applied since.
@@ -62,7 +81,8 @@ impl CommitPoints {
             next: process >> 1,
             last_sent: None,
             unanswered: VecDeque::new(),
-            waiters: VecDeque::new(),
+            readers: VecDeque::new(),
+            footprints: Vec::new(),
             unapplied: VecDeque::new(),
             least_lag: None,
             complete_at: None,
@@ -87,9 +107,13 @@ impl CommitPoints {
         self.complete_at.is_some() && (is_current || is_level)
     }
 
-    pub fn wait(&mut self, deadline: Time) -> Reply<CommitPoint> {
-        let (waiter, reply) = Waiter::until(deadline);
-        self.waiters.push_back((self.next, waiter));
+    pub fn wait(&mut self, footprint: Option<Footprint>, deadline: Time) -> Reply<CommitPoint> {
+        let ((waiter, reply), place) = (Waiter::until(deadline), self.footprints.len());
+        let footprint = footprint.filter(|_| place < MAX_FOOTPRINTS).map(|footprint| {
+            self.footprints.push(footprint);
+            place
+        });
+        self.readers.push_back(Reader { first: self.next, footprint, waiter });
         reply
     }
 
@@ -103,22 +127,39 @@ impl CommitPoints {
         self.last_sent = None;
     }
 
+    /// The number and footprints of a poll to send now, if a client is waiting for one.
+    pub fn poll(&mut self, now: Time, applied: Position) -> Option<(u64, Vec<Footprint>)> {
+        let is_wanted = self.readers.back().is_some_and(|reader| reader.first == self.next);
+        (is_wanted && self.unanswered.len() < MAX_IN_FLIGHT).then(|| self.send(now, applied))
+    }
+
     /// The number of an ask to send now, if one is due.
     pub fn ask(&mut self, now: Time, applied: Position) -> Option<u64> {
-        let wanted = self.waiters.back().is_some_and(|(first, _)| *first == self.next);
         let gap = if self.silence(now) < ASK_EVERY { ASK_EVERY } else { SEARCH_EVERY };
-        let due = self.last_sent.is_none_or(|sent| now.since(sent) >= gap);
-        let urgent = wanted && self.unanswered.len() < MAX_IN_FLIGHT;
-        if !due && !urgent {
-            return None;
-        }
+        self.last_sent.is_none_or(|sent| now.since(sent) >= gap).then(|| {
+            self.last_sent = Some(now);
+            self.send(now, applied).0
+        })
+    }
+
+    fn send(&mut self, now: Time, applied: Position) -> (u64, Vec<Footprint>) {
         if self.unanswered.len() == MAX_REMEMBERED {
             self.unanswered.pop_front();
         }
-        self.unanswered.push_back(Ask { number: self.next, sent: now, applied });
-        self.last_sent = Some(now);
+        let number = self.next;
+        self.unanswered.push_back(Ask { number, sent: now, applied, tally: Tally::default() });
         self.next += 1;
-        Some(self.next - 1)
+        (number, std::mem::take(&mut self.footprints))
+    }
+
+    /// Counts an answer to a poll, and returns the leader's report if that is now borne out.
+    pub fn polled(
+        &mut self,
+        number: u64,
+        (from, standing): (LogId, Standing),
+        logs: u8,
+    ) -> Option<LeaderReport> {
+        self.unanswered.iter_mut().find(|ask| ask.number == number)?.tally.add(from, standing, logs)
     }
 
     /// Takes the ask with this number, and forgets older ones, which it outdoes.
@@ -127,14 +168,23 @@ impl CommitPoints {
         self.unanswered.drain(..=index).next_back()
     }
 
-    pub fn answered(&mut self, now: Time, ask: Ask, point: CommitPoint) {
-        while let Some((_, waiter)) = self.waiters.pop_front_if(|(first, _)| *first <= ask.number) {
-            waiter.answer(point);
+    /// `unchanged` is about this poll's footprints, and says nothing of an older one's.
+    pub fn answered(
+        &mut self,
+        now: Time,
+        ask: &Ask,
+        (position, clock): (Position, Timestamp),
+        unchanged: &[bool],
+    ) {
+        while let Some(reader) = self.readers.pop_front_if(|reader| reader.first <= ask.number) {
+            let place = reader.footprint.filter(|_| reader.first == ask.number);
+            let is_unchanged = place.is_some_and(|place| unchanged.get(place) == Some(&true));
+            reader.waiter.answer(CommitPoint { position, clock, is_unchanged });
         }
         // Keep the oldest, which a lagging projection reaches first, and the newest.
         let is_full = self.unapplied.len() == MAX_REMEMBERED;
         let heard = self.unapplied.pop_back_if(|_| is_full).map_or(now, |dropped| dropped.heard);
-        self.unapplied.push_back(Unapplied { position: point.position, asked: ask.sent, heard });
+        self.unapplied.push_back(Unapplied { position, asked: ask.sent, heard });
     }
 
     pub fn applied(&mut self, now: Time, applied: Position) {
@@ -159,7 +209,7 @@ impl CommitPoints {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.waiters.retain(|(_, waiter)| waiter.is_waiting(now));
+        self.readers.retain(|reader| reader.waiter.is_waiting(now));
     }
 }
 
@@ -171,23 +221,32 @@ mod tests {
 
     fn answer(points: &mut CommitPoints, number: u64, position: u64) {
         let ask = points.take(number).expect("it was asked");
-        points.answered(
-            ask.sent,
-            ask,
-            CommitPoint { position: Position::new(position), clock: Timestamp(0) },
-        );
+        points.answered(ask.sent, &ask, (Position::new(position), Timestamp(0)), &[true]);
     }
 
     #[test]
     fn a_reader_is_answered_only_by_an_ask_sent_after_it_arrived() {
         let mut points = CommitPoints::new(7);
         let earlier = points.ask(Time(0), Position::ORIGIN).unwrap();
-        let mut reply = points.wait(NEVER);
-        let later = points.ask(Time(1), Position::ORIGIN).unwrap();
+        let mut reply = points.wait(None, NEVER);
+        let (later, _) = points.poll(Time(1), Position::ORIGIN).unwrap();
         answer(&mut points, earlier, 5);
         assert!(reply.try_recv().unwrap().is_none());
         answer(&mut points, later, 6);
         assert_eq!(reply.try_recv().unwrap().unwrap().position, Position::new(6));
+    }
+
+    #[test]
+    fn a_later_poll_answers_a_reader_but_does_not_vouch_for_its_footprint() {
+        let mut points = CommitPoints::new(7);
+        let snapshot = daybook_format::Tip::ORIGIN;
+        let mut polls = [0, 1].map(|_| {
+            let footprint = Footprint { snapshot, keys: Vec::new(), ranges: Vec::new() };
+            (points.wait(Some(footprint), NEVER), points.poll(Time(0), Position::ORIGIN).unwrap().0)
+        });
+        answer(&mut points, polls[1].1, 5);
+        let vouched = polls.each_mut().map(|it| it.0.try_recv().unwrap().unwrap().is_unchanged);
+        assert_eq!(vouched, [false, true]);
     }
 
     #[test]

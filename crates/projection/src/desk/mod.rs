@@ -6,11 +6,13 @@ mod groups;
 mod link;
 mod roll_call;
 mod round_trip;
+mod tally;
 mod waiter;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use daybook_format::poll::{Footprint, Standing};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
 use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Tip};
@@ -19,7 +21,7 @@ use daybook_store::View;
 use crate::{Config, Effect, Failure, State};
 use backpressure::Backpressure;
 pub(crate) use commit_points::CommitPoint;
-use commit_points::CommitPoints;
+use commit_points::{Ask, CommitPoints};
 use groups::Groups;
 pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
 use link::Link;
@@ -159,8 +161,12 @@ impl Desk {
         reply
     }
 
-    pub fn await_commit_point(&mut self, deadline: Time) -> Reply<CommitPoint> {
-        self.commit_points.wait(deadline)
+    pub fn await_commit_point(
+        &mut self,
+        footprint: Option<Footprint>,
+        deadline: Time,
+    ) -> Reply<CommitPoint> {
+        self.commit_points.wait(footprint, deadline)
     }
 
     pub fn places(&mut self) -> &mut Places {
@@ -215,7 +221,16 @@ impl Desk {
                 effects.push(Effect::ToLog(leader, ToLog::Behind { link }));
             }
         }
-        if let Some(ask) = self.commit_points.ask(now, self.view.tip().position) {
+        let applied = self.view.tip().position;
+        if let Some((ask, footprints)) = self.commit_points.poll(now, applied) {
+            // The leader's goes first, since no answer can stand in for its own.
+            let leader = self.leader();
+            effects.extend(leader.map(|log| Effect::ToLog(log, ToLog::Poll { ask, footprints })));
+            let others = (0..self.logs).map(LogId).filter(|&log| Some(log) != leader);
+            let poll = ToLog::Poll { ask, footprints: Vec::new() };
+            effects.extend(others.map(|log| Effect::ToLog(log, poll.clone())));
+        }
+        if let Some(ask) = self.commit_points.ask(now, applied) {
             let leader = self.leader().filter(|_| self.commit_points.silence(now) < SEARCH_AFTER);
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
@@ -291,6 +306,27 @@ impl Desk {
 
     pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Timestamp) {
         let Some(ask) = self.commit_points.take(ask) else { return };
+        self.round_trip.record(now.since(ask.sent));
+        self.accept(now, &ask, (commit, clock), &[]);
+    }
+
+    pub fn polled(&mut self, now: Time, ask: u64, from: LogId, standing: Standing) {
+        self.heard_of(standing.leadership);
+        if let Some(report) = self.commit_points.polled(ask, (from, standing), self.logs)
+            && let Some(ask) = self.commit_points.take(ask)
+        {
+            self.accept(now, &ask, (report.commit, report.clock), &report.unchanged);
+        }
+    }
+
+    /// Takes a commit point that is known to be fresh.
+    fn accept(
+        &mut self,
+        now: Time,
+        ask: &Ask,
+        (commit, clock): (Tip, Timestamp),
+        unchanged: &[bool],
+    ) {
         let (applied, position) = (self.view.tip(), commit.position);
         if position < ask.applied {
             return self.fail(Failure::LogRolledBack { applied: ask.applied, commit: position });
@@ -303,8 +339,7 @@ impl Desk {
             });
         }
         self.heard_commit(position);
-        self.round_trip.record(now.since(ask.sent));
-        self.commit_points.answered(now, ask, CommitPoint { position, clock });
+        self.commit_points.answered(now, ask, (position, clock), unchanged);
         self.take_stock(now);
     }
 

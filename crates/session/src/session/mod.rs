@@ -7,6 +7,7 @@
 mod browse;
 mod commands;
 mod cursors;
+mod early;
 mod prepare;
 mod read;
 mod savepoints;

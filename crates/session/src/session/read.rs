@@ -11,6 +11,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
 
 use super::Session;
+use super::early::{self, Early};
 use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Planned, ReadPlan, Source};
 use crate::statement::Action;
@@ -43,8 +44,14 @@ impl Query {
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
         let (snapshot, today) = (&self.snapshot, &*self.today);
-        let sight =
-            Sight { reader: snapshot, snapshot, today, has_own_schema: false, packer, is_resumed };
+        let sight = Sight {
+            reader: snapshot,
+            snapshot,
+            today,
+            has_own_schema: false,
+            packer,
+            is_recorded_apart: is_resumed,
+        };
         self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
     }
 }
@@ -87,7 +94,18 @@ impl Session {
 
     pub(super) async fn read(&mut self, call: Call, point: Option<ReadPoint>) -> Result<Reply> {
         let job = self.job(call);
-        let mut query = self.query_at(job, self.snapshot(point).await?).await?;
+        let snapshot = match point.is_none().then(|| job.shared().projection.early_read()).flatten()
+        {
+            None => self.snapshot(point).await?,
+            Some(read) => match Box::pin(early::read(&job, read)).await? {
+                Early::Left(snapshot) => snapshot,
+                Early::Answered(outcome, position) => {
+                    self.set_position(position);
+                    return Ok(Reply::Done(outcome));
+                }
+            },
+        };
+        let mut query = self.query_at(job, snapshot).await?;
         let view = query.snapshot.view();
         if query.plan().uses_clock
             && matches!(point, None | Some(ReadPoint::AtLeast(_)))

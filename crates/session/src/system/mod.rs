@@ -87,14 +87,16 @@ impl Extensions for SystemNames {
     }
 }
 
-/// [`SystemNames`], noting whether a statement reads `pg_catalog`.
+/// [`SystemNames`], noting whether a statement uses any, and whether it reads `pg_catalog`.
 #[derive(Default)]
 pub struct WatchedNames {
+    pub is_used: Cell<bool>,
     pub reads_catalog: Cell<bool>,
 }
 
 impl WatchedNames {
     fn note(&self, id: u32) {
+        self.is_used.set(true);
         self.reads_catalog.update(|reads| reads || id >= FIRST_ID);
     }
 }

@@ -222,7 +222,7 @@ impl Attempt {
     pub fn stream(&self, job: &Job, is_resumed: bool, sink: &mut Sink<'_>) -> Result<()> {
         let (source, planned) = self.query(job)?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
-        let sight = Sight { is_resumed, ..self.sight() };
+        let sight = Sight { is_recorded_apart: is_resumed, ..self.sight() };
         job.read((source, &planned, plan), &sight, Pace::Patient, sink).map(drop)
     }
 
@@ -242,7 +242,7 @@ impl Attempt {
             has_own_schema: self.catalog.version() == Position::UNCOMMITTED,
             today,
             packer: None,
-            is_resumed: false,
+            is_recorded_apart: false,
         }
     }
 

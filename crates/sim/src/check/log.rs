@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
+use daybook_format::poll::Standing;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
 use daybook_format::{Hash, Header, LogId, Position, Timestamp, Tip};
 use daybook_log::{LogReader, Replica};
@@ -68,6 +69,9 @@ impl CommittedLog {
             FromLog::Feed { stretch, .. }
             | FromLog::Answer { answer: Answer::Entries(stretch), .. } => {
                 self.expect_stretch(stretch, || format!("what {from} sent a projection"));
+            }
+            FromLog::Polled { standing: Standing { report: Some(report), .. }, .. } => {
+                self.expect(report.commit, || format!("{from}'s report"));
             }
             FromLog::Commit { commit, .. } => self.expect(*commit, || format!("{from}'s answer")),
             _ => {}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use daybook_format::protocol::{Answer, Query};
 use daybook_format::{KeyRange, Position, Timestamp};
-use daybook_projection::{Projection, ReadAt, ReadError};
+use daybook_projection::{EarlyRead, Freshness, Projection, ReadAt, ReadError};
 use daybook_store::{Cursor, Reader, Snapshot, StoreError, VersionRef};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -135,10 +135,17 @@ struct Auditor {
 impl Auditor {
     async fn run(mut self, projection: Projection, around: Surroundings, receipt: Receipt) {
         let stopwatch = around.stopwatch();
-        let snapshot = projection.read(self.at, self.wait_limit).await;
+        let mut found = Vec::new();
+        let freshness = match self.read_early(&projection, &mut found) {
+            Some(early) => projection.confirm(early, self.wait_limit).await,
+            None => projection.read(self.at, self.wait_limit).await.map(Freshness::Outdated),
+        };
         stopwatch.expect_at_most(self.wait_limit);
-        let answer = match snapshot {
-            Ok(snapshot) => self.examine(&snapshot, &around).await.map_err(ReadError::from),
+        let answer = match freshness {
+            Ok(Freshness::Confirmed(at)) => Ok(self.examine_early(&found, at)),
+            Ok(Freshness::Outdated(snapshot)) => {
+                self.examine(&snapshot, &around).await.map_err(ReadError::from)
+            }
             Err(refusal) => Err(refusal),
         };
         let checker = &mut *self.checker.borrow_mut();
@@ -151,6 +158,37 @@ impl Auditor {
             stopwatch.expect_at_least(self.wait_limit, outcome.name());
         }
         receipt.settle(outcome, checker);
+    }
+
+    /// Most fresh reads that are short enough run before they are confirmed, as a session's do.
+    fn read_early(&mut self, projection: &Projection, found: &mut Vec<Row>) -> Option<EarlyRead> {
+        let is_early = self.at == ReadAt::Fresh && matches!(self.pace, Pace::Random);
+        let early = projection.early_read().filter(|_| is_early && self.rng.random_bool(0.8))?;
+        let rows = match &self.question {
+            Question::Row(row) => early.get(&row_key(*row)).map(|version| {
+                Vec::from_iter(version.map(|it| self::row(it.with_key(&row_key(*row)))))
+            }),
+            Question::Scan(range) => early.scan(range).and_then(all_rows),
+            Question::History(range) => early.history(range).and_then(all_rows),
+            Question::SplitScan(_) | Question::Diff(_) => return None,
+        };
+        *found = rows.ok()?;
+        Some(early)
+    }
+
+    fn examine_early(&self, found: &[Row], at: Position) -> Option<i64> {
+        let (checker, began, question) = (self.checker.borrow(), self.began, &self.question);
+        let is_fresh = began <= at && at <= checker.commit();
+        assert!(is_fresh, "{:?}, begun at {began}, was answered at {at}", self.at);
+        let model = &checker.model;
+        let expected = match question {
+            Question::Row(row) => Vec::from_iter(model.get(&row_key(*row), at).cloned()),
+            Question::Scan(range) => model.scan(range, at),
+            Question::History(range) => model.history(range, model.horizon(at), at),
+            Question::SplitScan(_) | Question::Diff(_) => unreachable!("it is not read early"),
+        };
+        assert!(found == expected, "a wrong answer at {at}: {question:?} gave {found:?} early");
+        found.first().filter(|_| matches!(question, Question::Row(_))).map(|it| note_of(&it.value))
     }
 
     fn is_right_refusal(&self, refusal: &ReadError, checker: &Checker) -> bool {

@@ -1,0 +1,42 @@
+//! A poll: a projection asks every log replica at once for a fresh commit point.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::Leadership;
+use crate::{Incarnation, KeyHash, KeyRange, Timestamp, Tip};
+
+/// The most that the leader is asked to check in one poll, and in each [`Footprint`].
+pub const MAX_FOOTPRINTS: usize = 4;
+pub const MAX_KEYS: usize = 64;
+pub const MAX_RANGES: usize = 8;
+
+/// All that one query looked at, in the state after `snapshot`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub snapshot: Tip,
+    pub keys: Vec<KeyHash>,
+    pub ranges: Vec<KeyRange>,
+}
+
+/// A replica's state when the poll reached it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub leadership: Leadership,
+    /// Its incarnation, if that is confirmed.
+    pub confirmed: Option<Incarnation>,
+    /// From a leader that has committed in its term.
+    pub report: Option<LeaderReport>,
+}
+
+/// It may be a deposed leader's, so it means nothing until a majority is known to be in its term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReport {
+    pub commit: Tip,
+    /// The time that it would give an entry now.
+    pub clock: Timestamp,
+    /// For each replica, the incarnation that the leader's log named last.
+    pub incarnations: Vec<Option<Incarnation>>,
+    /// For each footprint, whether it is certain that no entry after its snapshot has written
+    /// there, or has changed the schema or the horizon.
+    pub unchanged: Vec<bool>,
+}

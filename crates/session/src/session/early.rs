@@ -1,0 +1,63 @@
+//! A short query about the present runs before its fresh commit point comes: see [`EarlyRead`].
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_format::Position;
+use daybook_projection::{EarlyRead, Freshness};
+use daybook_store::Snapshot;
+use daybook_value::Result;
+
+use crate::job::{Job, Pace, Sight};
+use crate::plans::{Plan, Source};
+use crate::statement::Action;
+use crate::{Outcome, Rows};
+
+pub(super) enum Early {
+    /// It has been recorded as a read of this position.
+    Answered(Outcome, Position),
+    /// It has yet to run, on this fresh snapshot.
+    Left(Snapshot),
+}
+
+pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
+    let Action::Planned(source) = job.call.action() else { unreachable!("a query has a plan") };
+    // An error could be stale too. If it is not, the run on a fresh snapshot meets it again.
+    let answer = run(job, source, &early).ok().flatten();
+    if answer.is_none() {
+        early.abandon();
+    }
+    let (caller, projection) = (&*job.caller, &job.shared().projection);
+    let confirmed = caller.waits.wait(|left| projection.confirm(early, left));
+    match caller.unless_canceled(confirmed).await? {
+        Freshness::Confirmed(position) => {
+            let (outcome, today) = answer.expect("an abandoned read is not confirmed");
+            job.witness_read(job.call.asking(source), (position, &today), false)?;
+            Ok(Early::Answered(outcome, position))
+        }
+        Freshness::Outdated(snapshot) => Ok(Early::Left(snapshot)),
+    }
+}
+
+/// `None` if it is long, or if its answer may depend on more than the rows and the schema.
+fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome, Arc<Catalog>)>> {
+    let snapshot = early.snapshot();
+    let today = job.shared().catalogs.of(snapshot)?;
+    let Some(planned) = job.plan(source, &today, Pace::Brief)? else { return Ok(None) };
+    let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
+    if plan.uses_clock || plan.uses_system || planned.catalog.is_some() {
+        return Ok(None);
+    }
+    let sight = Sight {
+        reader: early,
+        snapshot,
+        today: &today,
+        has_own_schema: false,
+        packer: None,
+        is_recorded_apart: true,
+    };
+    let mut rows = Rows::default();
+    let is_whole =
+        job.read((source, &planned, plan), &sight, Pace::Brief, &mut |row| rows.keep(row))?;
+    Ok(is_whole.then(|| (plan.outcome(job.layout(&planned), rows), today)))
+}
