@@ -42,7 +42,7 @@ impl Tally {
             })
         };
         let counted = (0..logs).map(LogId).filter(counts).count();
-        let is_borne_out = counted > usize::from(logs) / 2 || planted("poll-needs-no-majority");
+        let is_borne_out = counted > usize::from(logs) / 2 || planted("stale-read-index");
         self.report.take_if(|_| is_borne_out).map(|(_, report)| report)
     }
 }

@@ -61,6 +61,8 @@ pub struct Lockstep {
     sizes: Sizes,
     logs: Vec<LogNode>,
     projections: Vec<ProjectionNode>,
+    /// Its feed's messages wait in its inbox.
+    pub starved: Option<ProjectionId>,
 }
 
 impl Lockstep {
@@ -72,7 +74,7 @@ impl Lockstep {
             log::create(Arc::new(disk.clone()), genesis, sizes).expect("a log is created");
             LogNode { disk, marker, replica: None, inbox: Vec::new() }
         });
-        Self { sizes, logs: logs.collect(), projections: Vec::new() }
+        Self { sizes, logs: logs.collect(), projections: Vec::new(), starved: None }
     }
 
     /// Starts a replica on its disk, in place of any that runs there.
@@ -151,7 +153,9 @@ impl Lockstep {
     ) -> bool {
         let node = &mut self.projections[id.index()];
         let (projection, mut effects) = (&node.projection, Vec::new());
-        for (from, message) in node.from_logs.drain(..) {
+        let is_starved = self.starved == Some(id);
+        let is_due = |it: &mut (_, FromLog)| !(is_starved && matches!(it.1, FromLog::Feed { .. }));
+        for (from, message) in node.from_logs.extract_if(.., is_due) {
             projection.step(Input::FromLog(from, message), &mut effects);
         }
         around.poll_clients(id);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use daybook_disk::SimDisk;
 use daybook_format::{LogId, Now, ProjectionId, Time, Timestamp};
+use daybook_lock::Mutex;
 use daybook_log::{Done, Job, Sizes};
 use daybook_store::{Options, Store};
 
@@ -20,6 +21,7 @@ pub use lockstep::{Lockstep, Route, Surroundings};
 pub struct Standalone {
     projections: Vec<Projection>,
     stop: Arc<AtomicBool>,
+    starved: Arc<Mutex<Option<ProjectionId>>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -34,6 +36,8 @@ impl Standalone {
     pub fn with_delay(genesis_body: &[u8], projections: u16, delay: Duration) -> Self {
         let stop = Arc::new(AtomicBool::new(false));
         let (body, stopped) = (genesis_body.to_vec(), stop.clone());
+        let starved = Arc::new(Mutex::new(None));
+        let to_starve = starved.clone();
         let (ready, serving) = std::sync::mpsc::channel();
         let thread = thread::spawn(move || {
             let mut cluster = Cluster::new(&body, projections);
@@ -42,6 +46,7 @@ impl Standalone {
             }
             ready.send(cluster.nodes.projections().cloned().collect()).expect("the starter waits");
             while !stopped.load(Ordering::Relaxed) {
+                cluster.nodes.starved = *to_starve.lock();
                 cluster.turn();
                 thread::sleep(delay);
             }
@@ -49,8 +54,14 @@ impl Standalone {
         Self {
             projections: serving.recv().expect("the cluster starts"),
             stop,
+            starved,
             thread: Some(thread),
         }
+    }
+
+    /// Holds back this projection's feed, from before any later write commits, and no other's.
+    pub fn starve(&self, projection: Option<ProjectionId>) {
+        *self.starved.lock() = projection;
     }
 
     /// The projection with this number, counted from 0.

@@ -4,6 +4,7 @@ mod catalogs;
 mod concurrency;
 mod copy;
 mod cursors;
+mod early_reads;
 mod groups;
 mod limits;
 mod locks;

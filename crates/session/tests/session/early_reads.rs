@@ -1,0 +1,85 @@
+//! Plain reads on a projection that hears from the leader, but whose feed is held back.
+
+use daybook_format::{Position, ProjectionId};
+use daybook_session::Session;
+
+use crate::{Cluster, say};
+
+const SCHEMA: &str = "CREATE TABLE rx (id INT PRIMARY KEY, patient INT, dose INT);
+    CREATE INDEX ON rx (patient); INSERT INTO rx VALUES (1, 10, 5), (2, 20, 5), (3, 30, 5);
+    CREATE ROLE ann LOGIN PASSWORD 'hunter2'; GRANT SELECT ON rx TO ann";
+const WAITED: [&str; 1] = ["error YD003"];
+
+/// Gives `ann`, on a projection that has not been fed `write`, and that write's position.
+async fn behind(write: &str) -> (Cluster, Session, Position) {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(SCHEMA).await.unwrap();
+    let mut ann = cluster.session(1, "ann").await;
+    ann.query("SELECT 1").await.unwrap();
+    cluster.running.starve(Some(ProjectionId(1)));
+    admin.query(write).await.unwrap();
+    let written = admin.position().unwrap();
+    (cluster, ann, written)
+}
+
+async fn say_briefly(session: &mut Session, query: &str) -> Vec<String> {
+    session.query("SET daybook.wait_limit = '100ms'").await.unwrap();
+    let said = say(session, query).await;
+    session.query("SET daybook.wait_limit = '1min'").await.unwrap();
+    said
+}
+
+#[tokio::test]
+async fn a_read_of_unchanged_rows_is_answered_and_recorded_at_the_commit_point() {
+    let (cluster, mut ann, written) = behind("UPDATE rx SET dose = 6 WHERE id = 2").await;
+    for query in [
+        "SELECT dose FROM rx WHERE id = 1",
+        "SELECT dose FROM history('rx') WHERE id = 1",
+        "SELECT dose FROM rx WHERE patient = 30",
+    ] {
+        assert_eq!(say(&mut ann, query).await, ["| 5"], "{query}");
+        assert_eq!(ann.position(), Some(written), "{query}");
+    }
+    assert!(cluster.running.projection(1).view().tip().position < written);
+    cluster.running.starve(None);
+    cluster.deliver();
+    cluster.flush().await;
+    let recorded = "SELECT position FROM daybook.reads WHERE statement LIKE 'SELECT dose%'";
+    let recorded = say(&mut cluster.session(0, "admin").await, recorded).await;
+    assert_eq!(recorded, vec![format!("| {written}"); 3]);
+}
+
+#[tokio::test]
+async fn a_read_that_a_later_entry_could_change_waits_for_it() {
+    let (update, insert) =
+        ("UPDATE rx SET dose = 6 WHERE id = 2", "INSERT INTO rx VALUES (4, 10, 7)");
+    let cases: [(&str, &str, &[&str]); 9] = [
+        (update, "SELECT dose FROM rx WHERE id = 2", &["| 6"]),
+        (update, "SELECT dose FROM history('rx') WHERE id = 2", &["| 5", "| 6"]),
+        (update, "SELECT dose FROM rx WHERE patient = 20", &["| 6"]),
+        (update, "SELECT 1 / (dose - 5) FROM rx WHERE id = 2", &["| 1"]),
+        (insert, "SELECT dose FROM rx WHERE id = 4", &["| 7"]),
+        (insert, "SELECT dose FROM rx WHERE patient = 10", &["| 5", "| 7"]),
+        (insert, "SELECT id FROM rx ORDER BY id DESC LIMIT 1", &["| 4"]),
+        ("ALTER TABLE rx DROP dose", "SELECT * FROM rx WHERE id = 1", &["| 1 | 10"]),
+        ("CREATE TABLE other (id INT PRIMARY KEY)", "SELECT * FROM other WHERE id = 1", &[]),
+    ];
+    for (write, query, expected) in cases {
+        let (cluster, mut ann, _) = behind(write).await;
+        assert_eq!(say_briefly(&mut ann, query).await, WAITED, "{query}");
+        cluster.running.starve(None);
+        let mut admin = cluster.session(1, "admin").await;
+        assert_eq!(say(&mut admin, query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_depends_on_its_position_waits_for_it() {
+    let (_cluster, mut ann, _) = behind("UPDATE rx SET dose = 6 WHERE id = 2").await;
+    for output in ["current_setting('daybook.position')", "now()"] {
+        let query = format!("SELECT {output} FROM rx WHERE id = 1");
+        assert_eq!(say_briefly(&mut ann, &query).await, WAITED, "{query}");
+    }
+    assert_eq!(say_briefly(&mut ann, "SELECT 1").await, WAITED);
+}
