@@ -2,9 +2,9 @@
 //!
 //! `cargo run --release -p daybook-bench --example cluster_scale -- D/admin.url MODEL`
 //!
-//! Most transactions add one to a counter. One pharmacy refills prescription 88-4410, and saves
-//! each acknowledged position in the file `MODEL`, against which an auditor checks old answers.
-//! A second run with the same file goes on from where the first stopped.
+//! Most transactions add one to a counter, through any of the URL's hosts. One pharmacy refills
+//! prescription 88-4410, and saves each acknowledged position in the file `MODEL`, against which an
+//! auditor checks old answers. A second run with the same file goes on where the first stopped.
 
 use std::error::Error;
 use std::fs::{self, File};
@@ -21,7 +21,7 @@ use daybook_bench::{Cell, Connection, Connector, Type};
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 const PATIENCE: Duration = Duration::from_secs(120);
-const WRITING_THREADS: u32 = 2;
+const WRITING_THREADS: u32 = 6;
 /// Transactions that a connection is sent at once. The server commits them one after another.
 const PIPELINE: u64 = 32;
 const REFILL_PAUSE: Duration = Duration::from_millis(10);
@@ -157,7 +157,7 @@ fn main() -> Result<()> {
     let before = admin.query(TOTAL, &[])?.integer()?;
     let (acknowledged, is_done) = (&AtomicU64::new(0), &AtomicBool::new(false));
     let writer = |number: u32| -> Result<_> {
-        let mut writer = connector.connect(0, PATIENCE)?;
+        let mut writer = connector.connect(number as usize % connector.host_count(), PATIENCE)?;
         writer.prepare("add", "UPDATE counters SET n = n + 1 WHERE id = $1", &[Type::Integer])?;
         Ok((writer, number % counters + 1))
     };

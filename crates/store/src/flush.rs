@@ -104,6 +104,9 @@ impl Flusher {
             layout.head = sealed.head;
             layout.runs.push(Arc::new(run));
         })?;
+        let known = store.layout().gaps.widest(Position::UNCOMMITTED).into_iter();
+        let wide = known.filter(|gap| gap.versions >= store.options.step_versions as u64 / 16);
+        store.survey(wide.map(|gap| gap.keys.start).chain(job.output.writer.dead_keys));
         store.counters.flushed_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.sealed = None;
         Ok(())
@@ -290,7 +293,7 @@ impl Job {
     }
 
     /// `due` is the tally that its entries gave.
-    fn finish(mut self, due: Tally) -> Result<Run> {
+    fn finish(&mut self, due: Tally) -> Result<Run> {
         assert_eq!(self.tally, due, "{:?} differs from its entries", self.span);
         Ok(Run::new(RunMeta::whole(self.span), self.output.writer.cut()?))
     }

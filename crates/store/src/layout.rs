@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::Directory;
 use crate::folder::{FileId, Folder, StoredFile};
+use crate::gaps::{Gap, Gaps};
 use crate::run::{Run, RunMeta};
 use crate::table::{DictionaryFile, Table, TableMeta};
 use crate::{FORMAT_VERSION, Options, Result, StoreError};
@@ -32,6 +33,8 @@ struct Manifest {
     head: Head,
     cleaned: Position,
     runs: Vec<(RunMeta, Vec<Arc<TableMeta>>)>,
+    /// An earlier release's manifest ends before this.
+    gaps: Vec<Gap>,
 }
 
 impl Manifest {
@@ -43,6 +46,7 @@ impl Manifest {
         counts.map(u128::from).sum::<u128>() < 1 << 60
             && tables
                 .all(|it| it.blocks > 0 && it.blocks_per_page > 0 && it.root.start <= it.root.end)
+            && self.gaps.iter().all(|gap| gap.position <= self.head.tip.position)
             && self.head.horizon <= self.head.tip.position
     }
 }
@@ -57,13 +61,16 @@ pub struct Layout {
     pub runs: Vec<Arc<Run>>,
     /// Of `runs`, once [`Self::ready_for_reads`] has been called.
     pub directory: Directory,
+    /// Shared with the layouts before and after it, so some may be from past the head.
+    pub gaps: Arc<Gaps>,
 }
 
 impl Layout {
     pub fn encode(&self) -> Vec<u8> {
         let metas = |run: &Run| run.tables.iter().map(|table| table.meta.clone()).collect();
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
-        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs };
+        let gaps = self.gaps.widest(self.head.tip.position);
+        let manifest = Manifest { head: self.head, cleaned: self.cleaned, runs, gaps };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
         bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
@@ -81,7 +88,8 @@ impl Layout {
         }
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                postcard::from_bytes(body).map_err(|cause| damaged(&cause.to_string()))?
+                let body = [body, &[0]].concat();
+                postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
             _ => return Err(damaged("it is not a manifest")),
@@ -105,6 +113,7 @@ impl Layout {
             cleaned: manifest.cleaned,
             runs: runs.collect(),
             directory: Directory::default(),
+            gaps: Arc::new(Gaps::new(manifest.gaps)),
         })
     }
 

@@ -343,6 +343,7 @@ impl Writing {
         let bytes = tables.iter().map(|table| table.meta.file.bytes).sum();
         let next_key = self.inputs.top().map(|input| input.key());
         store.commit(|layout| plan.hand_over(layout, tables, next_key))?;
+        store.survey(self.writer.dead_keys.drain(..));
         store.counters.merged_bytes.fetch_add(bytes, Ordering::Relaxed);
         probe::reached(if next_key.is_some() {
             "store-merge-handed-over"

@@ -3,7 +3,7 @@
 use daybook_format::{KeyRange, Position, Timestamp};
 
 use crate::cursors::{Diff, History, Inserts, Latest};
-use crate::gaps::Live;
+use crate::live::Live;
 use crate::source::Window;
 use crate::table::Trail;
 use crate::view::end_of;
@@ -29,17 +29,14 @@ impl Snapshot {
         Window::through(self.position)
     }
 
-    fn latest(&self, range: &KeyRange, window: Window) -> Result<Latest> {
-        Ok(Latest::new(self.view.sources(range, window)?, end_of(range), window))
-    }
-
     fn changes(&self, range: &KeyRange, from: Position, to: Position) -> Result<Latest> {
         self.view.check(from, self.position)?;
         self.view.check(to, self.position)?;
         if from > to {
             return Err(StoreError::Backward { from, to });
         }
-        self.latest(range, Window { after: from, through: to })
+        let window = Window { after: from, through: to };
+        Ok(Latest::new(self.view.sources(range, window)?, end_of(range), window))
     }
 
     fn tail_sample(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> {
@@ -70,7 +67,7 @@ impl Reader for Snapshot {
     }
 
     fn scan(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live::new(self.latest(range, self.window())?, &self.view)))
+        Ok(Box::new(Live::new(&self.view, range, self.window())?))
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
@@ -78,10 +75,7 @@ impl Reader for Snapshot {
     }
 
     fn scan_after(&self, range: &KeyRange, after: Position) -> Result<Box<dyn Cursor>> {
-        Ok(Box::new(Live::new(
-            self.latest(range, Window { after, through: self.position })?,
-            &self.view,
-        )))
+        Ok(Box::new(Live::new(&self.view, range, Window { after, through: self.position })?))
     }
 
     fn history_within(

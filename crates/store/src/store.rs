@@ -13,6 +13,7 @@ use crate::folder::{self, Folder};
 use crate::layout::{Layout, MANIFEST};
 use crate::merge::Merger;
 use crate::scrub::Scrubber;
+use crate::survey::Survey;
 use crate::tail::Applier;
 use crate::transfer::{self, Export, Importer};
 use crate::view::Parts;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     flusher: Mutex<Flusher>,
     merger: Mutex<Merger>,
     scrubber: Mutex<Scrubber>,
+    survey: Mutex<Survey>,
     pub applier: Mutex<Applier>,
     /// Held from reading the layout until its successor is current.
     committing: Mutex<()>,
@@ -83,6 +85,7 @@ impl Shared {
             flusher: Mutex::default(),
             merger: Mutex::default(),
             scrubber: Mutex::default(),
+            survey: Mutex::default(),
             applier: Mutex::new(Applier::new(layout.head, options.tail_bytes)),
             committing: Mutex::default(),
             current: Mutex::new(view_of(layout)),
@@ -104,6 +107,18 @@ impl Shared {
         self.parts().layout.clone()
     }
 
+    /// What that manifest amounts to, without the tail.
+    pub fn durable_view(&self) -> View {
+        view_of(self.layout())
+    }
+
+    /// Has the [`Survey`] look for gaps at these keys. A follower lacks the rows to tell.
+    pub fn survey(&self, starts: impl IntoIterator<Item = Vec<u8>>) {
+        if !self.is_follower {
+            self.survey.lock().add(starts);
+        }
+    }
+
     pub fn tail_bytes(&self) -> usize {
         self.parts().segments.iter().map(|segment| segment.memory_bytes()).sum()
     }
@@ -123,7 +138,7 @@ impl Shared {
         let mut current = self.current.lock();
         let mut segments = current.parts.segments.clone();
         segments.retain(|segment| segment.first > layout.head.tip.position);
-        let parts = Parts { layout, segments, gaps: current.parts.gaps.clone() };
+        let parts = Parts { layout, segments };
         let old = std::mem::replace(&mut current.parts, Arc::new(parts));
         // Freeing segments takes time, so readers should not wait for it.
         drop(current);
@@ -152,10 +167,7 @@ impl Shared {
 }
 
 fn view_of(layout: Arc<Layout>) -> View {
-    View {
-        head: layout.head,
-        parts: Arc::new(Parts { layout, segments: Vec::new(), gaps: Arc::default() }),
-    }
+    View { head: layout.head, parts: Arc::new(Parts { layout, segments: Vec::new() }) }
 }
 
 /// Cloning shares the store.
@@ -222,9 +234,7 @@ impl Store {
         let mut current = self.0.current.lock();
         if let Some(segment) = opened {
             let segments = current.parts.segments.iter().cloned().chain([segment]).collect();
-            let Parts { layout, gaps, .. } = &*current.parts;
-            current.parts =
-                Arc::new(Parts { layout: layout.clone(), segments, gaps: gaps.clone() });
+            current.parts = Arc::new(Parts { layout: current.parts.layout.clone(), segments });
         }
         current.head = head;
         Ok(())
@@ -255,11 +265,15 @@ impl Store {
         self.0.tail_bytes() >= self.0.options.tail_bytes / 2 * 3
     }
 
-    /// Does a bounded piece of turning the tail into a run and a manifest.
+    /// Does a bounded piece of turning the tail into a run and a manifest, or else of
+    /// finding where deleted keys end.
     ///
     /// After an error that is not [`StoreError::Fatal`], keep calling: it tries again after a pause.
     pub fn flush_step(&self, now: Time) -> Result<Progress> {
-        let own = self.0.flusher.lock().step(&self.0, now)?;
+        let mut own = self.0.flusher.lock().step(&self.0, now)?;
+        if own == Progress::Idle {
+            own = self.0.survey.lock().step(&self.0)?;
+        }
         self.or_import(own, |importer| {
             let flushed = importer.started_follower().map(|it| it.flush_step(now)).transpose()?;
             let checked = importer.step()?;

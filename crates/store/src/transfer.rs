@@ -292,7 +292,7 @@ impl Importer {
     /// A store for the entries after [`Importer::tip`]. It lacks everything before them, so it
     /// must not be read, and a crash loses it. The main store's steps flush and merge it.
     pub fn follower(&self) -> Store {
-        let empty = || Layout { runs: Vec::new(), ..self.layout.clone() };
+        let empty = || Layout { runs: Vec::new(), gaps: Arc::default(), ..self.layout.clone() };
         self.follower.get_or_init(|| Store::follower(&self.store, empty())).clone()
     }
 

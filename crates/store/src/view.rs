@@ -6,7 +6,6 @@ use std::sync::Arc;
 use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
 
 use crate::cursors::{Deletes, Latest};
-use crate::gaps::Gaps;
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
@@ -21,7 +20,6 @@ pub struct Parts {
     /// Always that of the manifest on disk when these parts were made.
     pub layout: Arc<Layout>,
     pub segments: Vec<Arc<Segment>>,
-    pub gaps: Arc<Gaps>,
 }
 
 /// Nothing that a view can read is changed or removed while it, or a cursor from it, lives.

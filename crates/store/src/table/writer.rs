@@ -22,6 +22,9 @@ const WRITE_BYTES: usize = 128 << 10;
 const YOUNG_FILTER_BITS: usize = 16;
 const OLD_FILTER_BITS: usize = 12;
 
+/// Of a stretch of blocks that hold only deleted keys, one in this many is offered to the survey.
+const SURVEYED_BLOCKS: usize = 8;
+
 /// A file that is appended to, and hashed on the way.
 struct Output {
     draft: Draft,
@@ -98,6 +101,8 @@ pub struct RunWriter {
     block: BlockWriter,
     table: Option<OpenTable>,
     finished: Vec<Table>,
+    /// Keys in the finished tables at which a gap may start. The caller takes them.
+    pub dead_keys: Vec<Vec<u8>>,
 }
 
 impl RunWriter {
@@ -121,6 +126,7 @@ impl RunWriter {
             block,
             table: None,
             finished: Vec::new(),
+            dead_keys: Vec::new(),
         }
     }
 
@@ -210,6 +216,10 @@ impl RunWriter {
         table.end_block(&mut self.block, &mut self.packer, key_continues)?;
         let OpenTable { mut output, mut blocks, .. } = table;
 
+        for dead in blocks.split(|block| block.dead_from == DeadFrom::NEVER) {
+            let offered = dead.iter().step_by(SURVEYED_BLOCKS);
+            self.dead_keys.extend(offered.map(|block| block.fence.key.clone()));
+        }
         let mut pages = Vec::new();
         for listed in blocks.chunks(self.options.blocks_per_page) {
             let extent = output.append(|out| out.extend_from_slice(&Index::new(listed).0))?;

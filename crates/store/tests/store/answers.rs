@@ -1,6 +1,5 @@
 //! Answers while flushes, merges and cleanup go on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -137,46 +136,6 @@ fn a_busy_key_is_read_without_walking_its_history() {
         }
         assert!(node.disk.reads() - reads < 20, "{} reads", node.disk.reads() - reads);
     }
-}
-
-#[test]
-fn scans_of_a_queue_jump_over_its_deleted_keys() {
-    let options =
-        Options { block_bytes: 128, blocks_per_page: 8, file_bytes: 16 << 10, ..Options::tiny() };
-    let (mut node, mut model) = (Node::with(1, options), Model::new(1));
-    let job = |number: u32| [Space(1).prefix(), number.to_be_bytes()].concat();
-    for number in 5..6000 {
-        let mut writes = BTreeMap::from([(job(number), (Op::Insert, vec![1; 9]))]);
-        // A few stay, and a few come back.
-        if number % 1500 != 0 {
-            writes.insert(job(number - 5), (Op::Delete, vec![1; 9]));
-        }
-        if number % 2500 == 0 {
-            writes.insert(job(number / 2), (Op::Insert, vec![2; 9]));
-        }
-        model.append(writes);
-    }
-    let all = KeyRange::all();
-    for step in 0.. {
-        node.step(&mut model).unwrap();
-        if step % 100 == 0 {
-            let at = model.any_position(Position::ORIGIN, node.applied());
-            assert_eq!(
-                drain(node.store.view().at(at).unwrap().scan(&all)).unwrap(),
-                model.scan(&all, at)
-            );
-        }
-        if node.store.durable() == model.last().tip {
-            break;
-        }
-    }
-    let reads = |cursor: &dyn Fn() -> _| {
-        let before = node.disk.reads();
-        drain(cursor()).map(|_| node.disk.reads() - before).unwrap()
-    };
-    let latest = node.store.view().latest();
-    let (jumping, walking) = (reads(&|| latest.scan(&all)), reads(&|| latest.history(&all)));
-    assert!(jumping < walking / 2, "{jumping} reads against {walking}");
 }
 
 #[test]

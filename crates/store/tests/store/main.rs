@@ -6,6 +6,7 @@ mod crashes;
 mod faults;
 mod format_1;
 mod fuzz;
+mod gaps;
 mod harness;
 mod load;
 mod lull;
