@@ -1,4 +1,4 @@
-//! Rules out, for one key, nearly all the runs that do not have it.
+//! Rules out, for one key or stem, nearly all the runs that do not have it.
 //!
 //! A lookup asks dozens of runs, and between lookups other work empties the processor's cache. So
 //! what leads to each run's filter lies here in three flat arrays, and not behind its pointers.
@@ -6,16 +6,46 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use daybook_format::KeyHash;
+use daybook_format::{KeyHash, KeyRange};
 
 use crate::memory::prefetch;
 use crate::run::{Run, Span};
 use crate::source::Window;
-use crate::table::{Filter, Probe};
+use crate::table::{Filter, Probe, STEM_BYTES};
 use crate::{Result, keys};
 
 /// How many filters' lines are fetched together: about as many as a core can wait for at once.
 const WAVE: usize = 16;
+
+/// One key, or keys that share a stem.
+#[derive(Clone, Copy)]
+pub struct Sought {
+    /// No key's [`keys::lead`] is below the first or above the second.
+    pub leads: [u128; 2],
+    /// Of the key, or of the stem.
+    pub hash: KeyHash,
+    pub is_stem: bool,
+}
+
+impl Sought {
+    #[inline]
+    pub fn key(key: &[u8]) -> Self {
+        Self { leads: [keys::lead(key); 2], hash: KeyHash::of(key), is_stem: false }
+    }
+
+    /// `None` if filters can say nothing of the range.
+    pub fn range(range: &KeyRange) -> Option<Self> {
+        if let Some(key) = range.as_single() {
+            return Some(Self::key(key));
+        }
+        let stem = range.start.get(..STEM_BYTES)?;
+        (range.end.starts_with(stem) || range.end <= KeyRange::prefixed(stem).end).then(|| Self {
+            leads: [&range.start, &range.end].map(|key| keys::lead(key)),
+            hash: KeyHash::of(stem),
+            is_stem: true,
+        })
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Directory {
@@ -42,24 +72,24 @@ impl Directory {
         directory
     }
 
-    /// Offers `search` the runs that may have a key, newest first, until it finds something.
-    /// Takes the runs that it was made from. `lead` and `hash` are the key's.
+    /// Offers `search` the runs that may have what is sought, newest first, until it finds
+    /// something. Takes the runs that it was made from.
     #[inline]
     pub fn search<T>(
         &self,
         runs: &[Arc<Run>],
         window: Window,
-        lead: u128,
-        hash: KeyHash,
-        mut search: impl FnMut(&Run) -> Result<Option<T>>,
+        Sought { leads: [least, lead], hash, is_stem }: Sought,
+        mut search: impl FnMut(&Arc<Run>) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let probe = Probe::new(hash);
         let mut waiting = runs.iter().zip(&self.runs).rev().filter_map(|(run, (span, tables))| {
             let leads = window.meets(span.first, span.last).then(|| &self.leads[tables.clone()])?;
             let table = leads.partition_point(|&first| first <= lead).checked_sub(1)?;
-            // With equal leads, only the whole key can choose the table.
-            let filter = (leads[table] != lead).then(|| self.filter(run, table, tables.start));
-            let line = filter.flatten().map(|filter| filter.line(hash));
+            // Otherwise the table before may have some of the keys.
+            let filter = (leads[table] < least).then(|| self.filter(run, table, tables.start));
+            let filter = filter.flatten().filter(|filter| filter.has_stems || !is_stem);
+            let line = filter.map(|filter| filter.line(hash));
             Some((run, line.inspect(|line| prefetch(*line))))
         });
         loop {

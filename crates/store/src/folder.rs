@@ -18,7 +18,7 @@ use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::table::{Page, PageWeight};
+use crate::table::PageCache;
 use crate::{Options, Result, StoreError};
 
 const FINISHED: &str = ".run";
@@ -82,10 +82,7 @@ pub struct Folder {
     held: Mutex<BTreeMap<FileId, Weak<StoredFile>>>,
     litter: Mutex<Vec<Litter>>,
     handles: Cache<FileId, Arc<dyn File>, UnitWeighter, FixedState>,
-    /// By file and offset. A name never changes its meaning, so nothing here goes stale.
-    pub pages: Cache<(FileId, u32), Page, PageWeight, FixedState>,
-    /// Blocks that are stored compressed, without their compression.
-    pub blocks: Cache<(FileId, u32), Arc<[u8]>, PageWeight, FixedState>,
+    pub cache: PageCache,
     /// The times of some entries, for finding a position by its time.
     pub times: Cache<Position, Timestamp, UnitWeighter, FixedState>,
     damage: Mutex<BTreeMap<FileId, StoreError>>,
@@ -95,7 +92,7 @@ pub struct Folder {
 }
 
 /// A cache that behaves alike on every machine.
-fn cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
+pub fn cache<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
     items: usize,
     weight: usize,
     weighter: W,
@@ -138,15 +135,12 @@ impl Folder {
                 litter.extend(FileId::parse(&name).map(Litter::Finished));
             }
         }
-        let block_bytes = options.cache_bytes / 4;
-        let cache_bytes = options.cache_bytes - options.kept_index_bytes() - block_bytes;
         let folder = Arc::new(Self {
             disk,
             held: Mutex::default(),
             litter: Mutex::new(litter),
             handles: cache(options.max_open_files, options.max_open_files, UnitWeighter),
-            pages: cache(cache_bytes / 4096 + 1, cache_bytes, PageWeight),
-            blocks: cache(block_bytes / 4096 + 1, block_bytes, PageWeight),
+            cache: PageCache::new(options.cache_bytes - options.kept_index_bytes()),
             times: cache(
                 options.cache_bytes / 4096 + 1,
                 options.cache_bytes / 4096 + 1,

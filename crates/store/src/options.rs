@@ -13,7 +13,7 @@ pub struct Options {
     pub tail_bytes: usize,
     /// Memory for whole filters, given to the newest runs. Other filters are paged.
     pub filter_bytes: usize,
-    /// Memory for index pages, paged filters and decompressed blocks.
+    /// Memory for index pages, paged filters and blocks.
     pub cache_bytes: usize,
     pub max_open_files: usize,
     /// The time from the start of one flush, and so one manifest, to the start of the next.

@@ -114,18 +114,7 @@ impl Run {
         let count = self.tables.partition_point(|table| table.meta.first_key < range.end);
         let table = self.tables[..count].last().filter(|table| table.meta.last_key >= range.start);
         let Some(table) = table else { return Ok(()) };
-        let meta = &table.meta;
-        let back = versions * u64::from(meta.blocks) / meta.tally.versions.max(1);
-        let last = table.find_block(&range.end, Position::ORIGIN)?.number;
-        let mut number = last.saturating_sub(back.try_into().unwrap_or(u32::MAX));
-        let start = loop {
-            let place = table.block(number)?;
-            match place.page.fence_key(place.entry) {
-                _ if number == 0 => break meta.first_key.clone(),
-                fence if fence < range.end => break fence,
-                _ => number -= 1,
-            }
-        };
+        let start = table.start_of_last(&range.end, versions)?;
         if start > range.start {
             range.start = start;
         }

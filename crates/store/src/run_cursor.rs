@@ -28,17 +28,31 @@ pub struct RunCursor {
     /// Unchecked bytes of the current table, from `ahead_start`.
     ahead: Vec<u8>,
     ahead_start: u32,
+    /// Whether it has left the block that it sought. A short scan often needs the next one too.
+    has_moved_on: bool,
 }
 
 impl RunCursor {
-    /// Stands on the first version whose key is at least `start`. It does not heed the run's `from`.
-    pub fn open(run: &Arc<Run>, start: &[u8], window: Window) -> Result<Option<Self>> {
-        let Some(table) = Self::first_table(run, start, window) else { return Ok(None) };
+    /// Stands on the first version whose key is at least `start`, if that is below `end`.
+    /// It does not heed the run's `from`.
+    pub fn open(run: &Arc<Run>, start: &[u8], end: &[u8], window: Window) -> Result<Option<Self>> {
+        let table = Self::first_table(run, start, window);
+        let Some(table) = table.filter(|&it| *run.tables[it].meta.first_key < *end) else {
+            return Ok(None);
+        };
         let place = run.tables[table].find_block(start, Position::ORIGIN)?;
         let (reader, ahead) = Default::default();
-        let mut cursor =
-            Self { run: run.clone(), window, table, place, reader, ahead, ahead_start: 0 };
-        Ok(cursor.read_from(start)?.then_some(cursor))
+        let mut cursor = Self {
+            run: run.clone(),
+            window,
+            table,
+            place,
+            reader,
+            ahead,
+            ahead_start: 0,
+            has_moved_on: false,
+        };
+        Ok((cursor.read_from(start)? && cursor.key() < end).then_some(cursor))
     }
 
     fn first_table(run: &Run, start: &[u8], window: Window) -> Option<usize> {
@@ -55,7 +69,8 @@ impl RunCursor {
     pub fn over(table: Table) -> Result<Self> {
         let span = Span { first: table.meta.oldest, last: table.meta.newest };
         let run = Arc::new(Run::new(RunMeta::whole(span), vec![table]));
-        Self::open(&run, &[], Window::ALL)?
+        let end = [&run.tables[0].meta.last_key[..], &[0]].concat();
+        Self::open(&run, &[], &end, Window::ALL)?
             .ok_or_else(|| run.tables[0].stored.damaged("it is empty"))
     }
 
@@ -86,6 +101,7 @@ impl RunCursor {
     /// Reads the block at `place`, and moves to the first key that is at least `start`.
     fn read_from(&mut self, start: &[u8]) -> Result<bool> {
         self.ahead.clear();
+        self.has_moved_on = false;
         self.run.tables[self.table].read_block(
             self.place.extent(),
             Visit::Sought,
@@ -108,6 +124,10 @@ impl RunCursor {
             (self.place.number, self.place.entry) = (number, self.place.entry + 1);
         }
         let (table, extent) = (&self.run.tables[self.table], self.place.extent());
+        if !std::mem::replace(&mut self.has_moved_on, true) {
+            table.read_block(extent, Visit::Sought, &mut self.reader)?;
+            return self.read(BlockReader::step);
+        }
         if self.ahead.is_empty()
             || extent.end as usize > self.ahead_start as usize + self.ahead.len()
         {

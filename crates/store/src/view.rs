@@ -3,15 +3,16 @@
 use std::fmt;
 use std::sync::Arc;
 
-use daybook_format::{KeyHash, KeyRange, Op, Position, Timestamp, Tip, probe};
+use daybook_format::{KeyRange, Op, Position, Timestamp, Tip, probe};
 
 use crate::cursors::{Deletes, Latest};
+use crate::directory::Sought;
 use crate::layout::{Head, Layout};
 use crate::run::Run;
 use crate::run_cursor::RunCursor;
-use crate::source::{Keyed, Source, Window};
+use crate::source::{Source, Window};
 use crate::stamps::{self, StampRef};
-use crate::table::{STEM_BYTES, Trail};
+use crate::table::Trail;
 use crate::tail::Segment;
 use crate::{Result, Snapshot, Stamp, StateDigest, StoreError, Version, keys};
 
@@ -231,7 +232,8 @@ impl View {
         window: Window,
         mut trail: Option<&mut Trail>,
     ) -> Result<Option<Version>> {
-        let (hash, lead, at) = (KeyHash::of(key), keys::lead(key), window.through);
+        let (sought @ Sought { leads: [lead, _], hash, .. }, at) =
+            (Sought::key(key), window.through);
         let in_window = |version: Version| (version.position > window.after).then_some(version);
         self.segments(window).for_each(|segment| segment.prefetch_bucket(hash));
         for segment in self.segments(window).rev() {
@@ -240,7 +242,7 @@ impl View {
             }
         }
         let Layout { runs, directory, .. } = &*self.parts.layout;
-        let found = directory.search(runs, window, lead, hash, |run| {
+        let found = directory.search(runs, window, sought, |run| {
             let Some(table) = run.table_for(key, lead, at) else { return Ok(None) };
             match &mut trail {
                 _ if !table.may_have(key, hash)? => Ok(None),
@@ -253,25 +255,30 @@ impl View {
 
     fn run_sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
         let mut sources: Vec<Box<dyn Source>> = Vec::new();
-        let stem = range.start.get(..STEM_BYTES);
-        let stem = stem.filter(|stem| range.end <= KeyRange::prefixed(stem).end).map(KeyHash::of);
-        for run in self.runs(window) {
-            if let Some(key) = range.as_single() {
-                let table = run.table_for(key, keys::lead(key), window.through);
-                if !table.map_or(Ok(false), |table| table.may_have(key, KeyHash::of(key)))? {
-                    continue;
-                }
-            } else if !stem.map_or(Ok(true), |stem| run.may_have_stem(range, stem))? {
-                continue;
-            }
+        let mut open = |run: &Arc<Run>| {
             let start = range.start.as_slice().max(&run.meta.from);
             if start < end_of(range)
-                && let Some(cursor) = RunCursor::open(run, start, window)?
-                && cursor.key() < end_of(range)
+                && let Some(cursor) = RunCursor::open(run, start, end_of(range), window)?
             {
                 sources.push(Box::new(cursor));
             }
+            Ok(())
+        };
+        if let Some(sought @ Sought { leads: [lead, _], hash, is_stem }) = Sought::range(range) {
+            let Layout { runs, directory, .. } = &*self.parts.layout;
+            directory.search(runs, window, sought, |run| {
+                let may_have = if is_stem {
+                    run.may_have_stem(range, hash)?
+                } else {
+                    let table = run.table_for(&range.start, lead, window.through);
+                    table.map_or(Ok(false), |table| table.may_have(&range.start, hash))?
+                };
+                if may_have { open(run) } else { Ok(()) }.map(|()| None::<()>)
+            })?;
+        } else {
+            self.runs(window).rev().try_for_each(open)?;
         }
+        sources.reverse();
         Ok(sources)
     }
 

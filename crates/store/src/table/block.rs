@@ -9,6 +9,7 @@ use daybook_format::{DecodeError, Op, Position};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::marks::{KEYS_PER_MARK, Marks};
 use super::words::Word;
 use super::{change, value};
 use crate::VersionRef;
@@ -162,9 +163,26 @@ impl<'a> Record<'a> {
     }
 }
 
+/// A block's base position and records, without compression.
+#[derive(Default)]
+pub struct Block {
+    bytes: Vec<u8>,
+    flags: u8,
+    /// Only a cached block has them. Any other belongs to one reader.
+    pub marks: Option<Marks>,
+}
+
+impl Block {
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.marks.as_ref().map_or(0, Marks::memory_bytes)
+    }
+}
+
 /// Walks one block. It stands on a version after a successful [`Self::step`] or [`Self::seek`].
 pub struct BlockReader {
-    bytes: Vec<u8>,
+    block: Arc<Block>,
+    /// Its own block, while it reads a cached one.
+    spare: Option<Arc<Block>>,
     /// Where the next version starts.
     offset: usize,
     base: Position,
@@ -187,10 +205,11 @@ pub struct BlockReader {
 
 impl Default for BlockReader {
     fn default() -> Self {
-        let (bytes, key, value, changed, changes) = Default::default();
+        let (block, key, value, changed, changes) = Default::default();
         let (base, position, op) = (Position::ORIGIN, Position::ORIGIN, Op::Insert);
         Self {
-            bytes,
+            block,
+            spare: None,
             offset: 0,
             base,
             key_continues: false,
@@ -208,44 +227,76 @@ impl Default for BlockReader {
 }
 
 impl BlockReader {
-    /// Room for a stored block. Fill it, then call [`Self::open`].
-    pub fn buffer(&mut self, length: usize) -> &mut [u8] {
-        self.bytes.resize(length, 0);
-        &mut self.bytes
+    /// Opens a stored block of `length` bytes, which `fill` supplies and checks.
+    /// Returns whether it was compressed, inside any error of `fill`'s.
+    pub fn open<E>(
+        &mut self,
+        length: usize,
+        fill: impl FnOnce(&mut [u8]) -> Result<(), E>,
+    ) -> Result<Result<bool, DecodeError>, E> {
+        if self.block.marks.is_some() {
+            self.block = self.spare.take().unwrap_or_default();
+        }
+        let block = Arc::get_mut(&mut self.block).expect("a block without marks is not shared");
+        block.bytes.resize(length, 0);
+        fill(&mut block.bytes)?;
+        block.flags = block.bytes.pop().unwrap_or_default();
+        let is_packed = block.flags & COMPRESSED != 0;
+        if is_packed {
+            self.value.clear();
+            if decompress(&block.bytes, &mut self.value).is_none() {
+                return Ok(Err(DecodeError::Invalid("compression")));
+            }
+            std::mem::swap(&mut block.bytes, &mut self.value);
+        }
+        Ok(self.rewind().map(|()| is_packed))
     }
 
-    /// Whether the stored block in the buffer is compressed.
-    pub fn is_packed(&self) -> bool {
-        self.bytes.last().is_some_and(|flags| flags & COMPRESSED != 0)
+    /// Opens a block from [`Self::to_cached`].
+    #[inline]
+    pub fn open_cached(&mut self, block: Arc<Block>) -> Result<(), DecodeError> {
+        let old = std::mem::replace(&mut self.block, block);
+        if old.marks.is_none() {
+            self.spare = Some(old);
+        }
+        self.rewind()
     }
 
-    /// The open block, as it would be stored without compression.
-    pub fn unpacked(&self) -> Arc<[u8]> {
-        let flags = (u8::from(!self.is_format_1) * FORMAT_2)
-            | (u8::from(self.key_continues) * KEY_CONTINUES);
-        self.bytes.iter().copied().chain([flags]).collect()
-    }
-
-    pub fn open(&mut self) -> Result<(), DecodeError> {
-        let flags = self.bytes.pop().ok_or(DecodeError::Truncated)?;
-        self.key_continues = flags & KEY_CONTINUES != 0;
-        self.is_format_1 = flags & FORMAT_2 == 0;
+    #[inline]
+    fn rewind(&mut self) -> Result<(), DecodeError> {
+        self.key_continues = self.block.flags & KEY_CONTINUES != 0;
+        self.is_format_1 = self.block.flags & FORMAT_2 == 0;
         (self.whole, self.is_decoded) = (None, false);
         self.changes.clear();
-        if flags & COMPRESSED != 0 {
-            self.value.clear();
-            decompress(&self.bytes, &mut self.value).ok_or(DecodeError::Invalid("compression"))?;
-            std::mem::swap(&mut self.bytes, &mut self.value);
-        }
-        let mut input = Decoder(&self.bytes);
+        let mut input = Decoder(&self.block.bytes);
         self.base = Position::new(input.varint()?);
-        self.offset = self.bytes.len() - input.0.len();
+        self.offset = self.block.bytes.len() - input.0.len();
         Ok(())
+    }
+
+    /// A copy of the block that it has just opened, for any number of readers.
+    pub fn to_cached(&self) -> Result<Arc<Block>, DecodeError> {
+        let (bytes, mut marks) = (&self.block.bytes, Marks::default());
+        let (mut offset, mut key, mut keys) = (self.offset, Vec::new(), 0);
+        while offset < bytes.len() {
+            let record = Record::at(bytes, offset)?;
+            offset = record.value.end;
+            if record.flags & SAME_KEY == 0 {
+                key.truncate(record.shared);
+                key.extend_from_slice(record.suffix);
+                keys += 1;
+                if keys % KEYS_PER_MARK == 0 {
+                    marks.push(&key, offset);
+                }
+            }
+        }
+        marks.shrink();
+        Ok(Arc::new(Block { bytes: bytes.clone(), flags: self.block.flags, marks: Some(marks) }))
     }
 
     #[inline]
     pub fn at_end(&self) -> bool {
-        self.offset == self.bytes.len()
+        self.offset == self.block.bytes.len()
     }
 
     /// Moves to the next version, if the block has one.
@@ -254,7 +305,7 @@ impl BlockReader {
         if self.at_end() {
             return Ok(false);
         }
-        let record = Record::at(&self.bytes, self.offset)?;
+        let record = Record::at(&self.block.bytes, self.offset)?;
         if record.flags & SAME_KEY == 0 {
             self.key.truncate(record.shared);
             self.key.extend_from_slice(record.suffix);
@@ -278,8 +329,14 @@ impl BlockReader {
         // How much of `target` the last key matched. A key that keeps more of that one is also
         // too small, so most are passed without being put together.
         let mut matched = 0;
+        if let Some(marks) = &self.block.marks
+            && let Some(last) = marks.count_below(target).checked_sub(1)
+        {
+            let (key, record_end) = marks.get(last);
+            (matched, self.offset) = (common_prefix(key, target), record_end);
+        }
         while !self.at_end() {
-            let record = Record::at(&self.bytes, self.offset)?;
+            let record = Record::at(&self.block.bytes, self.offset)?;
             if record.shared <= matched {
                 let rest = &target[record.shared..];
                 let common = common_prefix(record.suffix, rest);
@@ -297,8 +354,12 @@ impl BlockReader {
     /// Moves to the current key's last version up to `at` in this block.
     #[inline]
     pub fn settle(&mut self, at: Position) -> Result<(), DecodeError> {
-        while self.bytes.get(self.offset).is_some_and(|&flags| u64::from(flags) & SAME_KEY != 0)
-            && Record::at(&self.bytes, self.offset)?.distance <= at.since(self.position)
+        while self
+            .block
+            .bytes
+            .get(self.offset)
+            .is_some_and(|&flags| u64::from(flags) & SAME_KEY != 0)
+            && Record::at(&self.block.bytes, self.offset)?.distance <= at.since(self.position)
         {
             self.step()?;
         }
@@ -315,7 +376,8 @@ impl BlockReader {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        [&self.bytes, &self.key, &self.value, &self.changed].map(Vec::capacity).iter().sum()
+        let blocks = self.spare.iter().chain([&self.block]).map(|block| block.memory_bytes());
+        blocks.chain([&self.key, &self.value, &self.changed].map(Vec::capacity)).sum()
     }
 
     /// Applies the changes so far, which leaves the coded value in `whole` or else in `changed`.
@@ -325,10 +387,10 @@ impl BlockReader {
             return Ok(());
         }
         if let Some(whole) = self.whole.take() {
-            self.bytes[whole].clone_into(&mut self.changed);
+            self.block.bytes[whole].clone_into(&mut self.changed);
         }
         for range in &self.changes {
-            change::apply(&self.bytes[range.clone()], &mut self.changed)?;
+            change::apply(&self.block.bytes[range.clone()], &mut self.changed)?;
         }
         self.changes.clear();
         Ok(())
@@ -338,7 +400,7 @@ impl BlockReader {
     #[inline]
     pub fn coded(&mut self) -> Result<VersionRef<'_>, DecodeError> {
         self.apply_changes()?;
-        let value = self.whole.clone().map_or(&self.changed[..], |whole| &self.bytes[whole]);
+        let value = self.whole.clone().map_or(&self.changed[..], |whole| &self.block.bytes[whole]);
         Ok(VersionRef { key: &self.key, position: self.position, op: self.op, value })
     }
 
@@ -348,7 +410,8 @@ impl BlockReader {
             self.decode_format_1(words)?;
         } else if !self.is_decoded {
             self.apply_changes()?;
-            let coded = self.whole.clone().map_or(&self.changed[..], |whole| &self.bytes[whole]);
+            let coded =
+                self.whole.clone().map_or(&self.changed[..], |whole| &self.block.bytes[whole]);
             value::decode(coded, words, &mut self.value)?;
             self.is_decoded = true;
         }
@@ -357,10 +420,15 @@ impl BlockReader {
 
     fn decode_format_1(&mut self, words: &[Word]) -> Result<(), DecodeError> {
         if let Some(whole) = self.whole.take() {
-            value::decode(&self.bytes[whole], words, &mut self.value)?;
+            value::decode(&self.block.bytes[whole], words, &mut self.value)?;
         }
         for range in self.changes.drain(..) {
-            value::decode_old_change(&self.value, &self.bytes[range], words, &mut self.changed)?;
+            value::decode_old_change(
+                &self.value,
+                &self.block.bytes[range],
+                words,
+                &mut self.changed,
+            )?;
             std::mem::swap(&mut self.value, &mut self.changed);
         }
         Ok(())

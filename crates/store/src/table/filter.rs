@@ -46,7 +46,11 @@ pub fn line_of(hash: KeyHash, lines: usize) -> usize {
 
 /// A table's whole filter.
 #[derive(Clone)]
-pub struct Filter(pub Arc<[Line]>);
+pub struct Filter {
+    pub lines: Arc<[Line]>,
+    /// False in format 1.
+    pub has_stems: bool,
+}
 
 impl Filter {
     pub fn build(hashes: &[KeyHash], bits_per_key: usize) -> Self {
@@ -59,12 +63,12 @@ impl Filter {
             let line = &mut lines[line_of(hash, count)];
             line.0.iter_mut().zip(Probe::new(hash).0).for_each(|(word, bit)| *word |= bit);
         }
-        Self(shared)
+        Self { lines: shared, has_stems: true }
     }
 
     #[inline]
     pub fn line(&self, hash: KeyHash) -> &Line {
-        &self.0[line_of(hash, self.0.len())]
+        &self.lines[line_of(hash, self.lines.len())]
     }
 }
 

@@ -4,10 +4,12 @@
 //! pages. The manifest has the root's checksum, the root the pages', and the pages the blocks'.
 
 mod block;
+mod cache;
 mod change;
 mod dictionary;
 mod filter;
 mod index;
+mod marks;
 mod trail;
 mod trainer;
 mod value;
@@ -20,10 +22,10 @@ use std::sync::{Arc, OnceLock};
 
 use daybook_format::{DecodeError, KeyHash, Position};
 use daybook_memory::uncharged;
-use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
 
 pub use block::BlockReader;
+pub use cache::PageCache;
 pub use dictionary::{DictionaryFile, Lexicon, Trained};
 pub use filter::{Filter, Probe, STEM_BYTES};
 pub use index::Index;
@@ -32,8 +34,11 @@ pub use trainer::{FULL_SAMPLE_ROWS, Trainer};
 pub use value::Encoder;
 pub use writer::RunWriter;
 
+use self::block::Block;
+use self::cache::Page;
 use self::filter::{LINE_BYTES, LINES_PER_PAGE, Line};
-use crate::folder::{Extent, FileId, FileRef, StoredFile};
+use self::marks::KEYS_PER_MARK;
+use crate::folder::{Extent, FileRef, StoredFile};
 use crate::tally::Tally;
 use crate::{Result, StoreError, Version, VersionRef};
 
@@ -66,44 +71,15 @@ pub struct Root {
     has_stems: bool,
 }
 
-/// A checked part of a table, in the cache.
-#[derive(Clone)]
-pub enum Page {
-    Root(Arc<Root>),
-    Index(Index),
-    Filter(Arc<[Line]>),
-}
-
-/// What a cache spends on an item, beside its bytes.
-const OVERHEAD_BYTES: usize = 160;
-
-#[derive(Clone)]
-pub struct PageWeight;
-
-impl Weighter<(FileId, u32), Page> for PageWeight {
-    fn weight(&self, _: &(FileId, u32), page: &Page) -> u64 {
-        let bytes = match page {
-            Page::Root(root) => root.pages.0.len() + size_of_val(&*root.filter_checksums),
-            Page::Index(index) => index.0.len(),
-            Page::Filter(lines) => size_of_val(&**lines),
-        };
-        (bytes + OVERHEAD_BYTES) as u64
-    }
-}
-
-impl Weighter<(FileId, u32), Arc<[u8]>> for PageWeight {
-    fn weight(&self, _: &(FileId, u32), block: &Arc<[u8]>) -> u64 {
-        (block.len() + OVERHEAD_BYTES) as u64
-    }
-}
-
-/// Why a block is read. Decompressing takes most of a lookup's time, so a compressed block that was
-/// sought is cached. One that a scan or a merge passes through is not.
+/// Why a block is read. Only one that is sought can enter the cache, or is looked for there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Visit {
     Sought,
     Passing,
 }
+
+/// A larger block is cached only if it is stored compressed.
+const MOST_CACHED_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub struct Table {
@@ -148,11 +124,11 @@ impl Table {
     }
 
     fn page(&self, extent: Extent, read: impl FnOnce() -> Result<Page>) -> Result<Page> {
-        let (pages, key) = (&self.stored.folder.pages, (self.meta.file.id, extent.start));
-        if let Some(page) = pages.get(&key) {
+        let (cache, file) = (&self.stored.folder.cache, self.meta.file.id);
+        if let Some(page) = cache.get(file, extent) {
             return Ok(page);
         }
-        uncharged(|| read().inspect(|page| pages.insert(key, page.clone())))
+        uncharged(read).inspect(|page| cache.insert(file, extent, page.clone()))
     }
 
     fn read_root(&self) -> Result<Arc<Root>> {
@@ -208,7 +184,7 @@ impl Table {
         for (number, page) in bytes.chunks(LINES_PER_PAGE * LINE_BYTES).enumerate() {
             self.stored.check(self.filter_extent(&root, number), page)?;
         }
-        Ok(Filter(filter::decode(&bytes)))
+        Ok(Filter { lines: filter::decode(&bytes), has_stems: root.has_stems })
     }
 
     pub fn filter_in_memory(&self) -> Option<&Filter> {
@@ -229,8 +205,8 @@ impl Table {
     pub fn may_have_stem(&self, hash: KeyHash) -> Result<bool> {
         // A page of the filter would cost as much to read as the block that it might save.
         let Some(whole) = &self.filter else { return Ok(true) };
-        let line = get_or_read(whole, || self.read_filter())?.line(hash);
-        Ok(line.may_have(&Probe::new(hash)) || !self.root()?.has_stems)
+        let filter = get_or_read(whole, || self.read_filter())?;
+        Ok(!filter.has_stems || filter.line(hash).may_have(&Probe::new(hash)))
     }
 
     fn read_line(&self, hash: KeyHash) -> Result<Line> {
@@ -283,21 +259,56 @@ impl Table {
         reader: &mut BlockReader,
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
-        let buffer = reader.buffer(extent.len());
-        fill(buffer)?;
-        self.stored.check(extent, buffer)?;
-        let open = |reader: &mut BlockReader| reader.open().map_err(|it| self.undecodable(it));
-        if visit == Visit::Passing || !reader.is_packed() {
-            return open(reader);
+        if visit == Visit::Sought
+            && let Some(block) = self.cached_block(extent)
+        {
+            return reader.open_cached(block).map_err(|cause| self.undecodable(cause));
         }
-        let (blocks, key) = (&self.stored.folder.blocks, (self.meta.file.id, extent.start));
-        if let Some(block) = blocks.get(&key) {
-            reader.buffer(block.len()).copy_from_slice(&block);
-            return open(reader);
+        let checked =
+            |buffer: &mut [u8]| fill(buffer).and_then(|()| self.stored.check(extent, buffer));
+        let is_packed = reader.open(extent.len(), checked)?.map_err(|it| self.undecodable(it))?;
+        let cache = &self.stored.folder.cache;
+        if visit == Visit::Sought
+            && (is_packed || extent.len() <= MOST_CACHED_BYTES && cache.is_missed_again(extent))
+        {
+            let block = uncharged(|| reader.to_cached()).map_err(|it| self.undecodable(it))?;
+            cache.insert(self.meta.file.id, extent, Page::Block(block));
         }
-        open(reader)?;
-        uncharged(|| blocks.insert(key, reader.unpacked()));
         Ok(())
+    }
+
+    #[inline]
+    fn cached_block(&self, extent: Extent) -> Option<Arc<Block>> {
+        self.stored.folder.cache.get(self.meta.file.id, extent).map(|page| match page {
+            Page::Block(block) => block,
+            _ => unreachable!("an offset holds one kind of page"),
+        })
+    }
+
+    /// A key below `end`, from which it has about `versions` up to `end`, or the rest of a block.
+    /// Its first key must be below `end`.
+    pub fn start_of_last(&self, end: &[u8], versions: u64) -> Result<Vec<u8>> {
+        let back = versions * u64::from(self.meta.blocks) / self.meta.tally.versions.max(1);
+        let mut place = self.find_block(end, Position::ORIGIN)?;
+        if back > 0 {
+            place = self.block(place.number.saturating_sub(back.try_into().unwrap_or(u32::MAX)))?;
+        }
+        loop {
+            if back == 0
+                && let Some(block) = self.cached_block(place.extent())
+                && let Some(marks) = &block.marks
+                && let Some(mark) = marks
+                    .count_below(end)
+                    .checked_sub(1 + (versions as usize).saturating_sub(1).div_ceil(KEYS_PER_MARK))
+            {
+                return Ok(marks.get(mark).0.to_vec());
+            }
+            match place.page.fence_key(place.entry) {
+                _ if place.number == 0 => return Ok(self.meta.first_key.clone()),
+                fence if *fence < *end => return Ok(fence),
+                _ => place = self.block(place.number - 1)?,
+            }
+        }
     }
 
     pub fn read_block(&self, extent: Extent, visit: Visit, reader: &mut BlockReader) -> Result<()> {

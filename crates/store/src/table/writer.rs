@@ -231,7 +231,7 @@ impl RunWriter {
             if self.old { OLD_FILTER_BITS } else { YOUNG_FILTER_BITS },
         );
         let filter_checksums = whole
-            .0
+            .lines
             .chunks(LINES_PER_PAGE)
             .map(|page| Ok(output.append(|out| filter::encode(page, out))?.checksum))
             .collect::<Result<_>>()?;
@@ -250,7 +250,7 @@ impl RunWriter {
             root,
             blocks: blocks.len() as u32,
             blocks_per_page: self.options.blocks_per_page as u32,
-            filter_lines: whole.0.len() as u32,
+            filter_lines: whole.lines.len() as u32,
             first_key: first.key,
             first_fence: first.position,
             last_key: self.block.key.clone(),
