@@ -36,6 +36,8 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
         partial(timing.wait_limits, slack=slack),
         partial(timing.stale_after, slack=slack),
         partial(timing.available, slack=slack),
+        partial(timing.connections, slack=slack),
+        timing.entry_times,
         partial(timing.bystanders, slack=slack),
         partial(timing.queues, slack=slack),
         partial(catch_up.within_bound, slack=catch_up_slack),

@@ -71,7 +71,7 @@ class Connection:
         self.address, self.role, self.wait_limit = address, role, wait_limit
         self.broken = False
         self._prepared: dict[str, bytes] = {}
-        self._waited = 0.0
+        self._waited, self._connected = 0.0, time.monotonic()
         host, port = address.rsplit(":", 1)
         try:
             self._owner = psycopg.connect(f"{url}&{_TIMEOUTS}", host=host, port=port, user=role)
@@ -101,7 +101,7 @@ class Connection:
                 operation.tag if operation.named else "",
             )
         operation.address, operation.role = self.address, self.role
-        operation.wait_limit = self.wait_limit
+        operation.wait_limit, operation.connected = self.wait_limit, self._connected
         results: list[PGresult] = []
         self._waited = 0
         operation.began = time.monotonic()

@@ -9,6 +9,7 @@ class Rule(StrEnum):
 
     CHAIN = "chain"
     SALTED = "salted"
+    ENTRY_TIME = "entry-time"
     ACCOUNTED = "accounted"
     SAVED = "saved"
     UNWRITTEN = "unwritten"
@@ -31,6 +32,7 @@ class Rule(StrEnum):
     WAIT_LIMIT = "wait-limit"
     CATCH_UP = "catch-up"
     AVAILABLE = "available"
+    CONNECTION = "connection"
     BYSTANDER = "bystander"
     QUEUE = "queue"
     READ_LOG = "read-log"

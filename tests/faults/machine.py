@@ -113,7 +113,7 @@ class MachineNemesis(Nemesis):
     def __init__(self, machine: Machine, seed: int, durations: list[float]) -> None:
         super().__init__(machine, seed, durations)
         self.machine = machine
-        self.faults += [self.jump_clock, self.fill_disk]
+        self.groups["usual"] += [self.jump_clock, self.fill_disk]
 
     def jump_clock(self) -> None:
         seconds = self.random.choice((-1, 1)) * self.random.choice((0.08, 10, 3000))
@@ -128,7 +128,7 @@ class MachineNemesis(Nemesis):
 def torment(machine: Machine, options: argparse.Namespace) -> None:
     nemesis = MachineNemesis(machine, options.seed, options.durations)
     machine.wait(options.calm)
-    for fault in nemesis.plan(options.faults):
+    for fault in nemesis.plan(nemesis.named(options.faults)):
         machine.wait(options.calm)
         if not machine.wait_until_serving(0):
             # To go on could empty a majority of the log's disks.

@@ -10,12 +10,15 @@ from pathlib import Path
 from cluster import Cluster
 from record import DAMAGE, MAINTENANCE
 
+Fault = Callable[[], None]
+
 
 class Nemesis:
     def __init__(self, cluster: Cluster, seed: int, durations: list[float]) -> None:
         self.cluster, self.durations = cluster, durations
         self.random = random.Random(seed)
-        self.faults: list[Callable[[], None]] = [
+        self.groups: dict[str, list[Fault]] = {}
+        self.groups["usual"] = [
             self.kill_leader,
             self.isolate_leader,
             self.wipe,
@@ -41,10 +44,24 @@ class Nemesis:
             self.starve,
             self.wipe_six,
         ]
+        #: Chances for a stale read, which take the probes to see.
+        self.groups["reads"] = [
+            self.isolate_leader,
+            self.wake_deposed_leader,
+            self.cut_leader_from_followers,
+            self.wake_among_the_forgetful,
+            self.pause_projections,
+            self.cut_one_way,
+            self.hand_over_under_fire,
+            self.wipe,
+            self.kill_all,
+        ]
 
-    def plan(self, names: list[str] | None) -> Iterator[Callable[[], None]]:
-        """Every fault once, or those named; then more in shuffled rounds, without end."""
-        faults = [getattr(self, name) for name in names] if names else self.faults
+    def named(self, names: list[str]) -> list[Fault]:
+        return [fault for name in names for fault in self.groups.get(name) or [getattr(self, name)]]
+
+    def plan(self, faults: list[Fault]) -> Iterator[Fault]:
+        """Each once, and then more in shuffled rounds, without end."""
         yield from faults
         while True:
             yield from self.random.sample(faults, len(faults))
@@ -110,8 +127,7 @@ class Nemesis:
 
     def pause(self) -> None:
         self.cluster.mark("pause")
-        for name in self._minority() + self._projections():
-            self.cluster.send(name, signal.SIGSTOP)
+        self._signal(self._minority() + self._projections(), signal.SIGSTOP)
         self._hold()
 
     def isolate_leader(self) -> None:
@@ -197,6 +213,66 @@ class Nemesis:
         for name in forgetful:
             self.cluster.start(name)
         self._hold()
+
+    def _signal(self, names: list[str], number: signal.Signals) -> None:
+        for name in names:
+            self.cluster.send(name, number)
+
+    def wake_deposed_leader(self) -> None:
+        """It sleeps through its successor's first commits, and wakes where nobody knows of them."""
+        logs, projections = self._minority(), self._projections()
+        asleep = logs + projections * self.random.randrange(2)
+        self.cluster.mark("wake-deposed-leader")
+        self._signal(asleep, signal.SIGSTOP)
+        self._split(logs + projections)
+        self.cluster.wait(self.random.uniform(0.4, 1.5))
+        self._signal(asleep, signal.SIGCONT)
+        self.cluster.wait(1)
+
+    def wake_among_the_forgetful(self) -> None:
+        """The same, but it wakes among a majority, whose other disks are from its term or empty."""
+        leader, projections = self.cluster.leader(), self._projections()
+        followers = [name for name in self.cluster.logs if name != leader]
+        forgetful = self.random.sample(followers, len(followers) // 2)
+        asleep = [leader, *projections]
+        self.cluster.mark("wake-among-the-forgetful", forgetful)
+        self._save(forgetful)
+        self.cluster.wait_until_serving(60)
+        self._signal(asleep, signal.SIGSTOP)
+        self._split(asleep)
+        self.cluster.wait(1)
+        self._restore(forgetful)
+        for name in forgetful:
+            if self.random.random() < 0.3:
+                self.cluster.wipe(name)
+        self._split(asleep + forgetful)
+        self.cluster.network.rejoin(asleep + forgetful)
+        for name in forgetful:
+            self.cluster.start(name)
+        self.cluster.wait(0.3)
+        self._signal(asleep, signal.SIGCONT)
+        self.cluster.wait(2)
+
+    def cut_leader_from_followers(self) -> None:
+        """Every projection still reaches it, and most of the others, but maybe not their leader."""
+        side = self._minority()
+        followers = [name for name in self.cluster.logs if name not in side]
+        self.cluster.mark("cut-leader-from-followers")
+        self.cluster.network.cut(followers, side)
+        self.cluster.network.cut(side, followers)
+        for name in self.cluster.projections[1:]:
+            self.cluster.network.cut(self.random.sample(followers, 1), [name])
+        self._hold()
+
+    def pause_projections(self) -> None:
+        """Each wakes to old answers from the log and to new reads, in either order."""
+        self.cluster.mark("pause-projections")
+        for _ in range(8):
+            names = self._projections()
+            self._signal(names, signal.SIGSTOP)
+            self.cluster.wait(0.25)
+            self._signal(names, signal.SIGCONT)
+            self.cluster.wait(0.05)
 
     def damage(self) -> None:
         """Log replicas repair themselves, and projections copy a peer while cleanup runs."""

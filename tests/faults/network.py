@@ -52,7 +52,15 @@ class Network(ABC):
         return []
 
     @abstractmethod
-    def cut(self, senders: Iterable[str], receivers: list[str]) -> None: ...
+    def _cuts(self, senders: Iterable[str], receivers: list[str]) -> set[str]:
+        """The routing rules that drop what those send to these."""
+
+    def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
+        self._add(self._cuts(senders, receivers))
+
+    def rejoin(self, names: list[str]) -> None:
+        """Ends the cuts among these nodes, and no others."""
+        self._remove(self._cuts(names, names))
 
     @abstractmethod
     def delay(self, sender: str) -> None:
@@ -71,9 +79,12 @@ class Network(ABC):
         _ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
         self._rules |= rules
 
+    def _remove(self, rules: set[str]) -> None:
+        _ip(f"rule del {rule}" for rule in sorted(rules & self._rules))
+        self._rules = self._rules - rules
+
     def heal(self) -> None:
-        _ip(f"rule del {rule}" for rule in sorted(self._rules))
-        self._rules.clear()
+        self._remove(self._rules)
         while self._capped:
             prefix, device = self._capped.pop()
             subprocess.run([*prefix, "tc", "qdisc", "del", "dev", device, "root"], check=True)
@@ -109,14 +120,13 @@ class Namespaces(Network):
     def prefix(self, name: str) -> list[str]:
         return ["nsenter", "--net", "--target", str(self._holders[name].pid)]
 
-    def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
-        rules = {
+    def _cuts(self, senders: Iterable[str], receivers: list[str]) -> set[str]:
+        return {
             f"from {self.hosts[sender]} to {self.hosts[receiver]} blackhole"
             for sender in senders
             for receiver in receivers
             if sender != receiver
         }
-        self._add(rules)
 
     def delay(self, sender: str) -> None:
         self._add({f"iif {sender} table 1"})
@@ -155,19 +165,20 @@ class OneMachine(Network):
         self.heal()
         _ip(f"rule del {rule}" for rule in self._lasting)
 
-    def _divert(self, senders: Iterable[str], receivers: Iterable[str], device: str) -> None:
-        if set(senders) & set(self.here):
-            peers = (self.hosts[name] for name in receivers if name not in self.here)
-            self._add({f"iif lo to {peer} table {self._tables[device]}" for peer in peers})
+    def _detours(self, senders: Iterable[str], receivers: Iterable[str], device: str) -> set[str]:
+        if not set(senders) & set(self.here):
+            return set()
+        peers = (self.hosts[name] for name in receivers if name not in self.here)
+        return {f"iif lo to {peer} table {self._tables[device]}" for peer in peers}
 
-    def cut(self, senders: Iterable[str], receivers: list[str]) -> None:
-        self._divert(senders, receivers, "sink")
+    def _cuts(self, senders: Iterable[str], receivers: list[str]) -> set[str]:
+        return self._detours(senders, receivers, "sink")
 
     def delay(self, sender: str) -> None:
-        self._divert([sender], self.hosts, "delay")
+        self._add(self._detours([sender], self.hosts, "delay"))
 
     def cap(self, name: str, megabits: float) -> None:
         """Sending is capped, and what the node receives from the others is not."""
         if name in self.here:
             self._cap([], "narrow", megabits)
-        self._divert([name], self.hosts, "narrow")
+        self._add(self._detours([name], self.hosts, "narrow"))

@@ -1,10 +1,11 @@
-"""The read log's promise: each answered read has one true record, unless its disk was lost."""
+"""Each answered read has one true record. Only a lost disk may take it, and never a strict one."""
 
 from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History
 from record import DAMAGE, OK, POWER_LOSS, ReadRow
+from statements import INSPECTOR
 
 #: A record has committed this long after its read, if the log is keeping up.
 BATCH_SECONDS = 0.3
@@ -23,7 +24,8 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.READ_LOG, len(found) <= 1, "recorded twice:", read, found)
             continue
         until = read.ended + BATCH_SECONDS + slack
-        if not found and history.faults_on(name, read.began, until) - {DAMAGE, POWER_LOSS}:
+        may_go = not found and read.role != INSPECTOR
+        if may_go and history.faults_on(name, read.began, until) - {DAMAGE, POWER_LOSS}:
             excused += 1
             continue
         true = found == [ReadRow(trace, read.role, name, read.position)]

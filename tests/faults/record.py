@@ -58,6 +58,8 @@ class Operation:
     results: list[str] = field(default_factory=list)
     #: The parameter `daybook.position` after a success.
     position: int = 0
+    #: When its connection began to be made.
+    connected: float = 0
 
     @property
     def committing(self) -> bool:

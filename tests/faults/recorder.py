@@ -22,9 +22,10 @@ from administration import administrators
 from cashiers import cashiers
 from client import Connection, Failure, cells
 from ordering import orderers
+from probes import probes
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
-from statements import AUDITOR, CLERK, FIRST_PASSWORD, SCHEMA, SETUP, TABLES, TRACE
+from statements import AUDITOR, CLERK, FIRST_PASSWORD, INSPECTOR, SCHEMA, SETUP, TABLES, TRACE
 from stocktaking import stocktakers
 
 SAMPLE_SECONDS = 0.05
@@ -90,8 +91,13 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
 def set_up(connection: Connection, url: str, out: Writer) -> int:
     """Makes the tables and their first rows, and returns the position of those."""
     password = conninfo_to_dict(url)["password"]
-    roles = {AUDITOR: password, CLERK: FIRST_PASSWORD}
-    for sql in SCHEMA + [f"CREATE ROLE {r} LOGIN PASSWORD '{p}'" for r, p in roles.items()]:
+    roles = {AUDITOR: password, INSPECTOR: password, CLERK: FIRST_PASSWORD}
+    for sql in [
+        *SCHEMA,
+        *(f"CREATE ROLE {role} LOGIN PASSWORD '{secret}'" for role, secret in roles.items()),
+        f"GRANT SELECT ON accounts TO {INSPECTOR}",
+        f"ALTER ROLE {INSPECTOR} SET daybook.read_log = 'strict'",
+    ]:
         connection.ask(f"SET daybook.reason = '{SETUP}'")
         connection.ask(sql)
     seeded = ("accounts", "counters", "staff", "stock", "tills", "wards", "doses")
@@ -178,6 +184,8 @@ def work(options: argparse.Namespace, url: str, number: int, origin: int) -> Non
         jobs = stocktakers(shared, f"w{number}", options.rate / 6, options.seed)
         jobs += cashiers(shared, f"w{number}.till", options.seed)
         workload.run_all(jobs + orderers(shared, f"w{number}.order", options.seed))
+    elif number == options.processes + 3:
+        probes(shared, f"w{number}", options.seed)
     else:
         logins = Writer(options.out, "clerk")
         administrators(shared, f"w{number}", logins, options.seed)
@@ -190,7 +198,7 @@ def load_cluster(options: argparse.Namespace, url: str, origin: int) -> None:
     context = multiprocessing.get_context("spawn")
     workers = [
         context.Process(target=work, args=(options, url, number, origin), daemon=True)
-        for number in range(options.processes + 3)
+        for number in range(options.processes + 3 + options.probes)
     ]
     watchers = [
         threading.Thread(target=watch, args=(address, out, stop))
@@ -226,6 +234,7 @@ def main() -> None:
     parser.add_argument(
         "--rate", type=float, default=1500, help="a second; the others add over half"
     )
+    parser.add_argument("--probes", action="store_true", help="add the readers of probes.py")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     url = options.url_file.read_text().strip()

@@ -21,8 +21,9 @@ def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
     nemesis = Nemesis(cluster, options.seed, options.durations)
     end = time.monotonic() + options.seconds
     time.sleep(2)
-    for count, fault in enumerate(nemesis.plan(options.faults)):
-        if count >= len(options.faults or nemesis.faults) and time.monotonic() > end:
+    faults = nemesis.named(options.faults)
+    for count, fault in enumerate(nemesis.plan(faults)):
+        if count >= len(faults) and time.monotonic() > end:
             break
         print(time.strftime("%T"), fault.__name__, flush=True)
         fault()
@@ -49,6 +50,7 @@ def run(options: argparse.Namespace) -> list[str]:
         command += ["--url-file", str(cluster.folder / "admin.url"), "--out", str(record)]
         for name in ("processes", "rate", "seed"):
             command += [f"--{name}", str(getattr(options, name))]
+        command += ["--probes"] * options.probes
         recorder = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert recorder.stdout
         problems = torment(cluster, options) if recorder.stdout.readline() else []
@@ -70,7 +72,9 @@ def add_fault_options(parser: argparse.ArgumentParser) -> None:
         "--durations", type=float, nargs="+", default=[0.3, 1, 3, 7, 14], help="of a fault"
     )
     parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
-    parser.add_argument("--faults", nargs="+", metavar="NAME", help="only these of nemesis.py")
+    parser.add_argument(
+        "--faults", nargs="+", default=["usual"], metavar="NAME", help="nemesis.py's, or its groups"
+    )
     parser.add_argument("--seed", type=int, default=1)
 
 
@@ -84,6 +88,7 @@ def main() -> None:
     parser.add_argument("--catch-up-slack", default="0", help="see checker.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
+    parser.add_argument("--probes", action="store_true", help="see recorder.py")
     options = parser.parse_args()
     if not network.available():
         raise SystemExit("this needs Linux user and network namespaces, `unshare` and `ip`")

@@ -13,6 +13,8 @@ STOCK, KINDS, TILLS = 1_000, 200, 3
 #: With this many rows, `TRUNCATE` replaces the table's storage.
 PALLETS = 1_100
 AUDITOR = "auditor"
+#: A role whose read log is `strict`.
+INSPECTOR = "inspector"
 #: A role with no privileges, whose password keeps changing.
 CLERK, FIRST_PASSWORD = "clerk", "first"
 #: The reason on the entries that make the schema.

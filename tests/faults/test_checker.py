@@ -29,7 +29,7 @@ from record import (
     Step,
     load,
 )
-from statements import AUDITOR, FIRST_PASSWORD, TILLS
+from statements import AUDITOR, FIRST_PASSWORD, INSPECTOR, TILLS
 
 SLACK = 30
 Doctor = Callable[[Record], None]
@@ -498,6 +498,18 @@ def timed_out_in_a_late_repair(record: Record) -> None:
     refuse(unknown_outcome_at_end(record, damaged=True, state="recovering"), "YD003")
 
 
+@caught_by(Rule.CONNECTION)
+def shed_with_no_fault(record: Record) -> None:
+    write = unknown_outcome_at_end(record, damaged=False, state="serving")
+    write.connected, write.outcome = write.began, "57P01"
+
+
+@caught_by(Rule.ENTRY_TIME)
+def entry_dated_by_a_wrong_clock(record: Record) -> None:
+    write = transfer(record)
+    write.began, write.ended = write.began - 1, write.began - 0.2
+
+
 @caught_by(Rule.QUEUE)
 def held_row_changed(record: Record) -> None:
     turn = add_at_end(record, find(record, "lock_tills", style="interactive"), after=SLACK + 4)
@@ -521,6 +533,14 @@ def read_lost_with_the_power(record: Record) -> None:
 
 
 @caught_by(Rule.READ_LOG)
+def strict_read_lost_with_the_disk(record: Record) -> None:
+    read = find(record, "traced", role=INSPECTOR)
+    row = next(row for row in record.reads if row.trace == read.steps[0].params[1])
+    record.marks.append(Mark(read.ended, "wipe", [row.projection]))
+    record.reads.remove(row)
+
+
+@caught_by(Rule.READ_LOG)
 def read_recorded_twice(record: Record) -> None:
     record.reads.append(last_read(record))
 
@@ -538,7 +558,12 @@ def read_that_nobody_sent(record: Record) -> None:
 def test_the_real_record_passes_and_exercises_the_rules(original: bytes) -> None:
     findings = check(pickle.loads(original), SLACK, SLACK)
     assert not findings.violations
-    assert set(Rule) - set(+findings.judged) <= {Rule.REVOKED, Rule.BYSTANDER, Rule.QUEUE}
+    assert set(Rule) - set(+findings.judged) <= {
+        Rule.REVOKED,
+        Rule.BYSTANDER,
+        Rule.QUEUE,
+        Rule.CONNECTION,
+    }
 
 
 def test_the_real_record_has_writes_between_its_faults(original: bytes) -> None:

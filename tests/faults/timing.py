@@ -3,13 +3,16 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
+from statistics import median
 
 from findings import Findings, Rule
 from history import History, Peak
-from record import GAVE_UP, HEALED, MAINTENANCE, OK, Operation
+from record import GAVE_UP, HEALED, LOST, MAINTENANCE, OK, Operation
 from statements import NOTES_AT_ONCE, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
+#: A leader's clock is held within 100 ms of the median, and the machines' may differ by 50 ms.
+CLOCK_SECONDS = 0.15
 #: The least that `FOR UPDATE` holds its rows.
 LEASE_SECONDS = 1.9
 #: A commit may wait a second longer for each this many bytes of its entry.
@@ -80,6 +83,34 @@ def available(history: History, findings: Findings, slack: float) -> None:
                 findings.expect(Rule.AVAILABLE, answered or excused, "with no fault:", operation)
     for operation in filter(_is_final_read, operations):
         findings.expect(Rule.AVAILABLE, operation.outcome == OK, "at the end:", operation)
+
+
+def connections(history: History, findings: Findings, slack: float) -> None:
+    """A connection that has met no fault and no planned work is not closed, nor shed."""
+    moments = [mark.time for mark in history.marks]
+    for operation in history.operations:
+        since = bisect_left(moments, operation.connected - 1 - slack)
+        calm = since == 0 or history.marks[since - 1].kind == HEALED
+        if operation.connected and calm and since == bisect_left(moments, operation.ended):
+            kept = operation.outcome not in (LOST, "57P01") or history.may_be_damaged(operation)
+            findings.expect(Rule.CONNECTION, kept, "closed with no fault:", operation)
+
+
+def entry_times(history: History, findings: Findings) -> None:
+    """An entry's time lies between its request and its answer, whatever one clock says.
+
+    The recorder's clock has an origin of its own, which the quickest writes give away.
+    """
+    writes = [
+        (history.chain.times[position] / 1e6, write)
+        for position, write in history.writes.items()
+        if write.outcome == OK
+    ]
+    quickest = sorted(writes, key=lambda pair: pair[1].ended - pair[1].began)[:1000]
+    origin = median([time - (write.began + write.ended) / 2 for time, write in quickest] or [0])
+    for time, write in writes:
+        error = max(write.began - (time - origin), time - origin - write.ended)
+        findings.expect(Rule.ENTRY_TIME, error <= CLOCK_SECONDS, f"{error:.3f} s off:", write)
 
 
 def bystanders(history: History, findings: Findings, slack: float) -> None:

@@ -40,8 +40,15 @@ class Shared:
 class Client:
     """Stays with one projection for a while, so that a stalled one does not stall everyone."""
 
-    def __init__(self, shared: Shared, name: str, seed: int, role: str = "admin") -> None:
-        self.shared, self.role = shared, role
+    def __init__(
+        self,
+        shared: Shared,
+        name: str,
+        seed: int,
+        role: str = "admin",
+        wait_limits: tuple[float, ...] = WAIT_LIMITS,
+    ) -> None:
+        self.shared, self.role, self._wait_limits = shared, role, wait_limits
         self.random = random.Random(f"{seed}/{name}")
         self._tags = (f"{name}.{count}" for count in itertools.count())
         self._connections: dict[str, Connection] = {}
@@ -64,7 +71,7 @@ class Client:
         try:
             connection = self._connections.get(address)
             if connection is None or connection.broken:
-                limit = self.random.choice(WAIT_LIMITS)
+                limit = self.random.choice(self._wait_limits)
                 connection = Connection(self.shared.url, address, self.role, limit)
                 self._connections[address] = connection
             connection.perform(operation, commit)

@@ -1,0 +1,43 @@
+"""Clients that only read, each on one projection, and never wait long.
+
+A deposed leader could give a stale answer only for a moment. The other clients spend that moment
+waiting for a write, so they would miss it. All these reads are traced, so a power cut always
+finds some whose records have not committed.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from record import Operation, Step
+from statements import ACCOUNTS, INSPECTOR
+from workload import Client, Shared, run_all
+
+#: For each projection: the role, the kind of read, its wait limit and the usual pause before it.
+#: Those with long pauses begin their reads while a projection is paused, not just before.
+PROBES = [
+    ("admin", "fresh", 0.04, 0.01),
+    *[("admin", "fresh", 1.0, 0.2)] * 2,
+    ("admin", "position", 5.0, 0.02),
+    (INSPECTOR, "fresh", 1.0, 0.05),
+]
+
+
+class Probe(Client):
+    #: Moves only when it expires, so that a projection that is cut off still answers.
+    _position = 0
+
+    def read(self, address: str, mode: str) -> None:
+        step = Step("traced", [self.random.randrange(ACCOUNTS), next(self._tags)])
+        at = max(self._position, self.shared.origin) if mode == "position" else 0
+        if self._perform(Operation([step], mode=mode, at=at), address).outcome == "YD002":
+            self._position = self.shared.newest
+
+
+def probes(shared: Shared, name: str, seed: int) -> None:
+    """Runs them until `shared.stop` is set."""
+    jobs: list[Callable[[], None]] = []
+    for address in shared.addresses:
+        for role, mode, limit, pause in PROBES:
+            probe = Probe(shared, f"{name}.{len(jobs)}", seed, role, (limit,))
+            jobs.append(partial(probe.run, partial(probe.read, address, mode), pause))
+    run_all(jobs)
