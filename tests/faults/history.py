@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import accumulate, pairwise
+from itertools import accumulate
 
 from chain import Chain
 from findings import Findings
@@ -55,8 +55,6 @@ class History:
         self.samples: dict[str, list[Sample]] = defaultdict(list)
         for sample in sorted(record.samples, key=lambda sample: sample.began):
             self.samples[sample.address].append(sample)
-        #: For each projection, the samples in which it had emptied its store to mend damage.
-        self.repairs = {address: self._repairs(seen) for address, seen in self.samples.items()}
         #: The entries of statements that take several. They change no row.
         self.phases = {
             entry.position: attempts[0]
@@ -84,17 +82,6 @@ class History:
         self.promised_horizon = Peak(
             (o.ended, int(o.steps[0].params[0])) for o in self.acknowledged("advance_horizon")
         )
-
-    def _repairs(self, samples: list[Sample]) -> list[Sample]:
-        """The first fall of the durable position after each damage, if it was `recovering` then."""
-        durable = [sample for sample in samples if sample.durable is not None]
-        falls = [b for a, b in pairwise(durable) if (b.durable or 0) < (a.durable or 0)]
-        firsts = (
-            next((fall for fall in falls if fall.ended > mark.time), None)
-            for mark in self.marks
-            if mark.kind == DAMAGE and durable and durable[0].name in mark.nodes
-        )
-        return [fall for fall in firsts if fall and fall.state == "recovering"]
 
     def logged(self, *names: str) -> list[tuple[int, Operation]]:
         return [(p, o) for p, o in self.writes.items() if o.steps[0].name in names]
@@ -139,6 +126,10 @@ class History:
         """Whether a fault on that node's disk was under way at some moment in between."""
         return bool(self.faults_on(name, start, end) - {POWER_LOSS})
 
+    def disk_was_lost(self, name: str, start: float, end: float) -> bool:
+        """The same, for one that emptied it or brought back an old one."""
+        return bool(self.faults_on(name, start, end) - {POWER_LOSS, DAMAGE})
+
     def faults_on(self, name: str, start: float, end: float) -> set[str]:
         """The kinds of fault that named that node, and were under way at some moment in between."""
         ends = [mark.time for mark in self.marks if mark.kind == HEALED and mark.time < start]
@@ -149,9 +140,7 @@ class History:
         """Whether its projection had a file damaged, and has not been seen to mend it since."""
         samples = [s for s in self.samples[operation.address] if s.ended < operation.began]
         names = {sample.name for sample in samples}
-        mending = [sample for sample in samples if sample.copying]
-        mending += [s for s in self.repairs.get(operation.address, []) if s.ended < operation.began]
-        mended = max((sample.began for sample in mending), default=0)
+        mended = max((sample.began for sample in samples if sample.refilling), default=0)
         return any(
             mark.kind == DAMAGE and names & set(mark.nodes) and mended < mark.time < operation.ended
             for mark in self.marks

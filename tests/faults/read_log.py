@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History
-from record import DAMAGE, OK, POWER_LOSS, ReadRow
+from record import OK, ReadRow
 from statements import INSPECTOR
 
 #: A record has committed this long after its read, if the log is keeping up.
@@ -25,7 +25,7 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
             continue
         until = read.ended + BATCH_SECONDS + slack
         may_go = not found and read.role != INSPECTOR
-        if may_go and history.faults_on(name, read.began, until) - {DAMAGE, POWER_LOSS}:
+        if may_go and history.disk_was_lost(name, read.began, until):
             excused += 1
             continue
         true = found == [ReadRow(trace, read.role, name, read.position)]

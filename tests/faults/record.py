@@ -90,6 +90,11 @@ class Sample:
     term: int | None = None
     pid: int | None = None
 
+    @property
+    def refilling(self) -> bool:
+        """Whether a projection is copying a peer, or filling an empty store."""
+        return self.copying or (self.state == "recovering" and self.durable is None)
+
 
 @dataclass(slots=True)
 class Login:

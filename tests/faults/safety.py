@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from findings import Findings, Rule
 from history import DATA_ERRORS, UNKNOWN, History, Peak
-from record import OK, ROLLED_BACK, Operation, summarize
+from record import OK, ROLLED_BACK, Operation, Sample, summarize
 from statements import AUDITOR, FIRST_PASSWORD, SETUP, takes_locks
 
 
@@ -187,21 +187,36 @@ def hashes(history: History, findings: Findings) -> None:
 
 
 def monotonic(history: History, findings: Findings) -> None:
-    """The applied position never falls, even across restarts. Nor does a sound disk's."""
+    """The applied position never falls, even across restarts. Nor does the durable one."""
     reports: dict[str, list[tuple[float, float, int]]] = defaultdict(list)
     for operation in history.acknowledged("applied"):
         reports[operation.address].append((operation.began, operation.ended, operation.position))
     for address, samples in history.samples.items():
         reports[address] += [(s.began, s.ended, s.position or 0) for s in samples if s.hash]
-        durable = [sample for sample in samples if sample.durable is not None]
-        for before, after in pairwise(durable):
-            mends = after in history.repairs[address]
-            if not mends and not history.disk_was_hurt(after.name, before.began, after.ended):
-                rose = (after.durable or 0) >= (before.durable or 0)
-                findings.expect(Rule.MONOTONIC, rose, "durable fell:", before, after)
+        if any(sample.hash for sample in samples):
+            _durable_rises(history, [s for s in samples if s.state != "down"], findings)
     for address, seen in reports.items():
         peak = Peak((ended, position) for _, ended, position in seen)
         for began, _, position in seen:
             highest = peak.before(began)
             problem = f"{address} went from {highest} to {position} at {began}"
             findings.expect(Rule.MONOTONIC, position >= highest, problem)
+
+
+def _durable_rises(history: History, samples: list[Sample], findings: Findings) -> None:
+    """Only a lost disk lowers it. To report none hides no fall, and needs a cause each time."""
+    last: Sample | None = None
+    refilled = 0.0
+    for previous, sample in pairwise([samples[0], *samples]):
+        if sample.durable is None:
+            blank = last is None or not last.durable
+            caused = blank or history.disk_was_hurt(sample.name, refilled, sample.ended)
+            excused = caused and sample.state != "serving"
+            findings.expect(Rule.MONOTONIC, excused, "no durable position:", last, sample)
+            continue
+        if last and not history.disk_was_lost(sample.name, last.began, sample.ended):
+            rose = sample.durable >= (last.durable or 0)
+            findings.expect(Rule.MONOTONIC, rose, "durable fell:", last, sample)
+        if previous.durable is None:
+            refilled = previous.began
+        last = sample

@@ -386,14 +386,35 @@ def durable_position_fell_with_the_power(record: Record) -> None:
     sample.durable, sample.durable_hash = 1, row_at(record, 1).hash
 
 
+def report_at_end(record: Record, fault: str, *durable: int | None) -> None:
+    """After a fault on its disk, a projection reports these, each with a sample of its own."""
+    sample, moment = newest_sample(record), last_moment(record) + 1
+    record.marks += [Mark(moment, fault, [sample.name]), Mark(moment + 1, HEALED, [])]
+    for second, position in enumerate(durable, 2):
+        began = moment + second
+        seen = Sample(sample.address, began, began, "recovering", sample.name, durable=position)
+        record.samples.append(seen)
+
+
+@caught_by(Rule.MONOTONIC)
+def durable_position_fell_with_damage(record: Record) -> None:
+    report_at_end(record, DAMAGE, 1)
+
+
+@caught_by(Rule.MONOTONIC)
+def fall_hidden_by_reporting_none(record: Record) -> None:
+    report_at_end(record, DAMAGE, None, 1)
+
+
 @caught_by(Rule.MONOTONIC)
 def store_emptied_twice_for_one_damage(record: Record) -> None:
-    sample = newest_sample(record)
-    moment = last_moment(record) + 1
-    record.marks += [Mark(moment, DAMAGE, [sample.name]), Mark(moment + 1, HEALED, [])]
-    emptied = Sample(sample.address, 0, 0, "recovering", sample.name, durable=0)
-    for second, seen in enumerate((emptied, sample, emptied), 2):
-        record.samples.append(replace(seen, began=moment + second, ended=moment + second))
+    report_at_end(record, DAMAGE, None, 10**9, None)
+
+
+@caught_by(Rule.MONOTONIC)
+def served_with_no_durable_position(record: Record) -> None:
+    report_at_end(record, DAMAGE, None)
+    record.samples[-1].state = "serving"
 
 
 @caught_by(Rule.HASH)
@@ -467,7 +488,7 @@ def unknown_outcome_at_end(record: Record, damaged: bool, state: str) -> Operati
     if damaged:
         moment = write.began - SLACK - 3
         record.marks += [Mark(moment, DAMAGE, [sample.name]), Mark(moment + 1, HEALED, [])]
-    seen = Sample(sample.address, write.began, write.ended, state, sample.name)
+    seen = Sample(sample.address, write.began, write.ended, state, sample.name, durable=10**9)
     record.samples.append(replace(seen, copying=state == "recovering"))
     return write
 
@@ -576,6 +597,12 @@ def test_a_late_repair_may_cut_off_a_write(original: bytes) -> None:
     record = pickle.loads(original)
     unknown_outcome_at_end(record, damaged=True, state="recovering")
     assert not {Rule.AVAILABLE, Rule.REFUSAL} & set(check(record, SLACK, SLACK).violations)
+
+
+def test_a_repair_may_report_no_durable_position(original: bytes) -> None:
+    record = pickle.loads(original)
+    report_at_end(record, DAMAGE, None, None, 10**9)
+    assert Rule.MONOTONIC not in check(record, SLACK, SLACK).violations
 
 
 def test_every_rule_has_a_doctored_record() -> None:

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
+from dataclasses import replace
 from statistics import median
 
 from findings import Findings, Rule
@@ -92,7 +93,8 @@ def connections(history: History, findings: Findings, slack: float) -> None:
         since = bisect_left(moments, operation.connected - 1 - slack)
         calm = since == 0 or history.marks[since - 1].kind == HEALED
         if operation.connected and calm and since == bisect_left(moments, operation.ended):
-            kept = operation.outcome not in (LOST, "57P01") or history.may_be_damaged(operation)
+            kept = operation.outcome not in (LOST, "57P01")
+            kept = kept or history.may_be_damaged(replace(operation, began=operation.connected))
             findings.expect(Rule.CONNECTION, kept, "closed with no fault:", operation)
 
 
@@ -149,12 +151,7 @@ def queues(history: History, findings: Findings, slack: float) -> None:
 def _met_a_late_repair(history: History, operation: Operation) -> bool:
     """Damage outlasts the healing, and the rebuild that mends it cuts off writes in flight."""
     repairing = any(
-        sample.state == "recovering"
-        and (
-            sample.copying
-            or "damaged" in (sample.problem or "")
-            or sample in history.repairs[operation.address]
-        )
+        sample.state == "recovering" and (sample.refilling or "damaged" in (sample.problem or ""))
         for sample in history.samples_around(operation)
     )
     return operation.outcome == "40003" and repairing and history.may_be_damaged(operation)
