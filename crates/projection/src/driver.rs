@@ -206,6 +206,12 @@ impl Projection {
         }
     }
 
+    /// Ends every wait for a position or a commit point, as if its limit had passed. A write that
+    /// has been sent still waits for its verdict.
+    pub fn end_waits_to_catch_up(&self) {
+        self.0.desk.lock().end_waits_to_catch_up();
+    }
+
     /// Stops this projection for good.
     pub fn fail(&self, failure: Failure) {
         self.0.desk.lock().fail(failure);

@@ -113,7 +113,8 @@ impl Latencies {
         if self.carries_large_entry(now) {
             return election;
         }
-        election.min(self.summary.usual_gap.max(ping + TICK) * 2 + ping * 3 + distance * 3)
+        let gap = self.summary.usual_gap.max(ping + TICK);
+        election.min(gap + gap.max(ping * 4) + distance * 3)
     }
 
     /// Ample time for a quorum to answer one message.

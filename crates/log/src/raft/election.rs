@@ -100,8 +100,10 @@ impl Election {
 
     /// Counts the leader's silence from `at`.
     pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
-        let deadline =
-            at + core.latencies.election_timeout(core.now.time, leader) + stagger(core, leader);
+        let timeout = core.latencies.election_timeout(core.now.time, leader);
+        // The pre-vote's round trip is part of the timeout, since hearing the leader ends it.
+        let pre_vote = core.latencies.summary().quorum_distance.min(timeout / 4);
+        let deadline = at + (timeout - pre_vote) + stagger(core, leader);
         let (heard, liveness, owes_vote) = (Some((leader, at)), self.liveness, self.owes_vote);
         *self = Self { deadline, heard, liveness, owes_vote, ..Self::default() };
     }

@@ -5,13 +5,14 @@
 //! it has too few quick followers to commit with, and never when a quorum would need it anyway.
 //! The followers decide because a slow leader's own word would wait in its queue.
 //!
-//! Under overload every leader is slow. So each change is on trial until it is seen to have helped,
-//! and meanwhile slowness is put down to the load, unless the load has fallen.
+//! Under overload every leader is slow. So slowness is a fault only under a load that has just been
+//! carried well. Under a greater one it must last, and then one change is tried.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::{LogId, Position, Time};
+use daybook_format::{LogId, Time};
 
 use crate::core::Core;
 use crate::core::is_clearly_slower;
@@ -19,45 +20,52 @@ use crate::core::is_clearly_slower;
 /// A leader must be slow for this many pings before a follower complains.
 const PINGS_TO_COMPLAIN: u32 = 10;
 /// Long enough to measure the load, and for a deposed leader's queues to empty.
-const SPELL: Duration = Duration::from_secs(1);
-/// A change that never proves itself is forgotten after this long, and another may be tried.
-const LONGEST_TRIAL: Duration = Duration::from_secs(600);
+const SPELL: Duration = Duration::from_secs(2);
+/// A change for which no machine was shown to be at fault is remembered for this long.
+const DOUBT: Duration = Duration::from_secs(600);
+/// A rise of less than this should trouble no sound machine.
+const SLIGHT_LOAD: Load = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct Slowness {
-    /// How the leader has been, since when, and the commit point then.
     spell: Option<Spell>,
-    complaint: Option<Complaint>,
-    trial: Option<Trial>,
+    /// The leader that this replica finds too slow.
+    complaint: Option<LogId>,
+    carried: Carried,
+    change: Option<Change>,
     /// Recent changes for which no machine was shown to be at fault. Noise alone can depose a
-    /// leader and let the next one pass its trial, so each triples the pause before another.
+    /// leader, so each triples the pause before another.
     doubtful: u32,
     resting_until: Time,
 }
 
-/// Entries committed in a second.
+/// Bytes of entries committed in a second.
 type Load = u64;
 
+/// What leaders have carried for a whole spell, since the last change.
+#[derive(Clone, Copy, Debug, Default)]
+enum Carried {
+    #[default]
+    Nothing,
+    /// The first spell's load, if the leader was slow in every one.
+    Slowly(Load),
+    /// That of the last spell in which the leader was never slow.
+    Well(Load),
+}
+
+/// A time in which the leader has been slow throughout, or never.
 #[derive(Clone, Copy, Debug)]
 struct Spell {
     is_slow: bool,
     from: Time,
-    commit: Position,
+    committed_bytes: u64,
 }
 
+/// A change of leader in the last [`SPELL`].
 #[derive(Clone, Copy, Debug)]
-struct Complaint {
-    leader: LogId,
-    load: Load,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Trial {
+struct Change {
     deposed: LogId,
-    began: Time,
-    /// The load under which `deposed` was slow. It was measured for only a moment, while its
-    /// queues filled, so it may be far above what any leader could go on carrying.
-    load: Load,
+    at: Time,
     /// Whether `deposed` has been slow ever since, with no leading to do.
     stays_slow: bool,
 }
@@ -70,7 +78,7 @@ impl Slowness {
     /// Judges `leader`, which may be this replica. Returns whether a quorum has just left it.
     pub fn advance(&mut self, core: &mut Core, leader: LogId) -> bool {
         let was_complaining = self.is_complaining();
-        self.review_trial(core, leader);
+        self.review_change(core, leader);
         self.judge(core, leader);
         if self.is_complaining() != was_complaining {
             core.latencies.hurry();
@@ -78,89 +86,95 @@ impl Slowness {
         let own = self.complaint.map(|_| core.member());
         let is_left =
             core.is_quorum(core.latencies.complainants(core.now.time, core.term()).chain(own));
-        is_left && self.begin_trial(core, leader)
+        is_left && self.note_change(core, leader)
     }
 
     /// Another follower may have been the first to see a quorum of complaints.
     pub fn end_term(&mut self, core: &Core) {
-        if let Some(complaint) = self.complaint {
-            self.begin_trial(core, complaint.leader);
+        if let Some(leader) = self.complaint {
+            self.note_change(core, leader);
         }
         (self.spell, self.complaint) = (None, None);
     }
 
-    /// Returns false if one has only just begun, since its complaints are heard for a moment more.
-    fn begin_trial(&mut self, core: &Core, deposed: LogId) -> bool {
+    /// Returns false if one has only just been made, since its complaints are heard for a moment more.
+    fn note_change(&mut self, core: &Core, deposed: LogId) -> bool {
         let now = core.now.time;
-        if self.trial.is_some_and(|trial| now.since(trial.began) < SPELL) {
+        if self.change.is_some() {
             return false;
         }
         if planted("no-trial-of-new-leader") {
             return true;
         }
-        let lately = self.spell.take().map_or(0, |spell| spell.load(core));
-        let load = self.complaint.map_or(lately, |complaint| complaint.load);
-        self.trial = Some(Trial { deposed, began: now, load, stays_slow: true });
-        let is_recent = now.since(self.resting_until) < LONGEST_TRIAL;
-        self.doubtful = if is_recent { self.doubtful + 1 } else { 1 };
-        self.resting_until = now + LONGEST_TRIAL.min(SPELL * 3u32.saturating_pow(self.doubtful));
+        self.change = Some(Change { deposed, at: now, stays_slow: true });
+        (self.spell, self.carried) = (None, Carried::Nothing);
+        self.doubtful += 1;
+        self.resting_until = now + DOUBT.min(SPELL / 2 * 3u32.saturating_pow(self.doubtful));
         true
     }
 
-    fn review_trial(&mut self, core: &mut Core, leader: LogId) {
-        let Some(trial) = &mut self.trial else { return };
-        let age = core.now.time.since(trial.began);
-        trial.stays_slow &= is_slow(core, trial.deposed);
-        if trial.stays_slow && trial.deposed != leader && age >= SPELL {
+    fn review_change(&mut self, core: &mut Core, leader: LogId) {
+        let now = core.now.time;
+        if now.since(self.resting_until) >= DOUBT {
+            self.doubtful = 0;
+        }
+        let Some(change) = &mut self.change else { return };
+        change.stays_slow &= change.deposed != leader && is_slow(core, change.deposed);
+        if self.change.take_if(|it| now.since(it.at) >= SPELL).is_some_and(|it| it.stays_slow) {
             reached("log-slow-machine-shown");
             core.latencies.forget_leader_gaps();
-            (self.trial, self.doubtful, self.resting_until) = (None, 0, core.now.time);
-        } else if age >= LONGEST_TRIAL {
-            self.trial = None;
+            (self.doubtful, self.resting_until) = (0, now);
         }
     }
 
     fn judge(&mut self, core: &mut Core, leader: LogId) {
         let now = core.now.time;
         let is_slow = is_slow(core, leader) && !core.latencies.carries_large_entry(now);
-        let fresh = Spell { is_slow, from: now, commit: core.storage.commit() };
+        let fresh = Spell { is_slow, from: now, committed_bytes: core.storage.write_rate.bytes };
         let spell = self.spell.filter(|spell| spell.is_slow == is_slow).unwrap_or(fresh);
-        self.spell = Some(spell);
-        self.complaint.take_if(|_| !is_slow);
-        let length = match self.trial {
-            // A long queue did not build in an instant, and it keeps the evidence waiting too.
-            None => {
-                let usual = core.config.timing.ping * PINGS_TO_COMPLAIN;
-                let queue = core.latencies.round_trip(now, leader).unwrap_or_default();
-                usual - queue.max(core.latencies.overdue(now, leader)).min(usual / 2)
-            }
-            Some(_) => SPELL * 2,
-        };
-        if now.since(spell.from) < length {
-            return;
-        }
-        self.spell = Some(fresh);
-        let load = spell.load(core);
-        let is_as_loaded = |trial: &Trial| load >= trial.load / 2 && trial.deposed != leader;
+        let (length, load) = (now.since(spell.from), spell.load(fresh));
+        let is_whole = length >= SPELL;
+        self.spell = Some(if is_whole { fresh } else { spell });
         if !is_slow {
-            if self.trial.take_if(|trial| load >= trial.load * 3 / 4).is_some() {
+            self.complaint = None;
+            let before = is_whole.then(|| replace(&mut self.carried, Carried::Well(load)));
+            if matches!(before, Some(Carried::Nothing)) && self.doubtful > 0 {
                 core.latencies.forget_leader_gaps();
             }
-        } else if self.trial.as_ref().is_some_and(is_as_loaded) {
-            reached("log-slowness-put-down-to-load");
-            self.complaint = None;
-        } else {
+            return;
+        }
+        let is_first = self.doubtful == 0;
+        let slight = if is_first { SLIGHT_LOAD } else { 0 };
+        let is_fault = match self.carried {
+            Carried::Well(usual) => load <= usual / 4 * 5 + slight,
+            Carried::Slowly(heavy) => is_whole && load < heavy / 2,
+            Carried::Nothing => load < slight,
+        };
+        if (is_fault && length >= notice(core, leader)) || (is_first && is_whole) {
             let may_complain = now >= self.resting_until && leader != core.config.id;
-            self.complaint = may_complain.then_some(Complaint { leader, load });
+            self.complaint = may_complain.then_some(leader);
+        } else if is_whole {
+            reached("log-slowness-put-down-to-load");
+            if let Carried::Nothing = self.carried {
+                self.carried = Carried::Slowly(load);
+            }
         }
     }
 }
 
 impl Spell {
-    fn load(self, core: &Core) -> Load {
-        let millis = core.now.time.since(self.from).as_millis().max(1) as u64;
-        core.storage.commit().since(self.commit).saturating_mul(1000) / millis
+    fn load(self, until: Self) -> Load {
+        let millis = until.from.since(self.from).as_millis().max(1) as u64;
+        (until.committed_bytes - self.committed_bytes).saturating_mul(1000) / millis
     }
+}
+
+/// How long a fault must last. A long queue did not build in an instant, and it keeps the evidence
+/// waiting too.
+fn notice(core: &Core, leader: LogId) -> Duration {
+    let (now, usual) = (core.now.time, core.config.timing.ping * PINGS_TO_COMPLAIN);
+    let queue = core.latencies.round_trip(now, leader).unwrap_or_default();
+    usual - queue.max(core.latencies.overdue(now, leader)).min(usual / 2)
 }
 
 /// Judges a peer by the round trip to it, and this replica by its own to a quorum.

@@ -234,6 +234,10 @@ impl Desk {
             let leader = self.leader().filter(|_| self.commit_points.silence(now) < SEARCH_AFTER);
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
+            if leader.is_none() && self.link.pending() > 0 {
+                let others = (0..self.logs).map(LogId).filter(|&log| Some(log) != self.leader());
+                effects.extend(others.map(|log| Effect::ToLog(log, self.link.open_next())));
+            }
         }
     }
 
@@ -244,6 +248,11 @@ impl Desk {
         self.link.expire(now, self.commit_points.complete_at());
         self.positions.retain(|_, waiter| waiter.is_waiting(now));
         self.queries.retain(|_, waiter| waiter.is_waiting(now));
+    }
+
+    pub fn end_waits_to_catch_up(&mut self) {
+        self.commit_points.expire(Time(u64::MAX));
+        self.positions.clear();
     }
 
     pub fn heard_of(&mut self, leadership: Leadership) {
@@ -409,10 +418,9 @@ impl Desk {
             self.state = State::Failed(failure);
         }
         let never = Time(u64::MAX);
-        self.commit_points.expire(never);
+        self.end_waits_to_catch_up();
         self.groups = Groups::default();
         self.link.expire(never, None);
-        self.positions.clear();
         self.queries.clear();
     }
 

@@ -90,6 +90,14 @@ impl Connection {
                     self.session.abort(error).await;
                     terminated()
                 }
+                // Nothing was written, and trying again here would only mean another wait.
+                Fault::Statement(error)
+                    if error.code == SqlState::WAIT_LIMIT
+                        && let Some(dismissal) = dismissal(&self.attendee) =>
+                {
+                    self.session.abort(error).await;
+                    dismissal
+                }
                 fault => fault,
             };
             match fault {
@@ -186,9 +194,7 @@ impl Connection {
         let Some(limit) = self.session.idle_limit() else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
                 Poll::Pending if self.is_ready => {
-                    self.attendee.all.dismissal().map_or(Poll::Pending, |why| {
-                        Poll::Ready(Err(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, why))))
-                    })
+                    dismissal(&self.attendee).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
                 }
                 polled => polled,
             })
@@ -282,4 +288,10 @@ impl Connection {
     fn place_released(&mut self) {
         self.held.place(self.session.take_released(), &mut self.out);
     }
+}
+
+/// The end of this session, if the server is sending its clients away.
+fn dismissal(attendee: &Attendee) -> Option<Fault> {
+    let why = attendee.all.dismissal()?;
+    Some(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, why)))
 }

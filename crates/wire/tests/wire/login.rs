@@ -97,3 +97,14 @@ async fn draining_lets_an_open_transaction_finish() {
     assert_eq!(busy.script("COMMIT").until("error", 1).await, "COMMIT, ready I, error 57P01");
     drained.await.unwrap();
 }
+
+#[tokio::test]
+async fn a_wait_that_ends_while_clients_are_sent_away_ends_the_session() {
+    let cluster = Cluster::start().await;
+    let (mut holder, mut waiter) = (cluster.client().await, cluster.client().await);
+    holder.script("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)").answer().await;
+    holder.script("BEGIN; LOCK TABLE t").answer().await;
+    waiter.script("SET daybook.wait_limit = '50ms'; BEGIN").answer().await;
+    cluster.server.shed(true);
+    assert_eq!(waiter.script("LOCK TABLE t").until("error", 1).await, "error 57P01");
+}

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::clock;
 use judge::{Judge, LATE};
 
-const REVIEW_GAP: Duration = Duration::from_millis(100);
+const REVIEW_GAP: Duration = LATE.checked_div(4).unwrap();
 /// Written and synced to time the disk. Its name is removed at once.
 const PROBE_FILE: &str = "probe";
 
@@ -100,12 +100,19 @@ impl Shedding {
             let delay = self.strain().delay;
             let mut judge = self.0.judge.lock();
             judge.review(clock::time(), delay, late, roster.projections().count());
-            match (was_shedding, judge.is_shedding()) {
-                (false, true) => tracing::warn!(?delay, "too slow, so sending clients elsewhere"),
-                (true, false) => tracing::info!("taking clients again"),
-                _ => continue,
+            let is_shedding = judge.is_shedding();
+            drop(judge);
+            if is_shedding != was_shedding {
+                match is_shedding {
+                    true => tracing::warn!(?delay, "too slow, so sending clients elsewhere"),
+                    false => tracing::info!("taking clients again"),
+                }
+                server.shed(is_shedding);
             }
-            server.shed(judge.is_shedding());
+            // The server turns these refusals into dismissals.
+            if is_shedding && self.0.projection.status().staleness > Some(LATE) {
+                self.0.projection.end_waits_to_catch_up();
+            }
         }
     }
 

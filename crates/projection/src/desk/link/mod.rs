@@ -156,6 +156,12 @@ impl Link {
         }
     }
 
+    /// Asks for the link that would be needed after a change of leader. A replica that has just
+    /// been elected opens it, a round trip or two before this projection hears of that.
+    pub fn open_next(&self) -> ToLog {
+        ToLog::OpenLink(LinkName { count: self.name.count + u64::from(self.usable), ..self.name })
+    }
+
     /// Stops using the link. What was sent over it is settled once the next link is applied, and
     /// its places pass to that one if the term is the same.
     pub fn abandon(&mut self) {
@@ -201,6 +207,10 @@ impl Link {
         match header.kind {
             Kind::Link(name) if name.process == self.name.process => {
                 self.settle_all(Verdict::Lost);
+                if name.count > self.name.count {
+                    self.abandon();
+                    self.name = name;
+                }
                 self.opened = Some(Opened { position: header.position, term: header.term });
                 self.usable = name == self.name;
             }

@@ -81,3 +81,15 @@ fn a_refusal_on_another_link_is_ignored() {
     link.refused(OPENED_AT.previous(), 1, Refusal::Busy);
     assert_eq!(verdict(&mut reply), None);
 }
+
+#[test]
+fn the_next_link_is_taken_even_if_it_opens_before_the_last_is_given_up() {
+    let mut link = opened();
+    let mut old = send(&mut link);
+    let ToLog::OpenLink(next) = link.open_next() else { panic!("it asks for a link") };
+    apply(&mut link, 11, 2, Kind::Link(next));
+    assert_eq!(verdict(&mut old), Some(Verdict::Lost));
+    let mut new = send(&mut link);
+    apply(&mut link, 12, 2, Kind::Transaction { link: Position::new(11), sequence: 2 });
+    assert_eq!(verdict(&mut new), Some(Verdict::Committed(Position::new(12), Timestamp(0))));
+}
