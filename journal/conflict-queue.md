@@ -99,6 +99,13 @@ With a real round trip, rows in the grant take a third off a group's wait.
   must run again. The simulator had no such check, and now has.
 - **A large proposal silenced its own renewals,** so `LOCK TABLE` before a big insert could lose its lock on the way. Found by reading.
   The leader is now told first.
+- **One claim's lease ended the whole place.** In a run of 30 minutes, 2 of 16,635 holders lost their locks with no fault. The first
+  guess was a reconnection, but that leaves a link entry in the log, and there was none. Both had locked one row and written another,
+  which only one transaction in 18 did. Such a write waits behind that row's holder with a claim of 100 ms, and a stall on a crowded
+  machine outlasted it. Now only that claim ends. The simulator's contention had no such shape and no stalls, and its mixed faults
+  excuse any lost lock. It now stalls and reconnects projections under holders, and finds this in about one such seed of 25.
+- **Places belonged to a link,** so a reconnection did end them, as did a lost message with a holder's second claim. They now pass
+  to the process's next link in the term, and the leader asks for a claim that it has not heard.
 - **I planted a bug in dead code.** "An error leaves from a stale run" was never caught, because every caller had already made the
   run fresh. The plant moved to where that is decided.
 

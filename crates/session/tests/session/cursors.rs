@@ -50,6 +50,23 @@ async fn an_idle_cursor_holds_no_thread_and_goes_on_where_it_stopped() {
 }
 
 #[tokio::test]
+async fn more_open_cursors_than_threads_leave_inserts_and_scans_their_turn() {
+    let (cluster, mut admin) =
+        start(Options { max_long_statements: 4, ..Options::default() }).await;
+    let mut idle = Vec::new();
+    for _ in 0..12 {
+        let mut ann = cluster.session(0, "ann").await;
+        assert_eq!(say(&mut ann, &format!("{DECLARE}; FETCH c")).await.last().unwrap(), "| 1 | 0");
+        idle.push(ann);
+    }
+    assert_eq!(say(&mut admin, "INSERT INTO ids DEFAULT VALUES").await, ["INSERT 0 1"]);
+    assert_eq!(say(&mut admin, "SELECT count(*) FROM big").await, [format!("| {ROWS}")]);
+    for ann in &mut idle {
+        assert_eq!(say(ann, "FETCH c").await, ["| 2 | 0"]);
+    }
+}
+
+#[tokio::test]
 async fn a_copy_whose_client_stalls_gives_the_same_bytes() {
     let (cluster, mut admin) = start(Options::default()).await;
     let sql = "COPY (SELECT k, repeat('x', k % 100) FROM big) TO STDOUT";

@@ -146,6 +146,23 @@ async fn a_slow_update_of_a_few_rows_commits_in_one_run_beside_writers_of_others
 }
 
 #[tokio::test]
+async fn constraints_are_added_in_one_run_beside_writers_who_keep_them() {
+    let (cluster, mut owner) = start(Duration::from_millis(1)).await;
+    say(&mut owner, "INSERT INTO kinds SELECT generate_series(0, 99) ON CONFLICT DO NOTHING").await;
+    let writers = Writers::start(&cluster, 4, "UPDATE big SET a = a + 1 WHERE k = 1").await;
+    for change in
+        ["ADD CHECK (a > 0)", "ALTER a SET NOT NULL", "ADD FOREIGN KEY (kind) REFERENCES kinds"]
+    {
+        say(&mut owner, &format!("BEGIN; ALTER TABLE big {change}; SELECT pg_sleep(0.2)")).await;
+        let reruns = cluster.engines[0].stats().reruns;
+        assert_eq!(say(&mut owner, "COMMIT").await, ["COMMIT"], "{change}");
+        assert_eq!(cluster.engines[0].stats().reruns, reruns, "{change}");
+    }
+    let total = 1 + writers.stop().await;
+    assert_eq!(say(&mut owner, "SELECT a FROM big WHERE k = 1").await, [format!("| {total}")]);
+}
+
+#[tokio::test]
 async fn a_slow_sum_of_changing_rows_fails_alone_with_a_hint_that_works() {
     let (cluster, mut slow) = start(Duration::from_millis(1)).await;
     let writers = Writers::start(&cluster, 4, "UPDATE big SET a = a + 1 WHERE k = 1").await;
