@@ -7,6 +7,9 @@ use super::{Binder, Typed};
 use crate::tree::{AggregateCall, Window};
 use crate::{Expr, OutputColumn, Slot, TableSlots, identifier};
 
+/// Those of PostgreSQL that name a row's place or transaction.
+const SYSTEM_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
+
 #[derive(Clone, Debug)]
 pub(super) struct Column {
     pub name: String,
@@ -263,6 +266,10 @@ impl Binder<'_> {
         let (name, qualifier) = parts.split_last().ok_or_else(|| SqlError::syntax("empty name"))?;
         let name = identifier(name);
         let missing = |shown| {
+            if SYSTEM_COLUMNS.contains(&name.as_str()) {
+                return SqlError::unsupported(format_args!("the system column {name}"))
+                    .with_hint("Name a row by its primary key, and its version by _position.");
+            }
             SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {shown} does not exist"))
         };
         if let [.., schema, table] = qualifier

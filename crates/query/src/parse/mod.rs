@@ -87,6 +87,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::role_statement(&mut tokens);
     respell::is_null(&mut tokens);
     respell::select_before_conflict(&mut tokens);
+    respell::refuse_other_comments(&tokens)?;
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
     carried::wrap(&mut tokens);

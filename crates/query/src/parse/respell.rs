@@ -151,3 +151,19 @@ pub(super) fn refuse_dropped_interval(tokens: &[TokenWithSpan]) -> Result<()> {
     }
     Ok(())
 }
+
+/// The parser knows only some of the objects that PostgreSQL comments on.
+pub(super) fn refuse_other_comments(tokens: &[TokenWithSpan]) -> Result<()> {
+    match tokens {
+        [verb, on, kind, ..]
+            if is_word(verb, "comment")
+                && is_word(on, "on")
+                && !(is_word(kind, "table") || is_word(kind, "column")) =>
+        {
+            let kind = kind.to_string().to_uppercase();
+            Err(SqlError::unsupported(format_args!("COMMENT ON {kind}"))
+                .with_hint("Tables and columns take comments. pg_dump has --no-comments."))
+        }
+        _ => Ok(()),
+    }
+}

@@ -21,10 +21,7 @@ impl Editor<'_, '_> {
             CommentObject::Column => {
                 self.column_named(name).map(|(it, place)| (it, Some(place)))?
             }
-            other => {
-                return Err(SqlError::unsupported(format_args!("COMMENT ON {other}"))
-                    .with_hint("Tables and columns take comments. pg_dump has --no-comments."));
-            }
+            other => return Err(SqlError::unsupported(format_args!("COMMENT ON {other}"))),
         };
         self.require_owner(table.id, &table.name)?;
         let comment = place.map_or(&mut table.comment, |place| &mut table.columns[place].comment);
