@@ -14,9 +14,9 @@ use daybook_value::{Result, SqlError, Value};
 use daybook_write::{Execution, Loader};
 
 use crate::errors::is_transient;
+use crate::host::HostNames;
 use crate::plans::to_columns;
 use crate::statement::Action;
-use crate::system::SystemNames;
 use crate::{Call, Column, RowStream, Statement};
 
 /// The most data that one `COPY ... FROM` takes.
@@ -42,7 +42,7 @@ impl CopyFrom {
             names.iter().map(|name| Ident::with_quote('"', name)).collect()
         };
         let table = ObjectName::from(quoted(&self.table));
-        Loader::new(&table, &quoted(&self.columns), catalog, &SystemNames)
+        Loader::new(&table, &quoted(&self.columns), catalog, &HostNames)
     }
 
     /// Inserts every row of `data`, and counts them. An error names the line that caused it.

@@ -15,10 +15,10 @@ use tokio::time::Instant;
 
 use crate::caller::Caller;
 use crate::engine::Shared;
+use crate::host::{HostNames, SessionHost};
 use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
-use crate::system::{System, SystemNames};
 use crate::{Call, CopyEncoder, Layout};
 
 /// A call, with all else that its result may depend on besides the data.
@@ -150,7 +150,7 @@ impl Job {
             limits: self.shared().options.limits,
             cancel: &self.caller.is_canceled,
             deadline,
-            host: &System { job: self, snapshot, today, catalog, deadline, draws: 0.into() },
+            host: &SessionHost { job: self, snapshot, today, catalog, deadline, draws: 0.into() },
         })
     }
 
@@ -235,7 +235,7 @@ impl Job {
                 role: self.caller.role,
                 params,
                 context,
-                extensions: &SystemNames,
+                extensions: &HostNames,
                 drawn,
                 alone: is_alone,
                 waits: &self.caller.waits,

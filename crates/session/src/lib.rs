@@ -7,7 +7,7 @@
 //! - `job` runs one plan: in place if it is short, or else on a thread of its own.
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
-//! - `system` has the `daybook` schema's tables, and the functions that ask about the session.
+//! - `host` gives a statement the system tables, and the functions that ask about the session.
 //! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
 //!
 //! `docs/transactions.md` says what clients see.
@@ -19,6 +19,7 @@ mod counts;
 mod engine;
 mod errors;
 mod holdings;
+mod host;
 mod housekeeping;
 mod job;
 mod login;
@@ -32,7 +33,6 @@ mod settings;
 mod statement;
 mod stream;
 mod syntax;
-mod system;
 mod table_lock;
 mod threads;
 mod transaction;

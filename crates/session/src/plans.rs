@@ -13,7 +13,7 @@ use daybook_value::{Result, SqlError, Type};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::system::WatchedNames;
+use crate::host::WatchedNames;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// About what a byte of SQL takes once it is a tree and a plan.

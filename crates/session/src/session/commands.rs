@@ -8,10 +8,10 @@ use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Freshness, Session, Then, TransactionStatus};
 use crate::errors::needs_block;
+use crate::host::HostNames;
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
-use crate::system::SystemNames;
 use crate::table_lock::{LockMode, TableLock};
 use crate::{Call, Column, CopyIn, Outcome, Reply};
 
@@ -201,7 +201,7 @@ impl Session {
         let (snapshot, nothing) = (self.shared().projection.view().latest(), Default::default());
         let evaluate = |(text, &ty): (&String, &Type)| {
             // With an empty catalog, an argument cannot read a table.
-            let mut binder = Binder::new(&nothing, &SystemNames, Vec::new());
+            let mut binder = Binder::new(&nothing, &HostNames, Vec::new());
             let expr = binder.expr_as(&daybook_query::parse_expr(text)?, ty)?;
             if expr.has_subquery() || !binder.finish()?.parameters.is_empty() {
                 return Err(SqlError::unsupported(

@@ -1,11 +1,8 @@
-//! The tables and functions that are not in the catalog: the schema `daybook`, and what drivers
-//! ask about their session. To add one, give it a row in `TABLES` or `FUNCTIONS`.
+//! What a statement may name outside the catalog. The tables and functions that ask about sessions
+//! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
-mod changes;
-mod evidence;
 mod functions;
-mod log;
-mod schema_changes;
+mod receipt;
 mod sessions;
 
 use std::cell::Cell;
@@ -19,6 +16,7 @@ use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
+use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value};
 
 use self::functions::FUNCTIONS;
@@ -28,58 +26,48 @@ use crate::job::Job;
 /// Takes a row, and says whether to go on.
 type Emit<'a> = dyn FnMut(&[Value]) -> Result<bool> + 'a;
 
-struct SystemTable {
-    schema: &'static str,
+/// One in `pg_catalog`.
+struct SessionTable {
     name: &'static str,
     /// `None` for a table, which is named without brackets.
     parameters: Option<&'static [Type]>,
-    /// If the first is named `position`, it never falls from row to row.
     columns: &'static [(&'static str, Type)],
     /// Runs on a thread that may block. It checks privileges itself.
-    rows: fn(&System<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
+    rows: fn(&SessionHost<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SystemTable] = &[
-    functions::SETTINGS,
-    functions::KEYWORDS,
-    sessions::ACTIVITY,
-    log::LOG,
-    log::APPLIED,
-    changes::OF_ALL,
-    changes::OF_ONE,
-    schema_changes::SCHEMA_CHANGES,
-    evidence::CHECKPOINT_ROW,
-    evidence::CHECKPOINT_ROW_OF_SIZE,
-    evidence::INCLUSION_PROOF,
-    evidence::CONSISTENCY_PROOF,
-];
+static TABLES: &[SessionTable] = &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY];
 
-struct SystemFunction {
+struct SessionFunction {
     schema: &'static str,
     name: &'static str,
     parameters: &'static [Type],
     result: Type,
     may_block: bool,
-    call: fn(&System<'_>, &[Value]) -> Result<Value>,
+    call: fn(&SessionHost<'_>, &[Value]) -> Result<Value>,
 }
 
 /// The declarations, for binding.
-pub struct SystemNames;
+pub struct HostNames;
 
 fn is_named(schema: &str, asked: Option<&str>) -> bool {
     schema == asked.unwrap_or("pg_catalog")
 }
 
-impl Extensions for SystemNames {
+impl Extensions for HostNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
         OwnNames
             .table(schema, name, args)
+            .or_else(|| SystemNames.table(schema, name, args))
             .or_else(|| ReadLogNames.table(schema, name, args))
             .or_else(|| PgCatalog.table(schema, name, args))
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
-        OwnNames.function(schema, name, args).or_else(|| PgCatalog.function(schema, name, args))
+        OwnNames
+            .function(schema, name, args)
+            .or_else(|| SystemNames.function(schema, name, args))
+            .or_else(|| PgCatalog.function(schema, name, args))
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
@@ -87,7 +75,7 @@ impl Extensions for SystemNames {
     }
 }
 
-/// [`SystemNames`], noting whether a statement uses any, and whether it reads `pg_catalog`.
+/// [`HostNames`], noting whether a statement uses any, and whether it reads `pg_catalog`.
 #[derive(Default)]
 pub struct WatchedNames {
     pub is_used: Cell<bool>,
@@ -103,15 +91,15 @@ impl WatchedNames {
 
 impl Extensions for WatchedNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
-        SystemNames.table(schema, name, args).inspect(|table| self.note(table.id))
+        HostNames.table(schema, name, args).inspect(|table| self.note(table.id))
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
-        SystemNames.function(schema, name, args).inspect(|function| self.note(function.id))
+        HostNames.function(schema, name, args).inspect(|function| self.note(function.id))
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {
-        SystemNames.view(schema, name)
+        HostNames.view(schema, name)
     }
 }
 
@@ -121,7 +109,7 @@ struct OwnNames;
 impl Extensions for OwnNames {
     fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
         let (id, table) = TABLES.iter().enumerate().find(|(_, table)| {
-            is_named(table.schema, schema)
+            is_named("pg_catalog", schema)
                 && table.name == name
                 && table.parameters.map(<[_]>::len) == args
         })?;
@@ -129,7 +117,7 @@ impl Extensions for OwnNames {
             id: id as u32,
             parameters: table.parameters.unwrap_or_default().to_vec(),
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
-            ordered_by: (table.columns[0].0 == "position").then_some(0),
+            ordered_by: None,
         })
     }
 
@@ -149,7 +137,7 @@ impl Extensions for OwnNames {
 }
 
 /// What one statement's system tables and functions may look at.
-pub struct System<'a> {
+pub struct SessionHost<'a> {
     pub job: &'a Job,
     pub snapshot: &'a Snapshot,
     pub today: &'a Catalog,
@@ -160,9 +148,23 @@ pub struct System<'a> {
     pub draws: AtomicU64,
 }
 
-impl System<'_> {
+impl SessionHost<'_> {
     fn schema(&self) -> Schema<'_> {
         Schema { catalog: self.catalog, today: self.today, role: self.job.caller.role }
+    }
+
+    fn with_log<T>(&self, work: impl FnOnce(&System<'_>) -> Result<T>) -> Result<T> {
+        let (job, shared) = (self.job, self.job.shared());
+        work(&System {
+            projection: &shared.projection,
+            catalogs: &shared.catalogs,
+            snapshot: self.snapshot,
+            today: self.today,
+            role: job.caller.role,
+            context: job.context(),
+            wait_limit: job.settings.wait_limit,
+            check: &|| self.check(),
+        })
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
@@ -181,10 +183,13 @@ impl System<'_> {
     }
 }
 
-impl Host for System<'_> {
+impl Host for SessionHost<'_> {
     fn call(&self, id: u32, args: &[Value]) -> Result<Value> {
         if id >= FIRST_ID {
             return self.schema().call(id, args);
+        }
+        if SystemNames::has(id) {
+            return self.with_log(|log| log.call(id, args));
         }
         (FUNCTIONS[id as usize].call)(self, args)
     }
@@ -199,11 +204,13 @@ impl Host for System<'_> {
             let rows = ReadLogRows { snapshot: self.snapshot, catalogs, check };
             return rows.rows(id, args, bounds, emit);
         }
+        if SystemNames::has(id) {
+            return self.with_log(|log| log.rows(id, args, bounds, emit));
+        }
         (TABLES[id as usize].rows)(self, args, bounds, emit)
     }
 
     fn entry(&self, position: Position) -> Result<Vec<u8>> {
-        let stretch = self.fetch(position.previous(), position)?;
-        Ok(stretch.entries.entries().next().expect("a checked stretch is not empty")?.to_vec())
+        self.with_log(|log| log.entry(position))
     }
 }

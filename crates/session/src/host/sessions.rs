@@ -2,7 +2,7 @@
 
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
-use super::{System, SystemFunction, SystemTable};
+use super::{SessionFunction, SessionHost, SessionTable};
 use crate::caller::Caller;
 use crate::statement::Action;
 use crate::{TransactionStatus, syntax};
@@ -10,8 +10,7 @@ use crate::{TransactionStatus, syntax};
 /// As PostgreSQL's `track_activity_query_size`.
 const MAX_QUERY_BYTES: usize = 1024;
 
-pub(super) const ACTIVITY: SystemTable = SystemTable {
-    schema: "pg_catalog",
+pub(super) const ACTIVITY: SessionTable = SessionTable {
     name: "pg_stat_activity",
     parameters: None,
     columns: &[
@@ -30,9 +29,9 @@ pub(super) const ACTIVITY: SystemTable = SystemTable {
         ("backend_type", Type::Text),
         ("projection", Type::Text),
     ],
-    rows: |system, _, _, emit| {
-        let callers = system.job.shared().callers.all();
-        for caller in callers.iter().filter(|caller| governs(system, caller)) {
+    rows: |host, _, _, emit| {
+        let callers = host.job.shared().callers.all();
+        for caller in callers.iter().filter(|caller| governs(host, caller)) {
             if !emit(&row(caller))? {
                 break;
             }
@@ -41,30 +40,30 @@ pub(super) const ACTIVITY: SystemTable = SystemTable {
     },
 };
 
-pub(super) const CANCEL: SystemFunction = SystemFunction {
+pub(super) const CANCEL: SessionFunction = SessionFunction {
     schema: "pg_catalog",
     name: "pg_cancel_backend",
     parameters: &[Type::Int4],
     result: Type::Bool,
     may_block: true,
-    call: |system, args| signal(system, &args[0], Caller::cancel),
+    call: |host, args| signal(host, &args[0], Caller::cancel),
 };
 
-pub(super) const TERMINATE: SystemFunction = SystemFunction {
+pub(super) const TERMINATE: SessionFunction = SessionFunction {
     name: "pg_terminate_backend",
-    call: |system, args| signal(system, &args[0], Caller::terminate),
+    call: |host, args| signal(host, &args[0], Caller::terminate),
     ..CANCEL
 };
 
-fn governs(system: &System<'_>, other: &Caller) -> bool {
-    let role = system.job.caller.role;
-    role == other.role || system.today.is_superuser(role)
+fn governs(host: &SessionHost<'_>, other: &Caller) -> bool {
+    let role = host.job.caller.role;
+    role == other.role || host.today.is_superuser(role)
 }
 
-fn signal(system: &System<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {
+fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {
     let Some(pid) = pid.as_int() else { return Ok(Value::Null) };
-    let Some(caller) = system.job.shared().callers.get(pid as u32) else { return Ok(false.into()) };
-    if !governs(system, &caller) {
+    let Some(caller) = host.job.shared().callers.get(pid as u32) else { return Ok(false.into()) };
+    if !governs(host, &caller) {
         let message = "only a superuser may stop another role's session";
         return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
     }

@@ -10,10 +10,9 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
-use super::{Emit, System, SystemTable};
+use crate::{Emit, System, SystemTable};
 
-pub(super) const LOG: SystemTable = SystemTable {
-    schema: "daybook",
+pub(crate) const LOG: SystemTable = SystemTable {
     name: "log",
     parameters: None,
     columns: &[
@@ -27,8 +26,7 @@ pub(super) const LOG: SystemTable = SystemTable {
     rows: log,
 };
 
-pub(super) const APPLIED: SystemTable = SystemTable {
-    schema: "daybook",
+pub(crate) const APPLIED: SystemTable = SystemTable {
     name: "applied",
     parameters: None,
     columns: &[("position", Type::Int8), ("hash", Type::Bytea)],
@@ -36,7 +34,7 @@ pub(super) const APPLIED: SystemTable = SystemTable {
 };
 
 fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
-    system.today.check(system.job.caller.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
+    system.today.check(system.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
     system.for_each_entry(Position::ORIGIN, bounds.of(0), |entry, bytes, tip| {
         let label = entry.body.label;
         emit(&[
@@ -59,22 +57,22 @@ fn applied(system: &System<'_>, _: &[Value], _: &Bounds, emit: &mut Emit<'_>) ->
     emit(&[position_value(position), Value::bytes(&tip.hash.0)]).map(drop)
 }
 
-pub(super) fn position_value(position: Position) -> Value {
+pub(crate) fn position_value(position: Position) -> Value {
     Value::Int(position.get() as i64)
 }
 
-pub(super) fn role_in(actor: &str) -> Value {
+pub(crate) fn role_in(actor: &str) -> Value {
     text_or_null(Actor::decode(actor).role)
 }
 
-pub(super) fn text_or_null(text: &str) -> Value {
+pub(crate) fn text_or_null(text: &str) -> Value {
     (!text.is_empty()).then_some(text).into()
 }
 
 impl System<'_> {
     /// Visits the entries after `after` that are within `bounds`, up to the position read, until
     /// `visit` returns false.
-    pub(super) fn for_each_entry(
+    pub(crate) fn for_each_entry(
         &self,
         after: Position,
         bounds: RangeInclusive<i64>,
@@ -84,7 +82,7 @@ impl System<'_> {
         let mut after = after.max(clamped(*bounds.start()).previous());
         let last = self.snapshot.position().min(clamped(*bounds.end()));
         while after < last {
-            self.check()?;
+            (self.check)()?;
             let stretch = self.fetch(after, last)?;
             let mut tip = stretch.before;
             for bytes in stretch.entries.entries() {
@@ -99,10 +97,9 @@ impl System<'_> {
         Ok(())
     }
 
-    pub(super) fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
-        let projection = &self.job.shared().projection;
-        let answer =
-            projection.ask_log(Query::Entries { after, last }, self.job.settings.wait_limit);
+    /// Some of the entries after `after`, up to `last`, checked against their hashes.
+    pub fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
+        let answer = self.projection.ask_log(Query::Entries { after, last }, self.wait_limit);
         match pollster::block_on(answer).map_err(read_error)? {
             Answer::Entries(stretch)
                 if stretch.before.position == after

@@ -5,12 +5,11 @@ use daybook_query::Bounds;
 use daybook_store::Reader;
 use daybook_value::{Result, Type, Value, cell, text};
 
-use super::changes::named_table;
-use super::log::{position_value, role_in, text_or_null};
-use super::{Emit, System, SystemTable};
+use crate::changes::named_table;
+use crate::log::{position_value, role_in, text_or_null};
+use crate::{Emit, System, SystemTable};
 
-pub(super) const SCHEMA_CHANGES: SystemTable = SystemTable {
-    schema: "daybook",
+pub(crate) const SCHEMA_CHANGES: SystemTable = SystemTable {
     name: "schema_changes",
     parameters: Some(&[Type::Text]),
     columns: &[
@@ -80,7 +79,7 @@ fn differences(system: &System<'_>, old: &Table, new: &Table) -> Result<Vec<Even
     for added in new.columns.iter().filter(|column| old.place_of_cell(column.cell).is_none()) {
         let ty = added.earlier.first().map_or(added.ty, |earlier| earlier.ty);
         let value = cell::get(ty, added.missing.as_deref())?;
-        let given = (!value.is_null()).then(|| text::to_string(ty, &value, &system.job.context()));
+        let given = (!value.is_null()).then(|| text::to_string(ty, &value, &system.context));
         events.push(event("add column", Some(added), None, given.as_deref()));
     }
     Ok(events)

@@ -17,11 +17,10 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Function, Json, Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
-use super::log::{position_value, role_in, text_or_null};
-use super::{Emit, System, SystemTable};
+use crate::log::{position_value, role_in, text_or_null};
+use crate::{Emit, System, SystemTable};
 
-pub(super) const OF_ALL: SystemTable = SystemTable {
-    schema: "daybook",
+pub(crate) const OF_ALL: SystemTable = SystemTable {
     name: "changes",
     parameters: Some(&[Type::Int8]),
     columns: &[
@@ -37,7 +36,7 @@ pub(super) const OF_ALL: SystemTable = SystemTable {
     rows: changes,
 };
 
-pub(super) const OF_ONE: SystemTable =
+pub(crate) const OF_ONE: SystemTable =
     SystemTable { parameters: Some(&[Type::Int8, Type::Text]), ..OF_ALL };
 
 fn changes(
@@ -72,13 +71,13 @@ fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
 }
 
 /// The table of that name at the position read, if the role may read it.
-pub(super) fn named_table(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
+pub(crate) fn named_table(system: &System<'_>, name: &Value) -> Result<Arc<Table>> {
     let name = name.as_str().unwrap_or_default();
-    let catalog = system.job.shared().catalogs.definitions(system.snapshot)?;
+    let catalog = system.catalogs.definitions(system.snapshot)?;
     let table = catalog.table(name).ok_or_else(|| {
         SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))
     })?;
-    system.today.check(system.job.caller.role, table.id, name, Privileges::SELECT)?;
+    system.today.check(system.role, table.id, name, Privileges::SELECT)?;
     Ok(Arc::clone(table))
 }
 
@@ -98,14 +97,14 @@ struct State {
 
 impl Feed<'_> {
     fn may_read(&self, table: Space) -> bool {
-        self.system.today.allows(self.system.job.caller.role, table, Privileges::SELECT)
+        self.system.today.allows(self.system.role, table, Privileges::SELECT)
     }
 
     fn state(&self, snapshot: Snapshot) -> Result<State> {
-        let catalog = self.system.job.shared().catalogs.definitions(&snapshot)?;
+        let catalog = self.system.catalogs.definitions(&snapshot)?;
         let followed = self.only.as_ref().map(|only| {
             let table = catalog.table(&only.name).unwrap_or(only);
-            let role = self.system.job.caller.role;
+            let role = self.system.role;
             let allowed = self.system.today.check(role, table.id, &table.name, Privileges::SELECT);
             allowed.map(|()| table.id).map_err(|error| {
                 let position = snapshot.position();
@@ -184,7 +183,7 @@ impl Step<'_> {
     ) -> Result<bool> {
         let mut rows = state.snapshot.scan(&table.space().range())?;
         while let Some(row) = rows.next()? {
-            self.feed.system.check()?;
+            (self.feed.system.check)()?;
             if !visit(row)? {
                 return Ok(false);
             }
@@ -277,10 +276,10 @@ impl Step<'_> {
 }
 
 fn row_document(system: &System<'_>, table: &Table, key: &[u8], value: &[u8]) -> Result<Json> {
-    let (mut values, context) = (Vec::new(), system.job.context());
+    let (mut values, context) = (Vec::new(), &system.context);
     table.decode(key, value, None, &mut values)?;
     let members = table.columns.iter().zip(values).map(|(column, value)| {
-        let json = match Function::resolve("to_jsonb", &[column.ty])?.apply(&[value], &context)? {
+        let json = match Function::resolve("to_jsonb", &[column.ty])?.apply(&[value], context)? {
             Value::Jsonb(json) => std::sync::Arc::unwrap_or_clone(json),
             _ => Json::Null,
         };

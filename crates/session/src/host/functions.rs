@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{System, SystemFunction, SystemTable, evidence, sessions};
+use super::{SessionFunction, SessionHost, SessionTable, receipt, sessions};
 use crate::job::Job;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
@@ -16,12 +16,12 @@ const fn function(
     name: &'static str,
     parameters: &'static [Type],
     result: Type,
-    call: fn(&System<'_>, &[Value]) -> Result<Value>,
-) -> SystemFunction {
-    SystemFunction { schema: "pg_catalog", name, parameters, result, may_block: false, call }
+    call: fn(&SessionHost<'_>, &[Value]) -> Result<Value>,
+) -> SessionFunction {
+    SessionFunction { schema: "pg_catalog", name, parameters, result, may_block: false, call }
 }
 
-pub(super) static FUNCTIONS: &[SystemFunction] = &[
+pub(super) static FUNCTIONS: &[SessionFunction] = &[
     function("current_user", &[], Type::Name, role),
     function("current_role", &[], Type::Name, role),
     function("session_user", &[], Type::Name, role),
@@ -33,44 +33,42 @@ pub(super) static FUNCTIONS: &[SystemFunction] = &[
     function("current_setting", &[Type::Text, Type::Bool], Type::Text, current_setting),
     function("set_config", &[Type::Text, Type::Text, Type::Bool], Type::Text, set_config),
     function("version", &[], Type::Text, |_, _| Ok(format!("PostgreSQL {SERVER_VERSION}").into())),
-    function("pg_backend_pid", &[], Type::Int4, |system, _| {
-        Ok(system.job.caller.key.session.into())
-    }),
+    function("pg_backend_pid", &[], Type::Int4, |host, _| Ok(host.job.caller.key.session.into())),
     // No session can have taken one.
     function("pg_advisory_unlock_all", &[], Type::Void, |_, _| Ok("".into())),
     function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
-    SystemFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
-    SystemFunction {
+    SessionFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
+    SessionFunction {
         schema: "daybook",
         ..function("table_id", &[Type::Text], Type::Int8, table_id)
     },
-    SystemFunction {
+    SessionFunction {
         schema: "daybook",
-        ..function("cluster_version", &[], Type::Int4, |system, _| {
-            Ok(Value::Int(crate::version::version_at(system.snapshot)?.0.into()))
+        ..function("cluster_version", &[], Type::Int4, |host, _| {
+            Ok(Value::Int(crate::version::version_at(host.snapshot)?.0.into()))
         })
     },
-    SystemFunction { may_block: true, ..function("gen_random_uuid", &[], Type::Uuid, random_uuid) },
-    function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |system, args| {
-        let identity = args[0].as_int().and_then(|oid| system.schema().identity(oid));
-        let last = identity.map(|it| daybook_write::last_reserved(system.snapshot, it));
+    SessionFunction {
+        may_block: true,
+        ..function("gen_random_uuid", &[], Type::Uuid, random_uuid)
+    },
+    function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
+        let identity = args[0].as_int().and_then(|oid| host.schema().identity(oid));
+        let last = identity.map(|it| daybook_write::last_reserved(host.snapshot, it));
         Ok(last.transpose()?.flatten().into())
     }),
     sessions::CANCEL,
     sessions::TERMINATE,
-    evidence::CHECKPOINT,
-    evidence::CHECKPOINT_OF_SIZE,
-    evidence::RECEIPT,
+    receipt::RECEIPT,
 ];
 
-pub(super) const SETTINGS: SystemTable = SystemTable {
-    schema: "pg_catalog",
+pub(super) const SETTINGS: SessionTable = SessionTable {
     name: "pg_settings",
     parameters: None,
     columns: &[("name", Type::Text), ("setting", Type::Text)],
-    rows: |system, _, _, emit| {
+    rows: |host, _, _, emit| {
         for name in Settings::names() {
-            if !emit(&[name.into(), current_setting(system, &[name.into()])?])? {
+            if !emit(&[name.into(), current_setting(host, &[name.into()])?])? {
                 break;
             }
         }
@@ -79,8 +77,7 @@ pub(super) const SETTINGS: SystemTable = SystemTable {
 };
 
 /// Only those that must be quoted to be names.
-pub(super) const KEYWORDS: SystemTable = SystemTable {
-    schema: "pg_catalog",
+pub(super) const KEYWORDS: SessionTable = SessionTable {
     name: "pg_get_keywords",
     parameters: Some(&[]),
     columns: &[("word", Type::Text)],
@@ -94,24 +91,22 @@ pub(super) const KEYWORDS: SystemTable = SystemTable {
     },
 };
 
-fn role(system: &System<'_>, _: &[Value]) -> Result<Value> {
-    Ok(Value::text(&system.job.caller.name))
+fn role(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
+    Ok(Value::text(&host.job.caller.name))
 }
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.
-fn table_id(system: &System<'_>, args: &[Value]) -> Result<Value> {
-    let catalog = system.job.shared().catalogs.definitions(system.snapshot)?;
+fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
+    let catalog = host.job.shared().catalogs.definitions(host.snapshot)?;
     let table = args[0].as_str().and_then(|name| catalog.table(name));
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }
 
-fn current_setting(system: &System<'_>, args: &[Value]) -> Result<Value> {
+fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
-    match system.job.settings.get(name) {
+    match host.job.settings.get(name) {
         // Within a query, that is the position which the query itself reads.
-        Ok((POSITION, _)) => {
-            Ok(daybook_store::Reader::position(system.snapshot).to_string().into())
-        }
+        Ok((POSITION, _)) => Ok(daybook_store::Reader::position(host.snapshot).to_string().into()),
         Ok((_, value)) => Ok(value.into()),
         Err(_) if args.get(1).is_some_and(Value::is_true) => Ok(Value::Null),
         Err(error) => Err(error),
@@ -119,20 +114,20 @@ fn current_setting(system: &System<'_>, args: &[Value]) -> Result<Value> {
 }
 
 /// A statement may run more than once, so it cannot change the session as it goes.
-fn set_config(_: &System<'_>, _: &[Value]) -> Result<Value> {
+fn set_config(_: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
     Err(SqlError::unsupported("set_config within a larger statement")
         .with_hint("Send SELECT set_config(...) alone, with constants or parameters."))
 }
 
 /// Unpredictable, but the same if the statement runs again: the client may have seen it.
-fn random_uuid(system: &System<'_>, _: &[Value]) -> Result<Value> {
-    let Job { caller, call, number, .. } = system.job;
+fn random_uuid(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
+    let Job { caller, call, number, .. } = host.job;
     if !call.is_write() {
         return Err(SqlError::unsupported("gen_random_uuid() in a query")
             .with_detail("A query gives the same answer each time that it reads one position.")
             .with_hint("Use it in a default, an INSERT or an UPDATE, with RETURNING."));
     }
-    let draw = system.draws.fetch_add(1, Relaxed);
+    let draw = host.draws.fetch_add(1, Relaxed);
     let input = [&caller.seed[..], &number.to_be_bytes(), &draw.to_be_bytes()].concat();
     let hash = ring::digest::digest(&ring::digest::SHA256, &input);
     let mut bytes = *hash.as_ref().first_chunk::<16>().expect("SHA-256 gives 32 bytes");
@@ -141,15 +136,15 @@ fn random_uuid(system: &System<'_>, _: &[Value]) -> Result<Value> {
     Ok(Value::Uuid(bytes))
 }
 
-fn sleep(system: &System<'_>, args: &[Value]) -> Result<Value> {
+fn sleep(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let Value::Float8(seconds) = args[0] else { return Ok(Value::Null) };
-    let (started, limit) = (Instant::now(), system.job.shared().options.limits.time);
+    let (started, limit) = (Instant::now(), host.job.shared().options.limits.time);
     if seconds > limit.as_secs_f64() {
         return Err(SqlError::limit(format!("a statement may run for at most {limit:?}")));
     }
     let wanted = Duration::try_from_secs_f64(seconds).unwrap_or_default();
     while let Some(left) = wanted.checked_sub(started.elapsed()) {
-        system.check()?;
+        host.check()?;
         std::thread::sleep(left.min(SLEEP_STEP));
     }
     Ok("".into())

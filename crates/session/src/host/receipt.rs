@@ -1,0 +1,86 @@
+//! `daybook.receipt`: a query's answer, signed.
+
+use daybook_evidence::receipt::{Question, Receipt, Testimony};
+use daybook_format::Position;
+use daybook_projection::ReadAt;
+use daybook_query::ReadPoint;
+use daybook_store::{Reader, Snapshot};
+use daybook_system::position_from;
+use daybook_value::{Result, SqlError, Type, Value};
+use daybook_write::read_error;
+use pollster::block_on;
+
+use super::{SessionFunction, SessionHost};
+use crate::witness::Asked;
+
+pub(super) const RECEIPT: SessionFunction = SessionFunction {
+    schema: "daybook",
+    name: "receipt",
+    parameters: &[Type::Text, Type::TEXT_ARRAY, Type::Int8],
+    result: Type::Text,
+    may_block: true,
+    call: receipt,
+};
+
+/// Runs a query under the caller's role, and gives it back as a receipt with one signature.
+fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
+    let (caller, shared) = (&host.job.caller, host.job.shared());
+    let key = shared.options.receipt_key.as_ref();
+    let key =
+        key.ok_or_else(|| SqlError::unsupported("a receipt from a projection with no key"))?;
+    let parameters = args[1].as_array().unwrap_or_default();
+    let question = Question {
+        statement: args[0].as_str().unwrap_or_default().into(),
+        parameters: parameters.iter().map(|given| given.as_str().map(String::from)).collect(),
+    };
+    let wanted = (!args[2].is_null()).then(|| position_from(&args[2], "position")).transpose()?;
+    let snapshot = snapshot_for(host, &question, wanted)?;
+    let (at, today) = (snapshot.position(), shared.catalogs.of(&snapshot.view().latest())?);
+
+    let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?)?;
+    prepared.bound.check(&today, caller.role)?;
+    if !prepared.bound.virtual_tables.is_empty() {
+        host.check_may_read_reads(&today)?;
+    }
+    let types = &vec![Type::Text; parameters.len()];
+    let asked =
+        Asked { sql: &question.statement, types, arguments: parameters, is_of_own_schema: false };
+    host.job.witness_read(asked, (at, &today), true)?;
+    let answer = host.job.within(&snapshot, &today, |context| prepared.answer(context))?;
+
+    let (tip, checkpoint) =
+        host.with_log(|log| Ok((log.fetch(at, at)?.after, log.signed_checkpoint(at)?)))?;
+    let testimony = Testimony {
+        role: &caller.name,
+        question: &question,
+        prepared: &prepared,
+        answer,
+        tip,
+        checkpoint,
+    };
+    let json = serde_json::to_string(&Receipt::sign(testimony, key));
+    Ok(json.expect("a receipt encodes").into())
+}
+
+/// At `wanted`, or where the question itself says, or else where the calling statement reads.
+fn snapshot_for(
+    host: &SessionHost<'_>,
+    question: &Question,
+    wanted: Option<Position>,
+) -> Result<Snapshot> {
+    let (at, floor) = match (question.read_point()?, wanted) {
+        (Some(ReadPoint::AsOf(position)), _) => (ReadAt::AsOf(position), None),
+        (Some(ReadPoint::AsOfTime(time)), _) => (ReadAt::AsOfTime(time), None),
+        (Some(ReadPoint::AtLeast(floor)), None) => (ReadAt::AtLeast(floor), None),
+        (Some(ReadPoint::AtLeast(floor)), Some(wanted)) => (ReadAt::AsOf(wanted), Some(floor)),
+        (None, _) => (ReadAt::AsOf(wanted.unwrap_or(host.snapshot.position())), None),
+    };
+    let read = host.job.shared().projection.read(at, host.job.settings.wait_limit);
+    let snapshot = block_on(read).map_err(read_error)?;
+    match wanted.filter(|&wanted| wanted != snapshot.position() || Some(wanted) < floor) {
+        Some(wanted) => Err(SqlError::invalid_parameter(format!(
+            "the statement's own AS OF or AT LEAST does not allow position {wanted}"
+        ))),
+        None => Ok(snapshot),
+    }
+}

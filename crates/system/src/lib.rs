@@ -1,0 +1,105 @@
+//! The tables and functions of the schema `daybook` that show the log. To add a table, give it a
+//! row in `TABLES`.
+
+mod changes;
+mod log;
+mod proofs;
+mod schema_changes;
+
+use std::time::Duration;
+
+use daybook_catalog::{Catalog, CatalogCache, RoleId};
+use daybook_format::Position;
+use daybook_projection::Projection;
+use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
+use daybook_store::Snapshot;
+use daybook_value::{Context, Result, Type, Value};
+
+pub use self::proofs::position_from;
+
+/// Tables take the ids from here up. The only function, `checkpoint`, takes this one too.
+const FIRST_ID: u32 = 1 << 14;
+
+/// Takes a row, and says whether to go on.
+type Emit<'a> = dyn FnMut(&[Value]) -> Result<bool> + 'a;
+
+struct SystemTable {
+    name: &'static str,
+    /// `None` for a table, which is named without brackets.
+    parameters: Option<&'static [Type]>,
+    /// If the first is named `position`, it never falls from row to row.
+    columns: &'static [(&'static str, Type)],
+    /// Runs on a thread that may block. It checks privileges itself.
+    rows: fn(&System<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
+}
+
+static TABLES: &[SystemTable] = &[
+    log::LOG,
+    log::APPLIED,
+    changes::OF_ALL,
+    changes::OF_ONE,
+    schema_changes::SCHEMA_CHANGES,
+    proofs::CHECKPOINT,
+    proofs::CHECKPOINT_OF_SIZE,
+    proofs::INCLUSION_PROOF,
+    proofs::CONSISTENCY_PROOF,
+];
+
+/// The declarations, for binding.
+pub struct SystemNames;
+
+impl SystemNames {
+    pub fn has(id: u32) -> bool {
+        (FIRST_ID..FIRST_ID + TABLES.len() as u32).contains(&id)
+    }
+}
+
+impl Extensions for SystemNames {
+    fn table(&self, schema: Option<&str>, name: &str, args: Option<usize>) -> Option<VirtualTable> {
+        let (table, id) = TABLES.iter().zip(FIRST_ID..).find(|(table, _)| {
+            (Some("daybook"), table.name, table.parameters.map(<[_]>::len)) == (schema, name, args)
+        })?;
+        Some(VirtualTable {
+            id,
+            parameters: table.parameters.unwrap_or_default().to_vec(),
+            columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
+            ordered_by: (table.columns[0].0 == "position").then_some(0),
+        })
+    }
+
+    fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
+        matches!((schema, name, args), (Some("daybook"), "checkpoint", 0 | 1)).then(|| {
+            let parameters = vec![Type::Int8; args];
+            HostFunction { id: FIRST_ID, parameters, result: Type::Text, volatile: true }
+        })
+    }
+}
+
+/// What one statement's system tables may look at.
+pub struct System<'a> {
+    pub projection: &'a Projection,
+    pub catalogs: &'a CatalogCache,
+    pub snapshot: &'a Snapshot,
+    /// Privileges are today's, whatever position is read.
+    pub today: &'a Catalog,
+    pub role: RoleId,
+    pub context: Context,
+    pub wait_limit: Duration,
+    /// Fails once the statement should stop. For loops that may give no row for a long time.
+    pub check: &'a (dyn Fn() -> Result<()> + Sync),
+}
+
+impl Host for System<'_> {
+    fn call(&self, _: u32, args: &[Value]) -> Result<Value> {
+        proofs::checkpoint(self, args)
+    }
+
+    fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
+        (TABLES[(id - FIRST_ID) as usize].rows)(self, args, bounds, emit)
+    }
+
+    fn entry(&self, position: Position) -> Result<Vec<u8>> {
+        let stretch = self.fetch(position.previous(), position)?;
+        Ok(stretch.entries.entries().next().expect("a checked stretch is not empty")?.to_vec())
+    }
+}
