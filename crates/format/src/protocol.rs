@@ -12,6 +12,13 @@ use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
 use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp, Tip};
 
+/// The most silence that one announcement of long work allows.
+pub const LONGEST_WORK: Duration = Duration::from_secs(10);
+/// How long the leader heeds one [`ToLog::Behind`].
+pub const BEHIND_LIFE: Duration = Duration::from_millis(120);
+/// The wait limit of a node's own requests, which have no session to set one.
+pub const OWN_WAIT_LIMIT: Duration = Duration::from_secs(5);
+
 /// From a projection to a log replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToLog {

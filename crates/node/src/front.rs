@@ -18,7 +18,6 @@ use crate::{Node, control, http};
 
 /// Thousands of clients may reconnect at once.
 const BACKLOG: u32 = 8192;
-const FIRST_BYTES_LIMIT: Duration = Duration::from_secs(30);
 const TLS_HANDSHAKE: u8 = 0x16;
 /// How a PostgreSQL client that starts with TLS names its protocol in the ClientHello.
 const POSTGRESQL_ALPN: &[u8] = b"\x0apostgresql";
@@ -126,6 +125,7 @@ impl Front {
 
 async fn sniff(socket: &TcpStream) -> Option<Protocol> {
     let mut first = vec![0; 4096];
-    let length = timeout(FIRST_BYTES_LIMIT, socket.peek(&mut first)).await.ok()?.ok()?;
+    let length =
+        timeout(daybook_wire::LOGIN_TIME_LIMIT, socket.peek(&mut first)).await.ok()?.ok()?;
     (length > 0).then(|| Protocol::of(&first[..length]))
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use daybook_catalog::spaces;
+use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
 use daybook_read_log::wall_clock;
@@ -21,7 +22,6 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 /// An expired id is ignored whether or not it has been deleted, so sweeps can be rare.
 const MEAN_SWEEP_INTERVAL: Duration = Duration::from_secs(86_400);
 const IDS_PER_SWEEP_STEP: usize = 2000;
-const WAIT_LIMIT: Duration = Duration::from_secs(5);
 
 impl Engine {
     /// Never returns.
@@ -66,7 +66,7 @@ impl Engine {
         drop(view);
         let (mut range, mut deleted) = (spaces::REQUESTS.range(), 0);
         while !range.is_empty() {
-            let mut attempts = self.0.projection.attempts(WAIT_LIMIT);
+            let mut attempts = self.0.projection.attempts(OWN_WAIT_LIMIT);
             let mut txn = attempts.begin(expired.through).await.map_err(read_error)?;
             let (count, rest) = delete_some(&mut txn, &range, expired)?;
             let is_last = rest == range.end && deleted + count > 0;

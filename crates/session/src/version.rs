@@ -1,15 +1,12 @@
 //! Reading and raising the [`ClusterVersion`], which the log holds as one key.
 
-use std::time::Duration;
-
+use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{ClusterVersion, Label, Position, key};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
 
 use crate::Engine;
-
-const WAIT_LIMIT: Duration = Duration::from_secs(5);
 
 /// The version in force at a reader's position.
 pub(crate) fn version_at(reader: &dyn Reader) -> Result<ClusterVersion> {
@@ -25,7 +22,7 @@ impl Engine {
 
     /// Tries once to commit the entry that switches a version on.
     pub async fn raise_cluster_version(&self, version: ClusterVersion) -> Result<()> {
-        let mut attempts = self.0.projection.attempts(WAIT_LIMIT);
+        let mut attempts = self.0.projection.attempts(OWN_WAIT_LIMIT);
         let mut txn = attempts.begin(Position::ORIGIN).await.map_err(read_error)?;
         if version_at(&txn)? >= version {
             return Ok(());

@@ -18,7 +18,8 @@ use crate::socket::Socket;
 use crate::tls::ALPN;
 use crate::{Fault, Tls};
 
-const LOGIN_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// How long a stranger may take over each stage of connecting.
+pub const LOGIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// The largest message before a client has proved who it is. PostgreSQL's figure.
 const MAX_LOGIN_MESSAGE_BYTES: usize = 10_000;
 /// Sockets that have not logged in yet. Later ones wait their turn.

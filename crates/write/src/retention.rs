@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, spaces};
+use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
@@ -17,7 +18,6 @@ use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_erro
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
-pub(crate) const STEP_WAIT_LIMIT: Duration = Duration::from_secs(5);
 const MAX_HOLD_NAME_BYTES: usize = 1024;
 const PERIOD_VERSION: u8 = 1;
 
@@ -151,13 +151,13 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     }
     let found = horizon(&latest)?;
     if latest.view().time() < recently {
-        let Some(now) = clock_after(writer, recently, STEP_WAIT_LIMIT).await? else {
+        let Some(now) = clock_after(writer, recently, OWN_WAIT_LIMIT).await? else {
             return Ok(());
         };
         latest = now;
     }
     let label = Label { reason: "retention", ..Label::default() };
-    let moving = writer.transact(latest.position(), label, STEP_WAIT_LIMIT, |txn| {
+    let moving = writer.transact(latest.position(), label, OWN_WAIT_LIMIT, |txn| {
         let is_unmoved = horizon(txn)? == found;
         match expired(txn, txn.snapshot(), txn.snapshot().view().time())? {
             Some(to) if is_unmoved => set_horizon(txn, to),

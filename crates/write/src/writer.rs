@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{CatalogCache, ClusterKey};
+use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{Label, Position, Timestamp};
 use daybook_projection::{Projection, Transaction};
 use daybook_value::{Result, SqlError, SqlState};
@@ -112,7 +113,7 @@ impl Writer {
     /// what expires.
     pub async fn step_retention(&self, wall: Timestamp) -> Result<()> {
         retention::step(self, wall).await?;
-        sweep::step(self, retention::STEP_WAIT_LIMIT).await
+        sweep::step(self, OWN_WAIT_LIMIT).await
     }
 
     /// Runs `work` as a transaction of its own at `floor` or later, as often as it takes.

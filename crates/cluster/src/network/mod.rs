@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use daybook_format::ClusterVersion;
+use daybook_format::protocol::LONGEST_WORK;
 use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -35,8 +36,6 @@ const REFUSED_RETRY: Duration = Duration::from_millis(500);
 const LARGE_BYTES: usize = 4 << 20;
 /// The slowest that a node is taken to copy, certify and hash an entry, in bytes a second.
 const SLOWEST_WORK: f64 = (8 << 20) as f64;
-/// The most silence that one announcement allows.
-const LONGEST_WORK: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {

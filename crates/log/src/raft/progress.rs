@@ -1,7 +1,6 @@
 //! What the leader knows of one follower, and sending to it.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
@@ -14,9 +13,6 @@ use crate::window::Window;
 /// Pieces of one batch that may be unanswered. A transport's queue could not take them all, a
 /// heartbeat would wait behind them, and copying them at once would hold up the leader.
 const PIECES_IN_FLIGHT: usize = 3;
-
-/// With commits stopped for this long, the quorum is taken to need every follower.
-const STOPPED: Duration = Duration::from_millis(100);
 
 /// What one incarnation has told this term's leader.
 #[derive(Clone, Copy, Debug)]
@@ -146,7 +142,9 @@ impl Progress {
     fn send_goal(&mut self, core: &mut Core, notice: Notice) {
         if self.told != notice {
             let (leader, sealed) = (core.config.id, core.storage.sealed_end());
-            let is_needed = core.now.time.since(self.committing_at) >= STOPPED;
+            // With commits stopped, the quorum is taken to need every follower.
+            let is_needed =
+                core.now.time.since(self.committing_at) >= core.latencies.exchange() * 2;
             let tip = core.storage.commit_tip();
             let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
             let write_rate = core.storage.write_rate.bytes_per_second;

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use daybook_format::Time;
+use daybook_format::protocol::BEHIND_LIFE;
 
-/// How long one request counts. A projection repeats it more often for as long as it is behind.
-const REQUEST_LIFE: Duration = Duration::from_millis(120);
 /// A link that has been held for this long is let through for [`RESPITE`], whoever is behind.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const RESPITE: Duration = Duration::from_millis(200);
@@ -20,7 +19,7 @@ pub struct Brake {
 
 impl Brake {
     pub fn ask(&mut self, now: Time) {
-        self.asks_until = now + REQUEST_LIFE;
+        self.asks_until = now + BEHIND_LIFE;
     }
 
     /// Whether to refuse a bulk proposal of this link, given the other links' brakes.

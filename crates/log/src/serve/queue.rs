@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::FromLog;
+use daybook_format::protocol::LONGEST_WORK;
 use daybook_format::queue::{Claim, Denial, LONGEST_SILENCE, MAX_SPANS, News, Note};
 use daybook_format::{Position, Proposed, Refusal, Time};
 
@@ -19,8 +20,6 @@ use crate::core::Core;
 
 /// Past this many spans in all, a claim ends its place.
 const MAX_QUEUED_SPANS: usize = 1 << 18;
-const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
-const SWEEP_EVERY: Duration = Duration::from_millis(10);
 
 /// A link, and a place's number on it.
 pub type PlaceName = (Position, u64);
@@ -188,7 +187,7 @@ impl Queue {
 
     pub fn allow_silence(&mut self, link: Position, now: Time, silence: Duration) {
         let own = self.places.values_mut().filter(|place| place.name.0 == link);
-        own.for_each(|place| place.heard = now + silence.min(LONGEST_EXCUSE));
+        own.for_each(|place| place.heard = now + silence.min(LONGEST_WORK));
     }
 
     /// Passes a link's places to the one that replaces it.
@@ -232,7 +231,7 @@ impl Queue {
     /// Ends the places whose time is up, grants what can now be granted, and says so.
     pub fn advance(&mut self, core: &mut Core, certifier: &Certifier) {
         let now = core.now.time;
-        if !self.places.is_empty() && now.since(self.swept) >= SWEEP_EVERY {
+        if !self.places.is_empty() && now.since(self.swept) >= crate::TICK {
             // This replica's own pause is not the others' silence.
             if now.since(std::mem::replace(&mut self.swept, now)) >= LONGEST_SILENCE / 4 {
                 self.places.values_mut().for_each(|place| place.heard = place.heard.max(now));

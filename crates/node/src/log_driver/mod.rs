@@ -17,7 +17,7 @@ use std::time::Duration;
 use daybook_cluster::{Event, KeyFile, Membership, Network};
 use daybook_disk::Disk;
 use daybook_format::LogId;
-use daybook_format::protocol::{Answer, Query};
+use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
 use tokio::sync::{mpsc, oneshot};
@@ -33,12 +33,11 @@ use inbox::{Arrival, Inbox};
 use orderer::Orderer;
 
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
-const QUERY_LIMIT: Duration = Duration::from_secs(5);
 
 async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
     let (reply, answer) = oneshot::channel();
     inbox.leave(Arrival::Query(query, reply));
-    timeout(QUERY_LIMIT, answer).await.ok()?.ok()
+    timeout(OWN_WAIT_LIMIT, answer).await.ok()?.ok()
 }
 
 pub(crate) struct LogHandle {

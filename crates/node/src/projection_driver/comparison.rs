@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_evidence::compare::{Comparer, Finding, Message, Surroundings};
-use daybook_format::protocol::Claim;
+use daybook_format::protocol::{Claim, OWN_WAIT_LIMIT};
 use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
 use daybook_projection::{Failure, PeerMessage, Projection, State};
@@ -21,7 +21,6 @@ use crate::remote_log::RemoteLog;
 const CONDEMNED: &str = "wrong-rows";
 /// Each peer has one question out, so this is ample.
 const QUEUE: usize = 256;
-const LOG_LIMIT: Duration = Duration::from_secs(5);
 /// How often each projection has the trees compared, when nobody else asks for evidence.
 const AUDIT_GAP: Duration = Duration::from_secs(10);
 const MIN_GAP: Duration = Duration::from_millis(20);
@@ -65,7 +64,7 @@ impl Comparison {
         let asker = projection.clone();
         let log = RemoteLog::new(move |query| {
             let asker = asker.clone();
-            async move { asker.ask_log(query, LOG_LIMIT).await.ok() }
+            async move { asker.ask_log(query, OWN_WAIT_LIMIT).await.ok() }
         });
         let (projection, network) = (projection.clone(), network.clone());
         let worker = Worker { projection, disk, network, log, percent, progress };

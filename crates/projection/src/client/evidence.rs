@@ -13,9 +13,6 @@ use super::waits::Waits;
 use crate::desk::Reply;
 use crate::{Awaited, Projection, ReadError, TICK};
 
-/// How long the first round waits for its last answer. Each round with a silent replica doubles it.
-const FIRST_PATIENCE: Duration = Duration::from_millis(100);
-
 impl Projection {
     /// Evidence for `claim` about the tree of `size`, which has committed. It has been checked
     /// against a root that two computations agree on.
@@ -26,7 +23,8 @@ impl Projection {
         wait_limit: Duration,
     ) -> Result<Evidence, ReadError> {
         let (mut inquiry, mut waits) = (Inquiry::new(size, claim), Waits::new(self, wait_limit));
-        let mut patience = FIRST_PATIENCE;
+        // Each round with a silent replica doubles it.
+        let mut patience = waits.patience();
         loop {
             let (query, started) = (inquiry.query(), waits.now());
             let by = started + patience.min(waits.left);

@@ -10,9 +10,6 @@ use daybook_store::{Snapshot, View};
 use super::waits::Waits;
 use crate::{Awaited, Projection, ReadError};
 
-/// How long one message may go unanswered before it is sent again.
-const RESEND_AFTER: Duration = Duration::from_millis(100);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadAt {
     /// After every write that was acknowledged, anywhere, before the read began.
@@ -52,7 +49,7 @@ impl Projection {
     pub async fn ask_log(&self, query: Query, wait_limit: Duration) -> Result<Answer, ReadError> {
         let mut waits = Waits::new(self, wait_limit);
         let (logs, first) = (self.0.config.logs, self.0.gauges.lock().source);
-        let mut patience = RESEND_AFTER;
+        let mut patience = waits.patience();
         loop {
             for log in (0..logs).map(|step| LogId((first.0 + step) % logs)) {
                 match waits.reply(patience, |desk, by| desk.query(log, query.clone(), by)).await {
@@ -93,7 +90,7 @@ async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
         let next = view.tip().position.next();
         waits.go_on(Awaited::Position(next))?;
         waits.leave(|desk| desk.ask_mark(time));
-        view = waits.try_applied(next, RESEND_AFTER).await.unwrap_or(view);
+        view = waits.try_applied(next, waits.patience()).await.unwrap_or(view);
     }
     Ok(view)
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use daybook_format::Time;
+use daybook_format::protocol::BEHIND_LIFE;
 
-/// Well within the time for which the leader heeds one.
-const ASK_EVERY: Duration = Duration::from_millis(40);
 /// The lag that is borne for as long as the leader can still certify this projection's proposals.
 const BEARABLE_LAG: Duration = Duration::from_millis(500);
 /// The same once it has refused one as too old.
@@ -32,7 +31,7 @@ impl Backpressure {
         let is_due = lag > bearable
             && within(self.proposed, WRITERS_STAY)
             && within(self.applied, STUCK_AFTER)
-            && !within(self.sent, ASK_EVERY);
+            && !within(self.sent, BEHIND_LIFE / 3);
         if is_due {
             self.sent = Some(now);
         }

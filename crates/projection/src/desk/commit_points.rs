@@ -122,6 +122,11 @@ impl CommitPoints {
         self.unanswered.front().map_or(Duration::ZERO, |ask| now.since(ask.sent))
     }
 
+    /// Whether to ask every replica, since the leader may have changed.
+    pub fn is_searching(&self, now: Time) -> bool {
+        self.silence(now) >= ASK_EVERY
+    }
+
     /// Makes the next ask go out at once.
     pub fn hurry(&mut self) {
         self.last_sent = None;
@@ -135,7 +140,7 @@ impl CommitPoints {
 
     /// The number of an ask to send now, if one is due.
     pub fn ask(&mut self, now: Time, applied: Position) -> Option<u64> {
-        let gap = if self.silence(now) < ASK_EVERY { ASK_EVERY } else { SEARCH_EVERY };
+        let gap = if self.is_searching(now) { SEARCH_EVERY } else { ASK_EVERY };
         self.last_sent.is_none_or(|sent| now.since(sent) >= gap).then(|| {
             self.last_sent = Some(now);
             self.send(now, applied).0

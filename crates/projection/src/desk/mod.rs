@@ -30,9 +30,6 @@ use roll_call::RollCall;
 use round_trip::RoundTrip;
 pub(crate) use waiter::{Reply, Waiter};
 
-/// After this long without a commit point, every replica is asked who leads.
-const SEARCH_AFTER: Duration = Duration::from_millis(150);
-
 /// A projection further behind than this makes its clients wait until it has applied their
 /// writes. So writers cannot run away from the projections.
 const NOTICE_LEAD_ENTRIES: u64 = 50_000;
@@ -231,7 +228,7 @@ impl Desk {
             effects.extend(others.map(|log| Effect::ToLog(log, poll.clone())));
         }
         if let Some(ask) = self.commit_points.ask(now, applied) {
-            let leader = self.leader().filter(|_| self.commit_points.silence(now) < SEARCH_AFTER);
+            let leader = self.leader().filter(|_| !self.commit_points.is_searching(now));
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
             if leader.is_none() && self.link.pending() > 0 {
@@ -316,6 +313,7 @@ impl Desk {
     pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Timestamp) {
         let Some(ask) = self.commit_points.take(ask) else { return };
         self.round_trip.record(now.since(ask.sent));
+        self.link.patience = self.round_trip.patience();
         self.accept(now, &ask, (commit, clock), &[]);
     }
 

@@ -1,4 +1,4 @@
-//! How long the log takes to answer, which sets how long leases last.
+//! How long the log takes to answer, which sets how long leases last and when to ask again.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -18,14 +18,12 @@ use daybook_format::{
     Header, Kind, LinkName, Position, Proposal, ProposalsBuilder, Refusal, Term, Time, Timestamp,
 };
 
+use super::round_trip::RoundTrip;
 use super::waiter::{Reply, Waiter};
 use crate::Ack;
 use batching::Batching;
 pub(crate) use places::Places;
 
-const REOPEN_EVERY: Duration = Duration::from_millis(100);
-/// A proposal is presumed lost if a commit point asked for this much later does not hold it.
-const LOST_AFTER: Duration = Duration::from_millis(250);
 /// The least rate at which a large proposal can reach the leader without costing the link its places.
 const SLOW_BYTES_PER_SECOND: usize = 6 << 20;
 /// One message of proposals grows no further once it has this many bytes.
@@ -55,6 +53,8 @@ pub(crate) struct Link {
     /// Whether `opened` takes new proposals.
     usable: bool,
     open_sent: Option<Time>,
+    /// The latest [`RoundTrip::patience`].
+    pub patience: Duration,
     next_number: u64,
     queued: VecDeque<(Proposal, Waiter<Verdict>)>,
     sent: BTreeMap<u64, (Time, Waiter<Verdict>)>,
@@ -71,6 +71,7 @@ impl Link {
             opened: None,
             usable: false,
             open_sent: None,
+            patience: RoundTrip::default().patience(),
             next_number: 1,
             queued: VecDeque::new(),
             sent: BTreeMap::new(),
@@ -120,7 +121,7 @@ impl Link {
     /// Everything that should go to the leader now.
     pub fn flush(&mut self, now: Time, mut send: impl FnMut(ToLog)) {
         let Some(open) = self.open() else {
-            if self.open_sent.is_none_or(|sent| now.since(sent) >= REOPEN_EVERY) {
+            if self.open_sent.is_none_or(|sent| now.since(sent) >= self.patience) {
                 self.open_sent = Some(now);
                 send(ToLog::OpenLink(self.name));
             }
@@ -276,7 +277,9 @@ impl Link {
         self.on_apply
             .retain(|sequence| *sequence >= first_queued || self.sent.contains_key(sequence));
         let oldest = self.sent.first_key_value().map(|(_, (sent, _))| *sent);
-        if self.usable && oldest.is_some_and(|sent| complete_at > Some(sent + LOST_AFTER)) {
+        // A commit point that was asked for so much later would hold it, had it arrived.
+        let lost_after = self.patience * 5 / 2;
+        if self.usable && oldest.is_some_and(|sent| complete_at > Some(sent + lost_after)) {
             reached("link-presumed-lossy");
             self.abandon();
         }
