@@ -20,6 +20,8 @@ const THREAD_GAP: Duration = Duration::from_millis(5);
 /// For one lane. With hundreds, a small load machine's lanes stood still, and so did the clients
 /// that had lost nothing.
 const MOST_THREADS: usize = 8;
+/// A login takes milliseconds of CPU, which a real client would not take from the others.
+const NICENESS: i32 = 10;
 
 /// One pharmacy or auditor.
 pub struct Line {
@@ -136,6 +138,10 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 
 /// Starts a thread for the oldest dial, for each bell that finds one still waiting.
 fn start_threads(bells: Receiver<()>, dials: Receiver<Dial>) -> io::Result<()> {
+    // Only on Linux does this apply to the thread, and those that it starts, and not the process.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(NICENESS);
+    }
     let dials = Arc::new(Mutex::new(dials));
     for () in bells {
         while Arc::strong_count(&dials) > MOST_THREADS {
