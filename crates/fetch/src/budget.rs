@@ -10,6 +10,8 @@ use daybook_format::probe::planted;
 
 const LEAST_BYTES: f64 = (16 << 10) as f64;
 const MOST_BYTES: f64 = (16 << 20) as f64;
+/// In bytes a second, from the first round trip on. Growing to this would take a long path many rounds.
+const FIRST_RATE: f64 = 8e6;
 /// The queue that a fetch may add, or a quarter of a longer round trip.
 const QUEUE: Duration = Duration::from_millis(2);
 /// Links carry bytes in bursts, and on a slow one those alone would use that up. So the queue may be
@@ -53,7 +55,8 @@ impl Budget {
     /// `was_spent`. `least_rate` is in bytes a second.
     pub fn adjust(&mut self, round_trip: Duration, was_spent: bool, least_rate: f64) {
         let last = std::mem::replace(&mut self.round_trip, round_trip);
-        if self.base.is_some() && !planted("fetch-yields-to-jitter") {
+        let is_first = self.base.is_none();
+        if !is_first && !planted("fetch-yields-to-jitter") {
             self.jitter = (self.jitter * 15 + round_trip.abs_diff(last)) / 16;
         }
         // A delay that remains at the least budget is the path's, or other traffic's.
@@ -72,6 +75,7 @@ impl Budget {
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
         let most = if was_spent { self.bytes * 1.5 } else { self.bytes };
         self.bytes = yielding.max(pressing).clamp(self.bytes / 2.0, most);
-        self.bytes = self.bytes.clamp(LEAST_BYTES, MOST_BYTES);
+        let first = if is_first { FIRST_RATE * seconds } else { 0.0 };
+        self.bytes = self.bytes.max(first).clamp(LEAST_BYTES, MOST_BYTES);
     }
 }

@@ -9,7 +9,8 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::pull::{Piece, Pull};
 
 use crate::budget::Budget;
-use crate::stream::Stream;
+use crate::pings::Pings;
+use crate::stream::{Stream, closing};
 
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
 /// A piece that others have overtaken by this long, beyond three round trips, is lost.
@@ -18,7 +19,7 @@ const REORDERING: Duration = Duration::from_millis(50);
 const OWN_PAUSE: Duration = Duration::from_millis(100);
 /// The pause after every source has failed.
 const REST: Duration = Duration::from_millis(50);
-/// After this long with the last resort, the others are tried again.
+/// After this long with the last resort, those that had failed are tried again.
 const LAST_RESORT_FOR: Duration = Duration::from_secs(10);
 
 /// What the receiver needs at this moment.
@@ -42,12 +43,16 @@ pub enum Supply {
 /// Pulls streams of what `W` describes, one at a time, from sources named by `S`.
 #[derive(Debug)]
 pub struct Fetch<S, W> {
+    /// The number of a stream that is never opened. Closing it is a ping.
+    ping_number: u64,
+    pings: Pings<S>,
     last_number: u64,
     source: Option<S>,
     /// For the path from `source`. It outlives a stream.
     budget: Budget,
     least_rate: f64,
     stream: Option<Stream<W>>,
+    /// One that speaks again after a silence is forgiven.
     failed: BTreeSet<S>,
     /// How long a source may owe bytes, beyond three round trips. It doubles with each live
     /// source that is left so, since the parcel may be large, or every disk slow, and with the last
@@ -64,6 +69,8 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
     /// `patience` is the longest pause in them that is worth bearing.
     pub fn new(random: u64, patience: Duration) -> Self {
         Self {
+            ping_number: random,
+            pings: Pings::default(),
             last_number: random,
             source: None,
             budget: Budget::default(),
@@ -92,7 +99,7 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         }
         self.review(now, demand.sources);
         if self.stream.is_none() && demand.has_room && now >= self.resting_until {
-            let Some(source) = self.choose(demand.sources) else {
+            let Some(source) = self.choose(now, demand.sources) else {
                 reached("fetch-has-no-source");
                 self.failed.clear();
                 self.resting_until = now + REST;
@@ -102,7 +109,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
                 self.budget = Budget::default();
             }
             self.last_number = self.last_number.wrapping_add(1);
+            self.pings.hurry();
             self.stream = Some(Stream::new(now, self.last_number, want()));
+        }
+        if demand.sources.len() > 1 && self.pings.take_due(now) {
+            self.outbox.extend(demand.sources.iter().map(|&to| (to, closing(self.ping_number))));
         }
         if let (Some(source), Some(stream)) = (self.source, &mut self.stream) {
             let pull = stream.pull(now, &self.budget, demand.has_room);
@@ -116,10 +127,21 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let waited = |since| now.since(since).saturating_sub(self.budget.round_trip() * 3);
         let fed_at = if planted("fetch-gives-up-by-time") { stream.began } else { stream.fed_at };
         let is_last_resort = sources.len() > 1 && sources.last() == Some(&source);
-        // One that does not even say that it is reading gets less time.
-        if waited(fed_at) >= self.patience || waited(stream.heard_at) >= self.least_patience * 2 {
+        let is_alive = |source: &S| self.pings.is_alive(now, *source);
+        let preferred = &sources[..sources.len().saturating_sub(1)];
+        let has_preferred = preferred.iter().any(|it| is_alive(it) && !self.failed.contains(it));
+        // A live source answers a ping before the stream's bytes are in the way.
+        let is_absent = !self.pings.has_spoken_since(stream.began, source);
+        let grace = if has_preferred { self.least_patience / 4 } else { self.least_patience };
+        if is_absent && now.since(stream.heard_at) >= grace && sources.iter().any(is_alive) {
+            reached("fetch-source-left-for-a-live-one");
+            self.pass_over(source);
+        } else if waited(fed_at) >= self.patience
+            // One that does not even say that it is reading gets less time.
+            || waited(stream.heard_at) >= self.least_patience * 2
+        {
             reached("fetch-source-fell-silent");
-            if stream.is_answered() || sources.last() == Some(&source) {
+            if !is_absent || sources.last() == Some(&source) {
                 self.patience = MAX_PATIENCE.min(self.patience * 2);
             }
             self.pass_over(source);
@@ -128,23 +150,28 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             self.stop();
         } else if !sources.contains(&source) {
             self.stop();
-        } else if is_last_resort
-            && now.since(stream.began) >= LAST_RESORT_FOR
-            && stream.is_between_parcels()
-        {
-            self.failed.clear();
-            self.stop();
+        } else if is_last_resort && stream.is_between_parcels() {
+            if has_preferred {
+                self.stop();
+            } else if now.since(stream.began) >= LAST_RESORT_FOR {
+                self.failed.clear();
+                self.stop();
+            }
         }
     }
 
-    fn choose(&self, sources: &[S]) -> Option<S> {
+    fn choose(&self, now: Time, sources: &[S]) -> Option<S> {
         let (_, preferred) = sources.split_last()?;
         let same = self.source.filter(|source| preferred.contains(source));
-        same.iter().chain(sources).copied().find(|source| !self.failed.contains(source))
+        let untried = same.iter().chain(sources).copied().filter(|it| !self.failed.contains(it));
+        untried.min_by_key(|&source| !self.pings.is_alive(now, source))
     }
 
     /// Returns the parcels that this piece completes, in order.
     pub fn take(&mut self, now: Time, from: S, piece: Piece) -> Vec<Bytes> {
+        if self.pings.heard(now, from) {
+            self.failed.remove(&from);
+        }
         let stream = self.stream.as_mut().filter(|_| self.source == Some(from));
         stream.map_or_else(Vec::new, |it| it.take(now, piece, &mut self.budget, self.least_rate))
     }
@@ -156,8 +183,8 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
 
     /// Ends the stream, if there is one.
     pub fn stop(&mut self) {
-        let closing = self.stream.take().map(|stream| stream.closing());
-        self.outbox.extend(self.source.zip(closing));
+        let pull = self.stream.take().map(|stream| closing(stream.number));
+        self.outbox.extend(self.source.zip(pull));
     }
 
     /// Leaves a source that cannot help, until all the others have failed too.

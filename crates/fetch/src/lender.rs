@@ -20,7 +20,11 @@ pub type Loan<R> = (R, u64);
 
 /// Serves streams of what `W` describes, to receivers named by `R`.
 #[derive(Debug)]
-pub struct Lender<R, W>(BTreeMap<Loan<R>, Stream<W>>);
+pub struct Lender<R, W> {
+    streams: BTreeMap<Loan<R>, Stream<W>>,
+    /// Each is owed an empty piece, which shows that this source is there.
+    closed: Vec<Loan<R>>,
+}
 
 #[derive(Debug)]
 struct Stream<W> {
@@ -37,7 +41,7 @@ struct Stream<W> {
 
 impl<R, W> Default for Lender<R, W> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self { streams: BTreeMap::new(), closed: Vec::new() }
     }
 }
 
@@ -45,12 +49,13 @@ impl<R: Copy + Ord, W> Lender<R, W> {
     pub fn hear(&mut self, now: Time, from: R, pull: Pull<W>) {
         let loan = (from, pull.stream);
         if pull.until == 0 {
-            return drop(self.0.remove(&loan));
+            self.closed.push(loan);
+            return drop(self.streams.remove(&loan));
         }
-        if pull.want.is_some() && !self.0.contains_key(&loan) {
+        if pull.want.is_some() && !self.streams.contains_key(&loan) {
             self.open(now, loan, pull.want);
         }
-        if let Some(stream) = self.0.get_mut(&loan) {
+        if let Some(stream) = self.streams.get_mut(&loan) {
             stream.owes_reply |= pull.until == stream.until;
             (stream.until, stream.heard_at) = (stream.until.max(pull.until), now);
             stream.piece_bytes = LEAST_PIECE_BYTES.max(pull.piece_bytes as usize);
@@ -58,26 +63,26 @@ impl<R: Copy + Ord, W> Lender<R, W> {
     }
 
     fn open(&mut self, now: Time, loan: Loan<R>, unread: Option<W>) {
-        if self.0.len() >= MAX_LOANS {
-            let quietest = self.0.iter().min_by_key(|(_, stream)| stream.heard_at);
-            quietest.map(|(&loan, _)| loan).map(|loan| self.0.remove(&loan));
+        if self.streams.len() >= MAX_LOANS {
+            let quietest = self.streams.iter().min_by_key(|(_, stream)| stream.heard_at);
+            quietest.map(|(&loan, _)| loan).map(|loan| self.streams.remove(&loan));
         }
         let (parcels, sent, until, piece_bytes, owes_reply) = Default::default();
         let stream =
             Stream { unread, parcels, sent, until, piece_bytes, heard_at: now, owes_reply };
-        self.0.insert(loan, stream);
+        self.streams.insert(loan, stream);
     }
 
     /// A read to start: the first parcel of what is wanted. Answer it with [`Lender::supply`].
     pub fn next_read(&mut self) -> Option<(Loan<R>, W)> {
-        let mut hungry = self.0.iter_mut().filter(|(_, it)| it.parcels.len() < PARCELS_AHEAD);
+        let mut hungry = self.streams.iter_mut().filter(|(_, it)| it.parcels.len() < PARCELS_AHEAD);
         hungry.find_map(|(&loan, stream)| Some((loan, stream.unread.take()?)))
     }
 
     /// Takes a parcel, which is never empty, and what is wanted after it, if anything.
     pub fn supply(&mut self, loan: Loan<R>, parcel: Bytes, rest: Option<W>) {
         assert!(!parcel.is_empty(), "an empty piece means something else");
-        if let Some(stream) = self.0.get_mut(&loan) {
+        if let Some(stream) = self.streams.get_mut(&loan) {
             stream.parcels.push_back(parcel);
             stream.unread = rest;
         }
@@ -85,13 +90,18 @@ impl<R: Copy + Ord, W> Lender<R, W> {
 
     /// Sends what is allowed and at hand. Pieces go on the bulk lane.
     pub fn send(&mut self, now: Time, mut send: impl FnMut(R, Piece)) {
-        self.0.retain(|_, stream| now.since(stream.heard_at) < EXPIRY);
-        for (&(to, number), stream) in &mut self.0 {
+        self.streams.retain(|_, stream| now.since(stream.heard_at) < EXPIRY);
+        self.closed.drain(..).for_each(|(to, stream)| send(to, empty_piece(stream, 0)));
+        for (&(to, number), stream) in &mut self.streams {
             while let Some(piece) = stream.next_piece(number) {
                 send(to, piece);
             }
         }
     }
+}
+
+fn empty_piece(stream: u64, offset: u64) -> Piece {
+    Piece { stream, offset, bytes: Bytes::new(), ends_parcel: false }
 }
 
 impl<W> Stream<W> {
@@ -101,12 +111,7 @@ impl<W> Stream<W> {
         let room = (until - offset).min(self.piece_bytes as u64) as usize;
         let owes_reply = std::mem::take(&mut self.owes_reply);
         let Some(parcel) = self.parcels.front_mut().filter(|_| room > 0) else {
-            return owes_reply.then(|| Piece {
-                stream,
-                offset,
-                bytes: Bytes::new(),
-                ends_parcel: false,
-            });
+            return owes_reply.then(|| empty_piece(stream, offset));
         };
         let bytes = parcel.split_to(room.min(parcel.len()));
         self.sent += bytes.len() as u64;

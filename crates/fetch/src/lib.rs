@@ -8,6 +8,7 @@ mod budget;
 mod entries;
 mod fetch;
 mod lender;
+mod pings;
 mod stream;
 
 pub use entries::{Block, EntryFetch, Found};

@@ -18,9 +18,14 @@ const MAX_PARCEL_BYTES: usize = 256 << 20;
 /// The last pull is repeated this often, in case it was lost, and to keep the stream open.
 const REPEAT: Duration = Duration::from_millis(40);
 
+/// Ends a stream. The source answers with an empty piece, whether or not it had that stream.
+pub fn closing<W>(stream: u64) -> Pull<W> {
+    Pull { stream, want: None, until: 0, piece_bytes: 0 }
+}
+
 #[derive(Debug)]
 pub struct Stream<W> {
-    number: u64,
+    pub number: u64,
     /// Until the source answers.
     want: Option<W>,
     /// Invariant: `received <= until`. The difference is in flight.
@@ -69,10 +74,6 @@ impl<W: Clone> Stream<W> {
         }
     }
 
-    pub fn is_answered(&self) -> bool {
-        self.want.is_none()
-    }
-
     pub fn is_between_parcels(&self) -> bool {
         self.parcel.is_empty()
     }
@@ -80,10 +81,6 @@ impl<W: Clone> Stream<W> {
     /// Counts the source's silence from now.
     pub fn allow_silence(&mut self, now: Time) {
         (self.heard_at, self.fed_at) = (now, now);
-    }
-
-    pub fn closing(&self) -> Pull<W> {
-        Pull { stream: self.number, want: None, until: 0, piece_bytes: 0 }
     }
 
     /// The pull to send now, if one is due.

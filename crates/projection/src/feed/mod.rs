@@ -19,6 +19,8 @@ pub(crate) use catch_up::CatchUp;
 use catch_up::Goal;
 
 const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// The apply rate forgets what is older than about this, even while it is behind.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(60);
 const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Feed {
@@ -291,7 +293,7 @@ impl News {
 }
 
 /// Entries applied for each second spent applying them or, while the source had more, waiting
-/// for it or for room in the store. It covers about the last such second.
+/// for it or for room in the store. It covers about the last such second, or all of a catch-up.
 #[derive(Default)]
 pub(crate) struct ApplyRate {
     entries: u64,
@@ -306,7 +308,7 @@ impl ApplyRate {
         let waited = self.behind_since.map(|since| applying.start.since(since).min(LONGEST_GAP));
         let busy = applying.end.since(applying.start) + waited.unwrap_or_default();
         self.behind_since = is_behind.then_some(applying.end);
-        if self.busy > Duration::from_secs(1) {
+        if self.busy > if is_behind { LONGEST_CATCH_UP } else { Duration::from_secs(1) } {
             (self.entries, self.busy) = (self.entries / 2, self.busy / 2);
         }
         self.entries += entries as u64;

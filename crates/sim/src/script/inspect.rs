@@ -151,6 +151,7 @@ impl World {
         let is_durable = status.durable.is_some_and(|tip| tip.position >= commit);
         match state {
             "serving" => self.has_applied(index, commit),
+            "recovering" => status.state == State::Recovering,
             "durable" => is_durable,
             "cleaned" => is_durable && stats().cleaned >= status.horizon,
             "copying" => status.rebuild.is_some(),

@@ -57,6 +57,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         donor_rate: cluster.number("donor_rate"),
         feed_from_leader: cluster.text("feed") == Some("leader"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
+        site_round_trip: cluster.duration("round_trip").unwrap_or(calm.site_round_trip),
         ..calm
     }
 }
