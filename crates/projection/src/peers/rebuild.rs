@@ -188,12 +188,14 @@ impl Rebuild {
                 let share = backlog as f64 / at_start.saturating_sub(backlog) as f64;
                 let replay = Duration::try_from_secs_f64(now.since(since).as_secs_f64() * share);
                 let replay = replay.unwrap_or(Duration::MAX);
-                if let Some(importer) = transfer.importer().filter(|_| left < replay) {
+                // A copy must still be checked, synced and installed, so a near tie goes to replaying.
+                let wins = left + shared.config.copy_trial < replay;
+                if let Some(importer) = transfer.importer().filter(|_| wins) {
                     reached("rebuild-follows-the-log");
                     *race = Race::Following(replay);
                     self.feed.lock().redirect(shared, Some(importer.follower()), effects);
                 }
-                left >= replay
+                !wins
             }
             Race::Following(replay) => spent.min(left) > replay,
         };
