@@ -84,18 +84,14 @@ impl Note {
     }
 }
 
-/// From the leader, about one place.
+/// From the leader, about one step of a place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum News {
-    Answer {
-        step: u32,
-        answer: Result<Grant, Denial>,
-    },
-    /// The leader has no such place, and never will again.
-    Ended,
+pub struct News {
+    pub step: u32,
+    pub answer: Result<Grant, Denial>,
 }
 
-/// The place keeps what it held before.
+/// Unless it has ended, the place keeps what it held before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Denial {
     /// The claim may not wait, and would have had to.
@@ -104,6 +100,8 @@ pub enum Denial {
     Deadlock,
     /// Its message was lost. Claim again.
     Unheard,
+    /// There is no such place, and never will be again. It is true of every step.
+    Ended,
 }
 
 /// What had been written to a claim's reads when it was granted.

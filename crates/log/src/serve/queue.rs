@@ -20,6 +20,7 @@ use crate::core::Core;
 
 /// Past this many spans in all, a claim ends its place.
 const MAX_QUEUED_SPANS: usize = 1 << 18;
+const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
 pub type PlaceName = (Position, u64);
@@ -72,7 +73,7 @@ impl Queue {
             (Some(&ticket), _) => ticket,
             (None, Note::Join { step: 0, .. }) if is_new => self.admit(name, client),
             (None, Note::Leave { .. }) => return,
-            (None, _) => return tell(core, client, name, News::Ended),
+            (None, _) => return tell(core, client, name, ENDED),
         };
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         place.heard = now;
@@ -170,19 +171,20 @@ impl Queue {
         let place = self.places.remove(&ticket).expect("a ticket has a place");
         self.tickets.remove(&place.name);
         self.growing.remove(&ticket);
-        let held = place.held.iter().map(|(claim, _)| (claim, Mark::Holds(ticket)));
-        for (claim, mark) in held.chain(place.wanted.iter().map(|it| (it, Mark::Waits(ticket)))) {
-            self.spans -= claim.spans.len();
-            self.lines.remove(&claim.spans, mark);
-            self.hopeful.extend(self.lines.fronts(&claim.spans));
-        }
-        self.hopeful.extend(&self.growing);
+        place.held.iter().for_each(|(claim, _)| self.release(claim, Mark::Holds(ticket)));
+        place.wanted.iter().for_each(|claim| self.release(claim, Mark::Waits(ticket)));
+    }
+
+    fn release(&mut self, claim: &Claim, mark: Mark) {
+        self.spans -= claim.spans.len();
+        self.lines.remove(&claim.spans, mark);
+        self.hopeful.extend(self.lines.fronts(&claim.spans).chain(self.growing.iter().copied()));
     }
 
     fn evict(&mut self, core: &mut Core, ticket: u64) {
         let Place { client, name, .. } = self.places[&ticket];
         self.remove(ticket);
-        tell(core, client, name, News::Ended);
+        tell(core, client, name, ENDED);
     }
 
     pub fn allow_silence(&mut self, link: Position, now: Time, silence: Duration) {
@@ -254,7 +256,7 @@ impl Queue {
                 (None, Some((claim, _))) => Ok(certifier.grant(&core.storage, claim)),
                 (denial, _) => Err(denial.unwrap_or(Denial::Taken)),
             };
-            tell(core, place.client, place.name, News::Answer { step: place.step, answer });
+            tell(core, place.client, place.name, News { step: place.step, answer });
         }
     }
 
@@ -289,14 +291,12 @@ impl Queue {
 
     fn keep_only_locks(&mut self, ticket: u64) {
         let held = &mut self.places.get_mut(&ticket).expect("a ticket has a place").held;
-        for (claim, _) in held.extract_if(.., |(claim, _)| !claim.is_lock) {
-            self.spans -= claim.spans.len();
-            self.lines.remove(&claim.spans, Mark::Holds(ticket));
-            self.hopeful.extend(self.lines.fronts(&claim.spans));
-        }
+        let brief: Vec<_> = held.extract_if(.., |(claim, _)| !claim.is_lock).collect();
+        brief.iter().for_each(|(claim, _)| self.release(claim, Mark::Holds(ticket)));
         // Claims may overlap, and a place has one mark in a line.
-        held.iter().for_each(|(lock, _)| self.lines.add(&lock.spans, Mark::Holds(ticket)));
-        self.hopeful.extend(&self.growing);
+        for (lock, _) in &self.places[&ticket].held {
+            self.lines.add(&lock.spans, Mark::Holds(ticket));
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::protocol::{FromLog, ToLog};
-use daybook_format::queue::{Access, Claim, Denial, Grant, GrantedRow, News, Note, Span};
+use daybook_format::queue::{Access, Claim, Grant, GrantedRow, News, Note, Span};
 use daybook_format::{KeyRange, Op, Position, Proposal, Refusal};
 use daybook_log::Sizes;
 
@@ -44,12 +44,9 @@ fn say(cluster: &mut Cluster, script: &Script, notes: impl Into<Vec<Note>>) -> S
 
 fn heard(cluster: &Cluster) -> String {
     let words = cluster.heard.iter().map(|message| match message {
-        FromLog::Place { place, news, .. } => match news {
-            News::Answer { answer: Ok(_), .. } => format!("{place}"),
-            News::Answer { answer: Err(Denial::Taken), .. } => format!("{place}:taken"),
-            News::Answer { answer: Err(Denial::Deadlock), .. } => format!("{place}:deadlock"),
-            News::Answer { answer: Err(Denial::Unheard), .. } => format!("{place}:unheard"),
-            News::Ended => format!("{place}:ended"),
+        FromLog::Place { place, news, .. } => match news.answer {
+            Ok(_) => format!("{place}"),
+            Err(denial) => format!("{place}:{denial:?}").to_lowercase(),
         },
         other => panic!("{other:?}"),
     });
@@ -103,7 +100,7 @@ fn a_grant_carries_the_latest_updates_and_the_position_of_any_other_write() {
     script.put(cluster, b"else", b"");
     say(cluster, script, [join(1, Access::Read, &["inserted", "updated", "untouched"])]);
     let rows = vec![GrantedRow { key: full_key(b"updated"), position, image: b"new"[..].into() }];
-    let news = News::Answer { step: 0, answer: Ok(Grant { after, rows }) };
+    let news = News { step: 0, answer: Ok(Grant { after, rows }) };
     assert_eq!(cluster.heard, [FromLog::Place { link: script.link, place: 1, news }]);
 }
 

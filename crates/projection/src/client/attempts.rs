@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::BULK_BYTES;
-use daybook_format::queue::Denial;
 use daybook_format::{Label, Position, Refusal, Space, Time, Timestamp};
 use daybook_store::{Reader, View};
 
-use super::queueing::{Queueing, Unmet};
+use super::queueing::Queueing;
 use super::waits::Waits;
 use crate::desk::Verdict;
 use crate::{Ack, Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
@@ -240,11 +239,8 @@ impl Attempts {
         reached("holder-waited-for");
         match self.claim(self.brief_claim(run.write_spans(), sending), self.waits.for_queue()).await
         {
-            Ok(_) | Err(Unmet::Denied(Denial::Unheard)) => Ok(()),
-            Err(Unmet::Denied(Denial::Taken | Denial::Deadlock)) => {
-                self.lose_locks(CommitError::Deadlock)
-            }
-            Err(Unmet::Ended) => self.after_lost_place().await,
+            Ok(_) => Ok(()),
+            Err(denial) => self.after_denial(denial).await,
         }
     }
 

@@ -11,7 +11,6 @@ use daybook_format::{KeyRange, Label, Position, Space};
 use daybook_store::Reader;
 
 use super::attempts::{Attempts, Finish};
-use super::queueing::Unmet;
 use crate::{Awaited, CommitError, TICK, Transaction};
 
 /// The longest that a lock keeps another transaction waiting, besides the network's part.
@@ -57,18 +56,15 @@ impl Attempts {
         }
         while let Some(claim) = self.next_claim(run) {
             let spans = claim.spans.clone();
-            let granted = match self.claim(claim, self.waits.left).await {
-                Ok(grant) => self.await_grant(grant.after).await.map(|view| (grant, view)),
-                Err(Unmet::Denied(Denial::Taken)) => return Err(CommitError::Locked),
-                Err(Unmet::Denied(Denial::Deadlock)) => {
-                    self.lose_locks(CommitError::Deadlock)?;
+            let grant = match self.claim(claim, self.waits.left).await {
+                Ok(grant) => grant,
+                Err(denial) => {
+                    self.after_denial(denial).await?;
                     continue;
                 }
-                Err(Unmet::Denied(Denial::Unheard)) => continue,
-                Err(Unmet::Ended) => None,
             };
-            let Some((grant, view)) = granted else {
-                self.after_lost_place().await?;
+            let Some(view) = self.await_grant(grant.after).await else {
+                self.after_denial(Denial::Ended).await?;
                 continue;
             };
             reached("lock-taken");
@@ -114,12 +110,19 @@ impl Attempts {
         Ok(())
     }
 
-    /// Refuses unless the transaction can simply take another place.
-    pub(super) async fn after_lost_place(&mut self) -> Result<(), CommitError> {
-        self.waits.go_on(Awaited::Queue)?;
-        self.lose_locks(CommitError::Lapsed)?;
-        // A full queue answers at once.
-        self.waits.try_applied(Position::UNCOMMITTED, TICK).await;
+    /// Refuses unless the transaction can simply claim again.
+    pub(super) async fn after_denial(&mut self, denial: Denial) -> Result<(), CommitError> {
+        match denial {
+            Denial::Taken => return Err(CommitError::Locked),
+            Denial::Deadlock => self.lose_locks(CommitError::Deadlock)?,
+            Denial::Unheard => {}
+            Denial::Ended => {
+                self.waits.go_on(Awaited::Queue)?;
+                self.lose_locks(CommitError::Lapsed)?;
+                // A full queue answers at once.
+                self.waits.try_applied(Position::UNCOMMITTED, TICK).await;
+            }
+        }
         Ok(())
     }
 

@@ -34,21 +34,13 @@ pub(super) struct Queueing {
     pub is_speculating: bool,
 }
 
-/// Why a claim was not granted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Unmet {
-    Denied(Denial),
-    /// The place has ended: by its lease, its link or the end of the wait.
-    Ended,
-}
-
 impl Attempts {
     pub(super) fn is_locking(&self) -> bool {
         !self.queueing.locked.is_empty()
     }
 
     /// Adds a claim to its place, taking one if it has none.
-    pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Unmet> {
+    pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Denial> {
         // The place ends with the wait, so a holder gives up only when its whole limit is over.
         let longest = if self.is_locking() { self.waits.left } else { longest };
         let place = &mut self.queueing.place;
@@ -56,8 +48,7 @@ impl Attempts {
             let place = *place.get_or_insert_with(|| desk.places().open());
             desk.places().claim(place, claim, by)
         });
-        let answer = answer.await.ok_or(Unmet::Ended).and_then(|it| it.map_err(Unmet::Denied));
-        answer.inspect_err(|_| self.leave_unless_locked())
+        answer.await.unwrap_or(Err(Denial::Ended)).inspect_err(|_| self.leave_unless_locked())
     }
 
     /// A claim that lasts for `work` and the journeys around it.
@@ -79,7 +70,7 @@ impl Attempts {
         work: Duration,
         wants_rows: bool,
         longest: Duration,
-    ) -> Result<Grant, Unmet> {
+    ) -> Result<Grant, Denial> {
         let may_wait = !self.is_locking();
         let claim = Claim { wants_rows, may_wait, ..self.brief_claim(spans, work) };
         self.claim(claim, longest).await

@@ -56,15 +56,13 @@ impl Places {
         self.notes.extend(self.live.remove(&place).map(|_| Note::Leave { place }));
     }
 
-    pub(super) fn hear(&mut self, place: u64, news: News) {
-        match (news, self.live.get_mut(&place)) {
-            (News::Answer { step, answer }, Some(live)) => {
-                let is_last = live.steps.checked_sub(1) == Some(step);
-                if let Some(waiter) = live.waiter.take_if(|_| is_last) {
-                    waiter.answer(answer);
-                }
-            }
-            _ => drop(self.live.remove(&place)),
+    pub(super) fn hear(&mut self, place: u64, News { step, answer }: News) {
+        if answer == Err(Denial::Ended) {
+            self.live.remove(&place);
+        } else if let Some(live) = self.live.get_mut(&place)
+            && let Some(waiter) = live.waiter.take_if(|_| live.steps.checked_sub(1) == Some(step))
+        {
+            waiter.answer(answer);
         }
     }
 
