@@ -60,7 +60,7 @@ impl World {
         self.ambushes.push(Ambush { cue, faults });
     }
 
-    /// Damages a projection, so that it copies a peer, which it will then stop hearing.
+    /// Damages a projection, so that it copies a peer, which it will then stop hearing, or which cannot read.
     pub(super) fn doom_next_copy(&mut self, node: Node) -> bool {
         let Node::Projection(index) = node else { return false };
         self.projections[index].loses_donor = true;
@@ -72,7 +72,12 @@ impl World {
     /// Call when a projection asks `donor` for chunks.
     pub(crate) fn spring_on_copy(&mut self, index: usize, donor: Node) {
         let is_doomed = std::mem::take(&mut self.projections[index].loses_donor);
-        if is_doomed && !self.profile.faults.is_empty() {
+        if !is_doomed || self.profile.faults.is_empty() {
+            return;
+        }
+        if self.rng.random_ratio(1, 3) {
+            self.strike(FaultKind::FailedReads, donor);
+        } else {
             let route = (donor, Node::Projection(index));
             self.note(|| format!("FAULT {route:?} is cut in mid-copy"));
             self.network.cut.insert(route);

@@ -4,6 +4,7 @@ use daybook_disk::{Disk, SimDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::profile::pick;
 use crate::world::{Node, World};
 
 impl World {
@@ -39,6 +40,15 @@ impl World {
             let share = self.rng.random();
             self.flip_a_bit_in(node, name, share)
         })
+    }
+
+    /// Damages what a log replica's next start reads: its newest footer, or one of its last writes.
+    pub(super) fn flip_a_bit_near_the_end(&mut self, node: Node) -> bool {
+        let (ending, least_share) = pick(&mut self.rng, &[(".sealed", 0.99), (".open", 0.6)]);
+        let share = self.rng.random_range(least_share..1.0);
+        let mut names = self.machine(node).disk.list().unwrap_or_default();
+        names.retain(|name| name.ends_with(ending));
+        names.iter().rev().any(|name| self.flip_a_bit_in(node, name, share))
     }
 
     /// `share` says how far into the file, from 0 to 1.

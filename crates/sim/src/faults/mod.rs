@@ -59,7 +59,9 @@ fault_kinds! {
     FailedReads "failed-reads",
     FlippedBit "flipped-bit",
     SpoiledWrite "lost-or-misdirected-write",
+    DamagedWhileCutOff "damaged-while-cut-off",
     EmptyDisk "empty-disk",
+    SmallEmptyDisk "small-empty-disk",
     OldDisk "old-disk",
     OlderDisk "older-disk",
     Doubled "doubled-replica",
@@ -79,6 +81,8 @@ pub enum Undo {
     /// The second half of an old-disk fault: the copy taken earlier comes back.
     Restore(Node, SimDisk),
     Retire(Node),
+    /// The second half of a fault that began by cutting these routes.
+    DamageEnd(Node, Vec<Route>),
 }
 
 impl World {
@@ -205,6 +209,19 @@ impl World {
                 self.mark_damaged(node);
             }
             FaultKind::EmptyDisk => self.come_back_with(node, &SimDisk::new(0)),
+            FaultKind::SmallEmptyDisk => {
+                self.come_back_with(node, &SimDisk::new(0));
+                let spare_bytes = self.rng.random_range(2000..40_000);
+                self.fill_disk(node, spare_bytes);
+                self.later(Undo::MendDisk(node));
+            }
+            FaultKind::DamagedWhileCutOff => {
+                // Its clients still reach it, so a leader gathers entries that never commit.
+                let mut routes = self.draw_routes(FaultKind::Isolate, node);
+                routes.retain(|route| matches!(route, (Node::Log(_), Node::Log(_))));
+                self.network.cut.extend(&routes);
+                self.later(Undo::DamageEnd(node, routes));
+            }
             FaultKind::OlderDisk => return self.restore_a_backup(node),
             FaultKind::Doubled => return self.double(node),
             FaultKind::ReplaceReplica => return self.replace_replica(node),
@@ -257,6 +274,12 @@ impl World {
                 }
             }
             Undo::Retire(node) => self.retire(node),
+            Undo::DamageEnd(node, routes) => {
+                if self.may_forget(node) && self.flip_a_bit_near_the_end(node) {
+                    self.crash(node, false);
+                }
+                self.later(Undo::Mend(routes));
+            }
         }
     }
 }
