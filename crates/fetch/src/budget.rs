@@ -12,6 +12,7 @@ const LEAST_BYTES: f64 = (16 << 10) as f64;
 const MOST_BYTES: f64 = (16 << 20) as f64;
 /// In bytes a second, from the first round trip on. Growing to this would take a long path many rounds.
 const FIRST_RATE: f64 = 8e6;
+const MOST_FIRST_BYTES: f64 = (1 << 20) as f64;
 /// The queue that a fetch may add, or a quarter of a longer round trip.
 const QUEUE: Duration = Duration::from_millis(2);
 /// Links carry bytes in bursts, and on a slow one those alone would use that up. So the queue may be
@@ -75,7 +76,7 @@ impl Budget {
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
         let most = if was_spent { self.bytes * 1.5 } else { self.bytes };
         self.bytes = yielding.max(pressing).clamp(self.bytes / 2.0, most);
-        let first = if is_first { FIRST_RATE * seconds } else { 0.0 };
+        let first = if is_first { MOST_FIRST_BYTES.min(FIRST_RATE * seconds) } else { 0.0 };
         self.bytes = self.bytes.max(first).clamp(LEAST_BYTES, MOST_BYTES);
     }
 }

@@ -132,8 +132,14 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         let has_preferred = preferred.iter().any(|it| is_alive(it) && !self.failed.contains(it));
         // A live source answers a ping before the stream's bytes are in the way.
         let is_absent = !self.pings.has_spoken_since(stream.began, source);
-        let grace = if has_preferred { self.least_patience / 4 } else { self.least_patience };
-        if is_absent && now.since(stream.heard_at) >= grace && sources.iter().any(is_alive) {
+        let grace = match (is_absent, has_preferred) {
+            (true, true) => self.least_patience / 4,
+            (true, false) => self.least_patience,
+            (false, _) => self.least_patience * 2,
+        };
+        // Answers to pings come steadily whatever the round trip, so that needs no allowance.
+        if now.since(stream.heard_at) >= grace && !is_alive(&source) && sources.iter().any(is_alive)
+        {
             reached("fetch-source-left-for-a-live-one");
             self.pass_over(source);
         } else if waited(fed_at) >= self.patience
