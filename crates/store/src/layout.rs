@@ -103,7 +103,8 @@ impl Layout {
                 let open = || DictionaryFile::new(folder.hold(file));
                 dictionaries.entry(file.id).or_insert_with(open).clone()
             });
-            Table { stored: folder.hold(meta.file), meta, dictionary, filter: None, index: None }
+            let stored = folder.hold(meta.file);
+            Table { stored, meta, dictionary, filter: None, index: None, spaces: None }
         };
         let runs = manifest.runs.into_iter().map(|(meta, tables)| {
             Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))

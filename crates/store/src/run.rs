@@ -112,7 +112,7 @@ impl Run {
     /// Raises the start of `range` until this run has about `versions` in it, or the rest of a block.
     pub fn keep_last(&self, range: &mut KeyRange, versions: u64) -> Result<()> {
         let count = self.tables.partition_point(|table| table.meta.first_key < range.end);
-        let table = self.tables[..count].last().filter(|table| table.meta.last_key >= range.start);
+        let table = self.tables[..count].last().filter(|it| it.may_meet(&range.start, &range.end));
         let Some(table) = table else { return Ok(()) };
         let start = table.start_of_last(&range.end, versions)?;
         if start > range.start {

@@ -37,7 +37,7 @@ impl RunCursor {
     /// It does not heed the run's `from`.
     pub fn open(run: &Arc<Run>, start: &[u8], end: &[u8], window: Window) -> Result<Option<Self>> {
         let table = Self::first_table(run, start, window);
-        let Some(table) = table.filter(|&it| *run.tables[it].meta.first_key < *end) else {
+        let Some(table) = table.filter(|&it| run.tables[it].may_meet(start, end)) else {
             return Ok(None);
         };
         let place = run.tables[table].find_block(start, Position::ORIGIN)?;

@@ -54,6 +54,16 @@ fn growing(n: usize) -> Vec<String> {
 }
 
 #[test]
+fn with_queries_that_each_use_the_last_twice_answer() {
+    let step = |i| format!("c{i} AS (SELECT x.a + y.a AS a FROM c{0} x, c{0} y)", i - 1);
+    for n in [12, 60] {
+        let steps = (1..=n).map(step).join(", ");
+        let sql = format!("WITH c0 AS (SELECT 1::bigint AS a), {steps} SELECT a FROM c{n}");
+        assert_eq!(Database::new(TABLES).run(&sql).unwrap().rows, [(1_i64 << n).to_string()]);
+    }
+}
+
+#[test]
 fn growing_statements_run_or_are_refused_on_an_ordinary_stack() {
     let check = || {
         let database = Database::new(TABLES);

@@ -20,7 +20,7 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
-use daybook_format::{DecodeError, KeyHash, Position};
+use daybook_format::{DecodeError, KeyHash, Position, Space};
 use daybook_memory::uncharged;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ pub enum Visit {
 }
 
 /// A larger block is cached only if it is stored compressed.
-const MOST_CACHED_BYTES: usize = 16 << 10;
+const MOST_CACHED_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct Table {
@@ -90,6 +90,8 @@ pub struct Table {
     pub filter: Option<Arc<OnceLock<Filter>>>,
     /// The root and index pages, likewise. `None` if they go through the cache instead.
     pub index: Option<Arc<KeptIndex>>,
+    /// Those that it has keys in, rising. Known only to the process that wrote it.
+    pub spaces: Option<Arc<[Space]>>,
 }
 
 /// An index page with more than this for each block, because of long keys, is left to the cache.
@@ -107,6 +109,18 @@ impl Table {
     /// A copy that keeps no filter or index in memory.
     pub fn bare(&self) -> Self {
         Self { filter: None, index: None, ..self.clone() }
+    }
+
+    /// False only if it has no key from `start` up to `end`. Most small runs lack most tables.
+    pub fn may_meet(&self, start: &[u8], end: &[u8]) -> bool {
+        let has_space = |spaces: &[Space], first| {
+            let next = spaces.get(spaces.partition_point(|space| *space < first));
+            next.is_some_and(|space| space.prefix()[..] < *end)
+        };
+        let spaces = self.spaces.as_deref().zip(Space::of(start));
+        *self.meta.first_key < *end
+            && *start <= *self.meta.last_key
+            && spaces.is_none_or(|(spaces, first)| has_space(spaces, first))
     }
 
     /// About the most that keeping its index takes.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_format::{KeyHash, Op, Position};
+use daybook_format::{KeyHash, Op, Position, Space};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::block::{BlockWriter, Packer};
@@ -68,6 +68,7 @@ struct OpenTable {
     /// Of the last key so far.
     key_dead_from: DeadFrom,
     hashes: Vec<KeyHash>,
+    spaces: Vec<Option<Space>>,
     oldest: Position,
     newest: Position,
     tally: Tally,
@@ -160,6 +161,9 @@ impl RunWriter {
         }
         let table = self.table.as_mut().expect("a block was started");
         if !same_key || table.hashes.is_empty() {
+            if shared < Space::PREFIX_BYTES || table.hashes.is_empty() {
+                table.spaces.push(Space::of(version.key));
+            }
             if version.key.len() > STEM_BYTES && (shared < STEM_BYTES || table.hashes.is_empty()) {
                 table.hashes.push(KeyHash::of(&version.key[..STEM_BYTES]));
             }
@@ -203,6 +207,7 @@ impl RunWriter {
             dead_from: DeadFrom::default(),
             key_dead_from: DeadFrom::default(),
             hashes: Vec::new(),
+            spaces: Vec::new(),
             oldest: version.position,
             newest: version.position,
             tally: Tally::default(),
@@ -266,6 +271,7 @@ impl RunWriter {
             dictionary,
             filter: Some(Arc::new(whole.into())),
             index: None,
+            spaces: table.spaces.into_iter().collect(),
         });
         Ok(())
     }
