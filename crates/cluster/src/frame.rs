@@ -4,6 +4,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use daybook_format::codec::extend_with_room;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -20,9 +21,23 @@ pub(crate) const EMPTY: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 pub fn put(out: &mut Vec<u8>, message: &impl Serialize) {
     let start = out.len();
     out.extend_from_slice(&EMPTY);
-    postcard::to_io(message, &mut *out).expect("a message encodes");
+    postcard::to_io(message, Roomy(out)).expect("a message encodes");
     let length = u32::try_from(out.len() - start - HEADER_BYTES).expect("a frame is under 4 GiB");
     out[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+struct Roomy<'a>(&'a mut Vec<u8>);
+
+impl io::Write for Roomy<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        extend_with_room(self.0, bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {

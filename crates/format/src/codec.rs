@@ -24,6 +24,15 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
 #[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
+    extend_with_room(out, bytes);
+}
+
+/// A vector that grows for a long slice fits it exactly, and the next byte would move it all.
+#[inline]
+pub fn extend_with_room(out: &mut Vec<u8>, bytes: &[u8]) {
+    if bytes.len() > out.capacity() - out.len() {
+        out.reserve(bytes.len() + bytes.len() / 8);
+    }
     out.extend_from_slice(bytes);
 }
 

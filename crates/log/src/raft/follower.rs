@@ -2,7 +2,7 @@
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Stretch;
-use daybook_format::{Batch, Incarnation, LogId, Position, Tip};
+use daybook_format::{Batch, Incarnation, LogId, MAX_BODY_BYTES, Position, Tip};
 
 use crate::LogError;
 use crate::core::Core;
@@ -102,7 +102,8 @@ impl Follower {
         }
         reached("log-append-in-pieces");
         if append.piece_offset == 0 {
-            self.pieces = Some((append.after, Vec::new()));
+            let room = append.batch_bytes.min(2 * MAX_BODY_BYTES);
+            self.pieces = Some((append.after, Vec::with_capacity(room)));
         }
         let (tip, bytes) = self.pieces.as_mut()?;
         if *tip == append.after && bytes.len() == append.piece_offset {
