@@ -51,6 +51,7 @@ class Nemesis:
             self.cut_leader_from_followers,
             self.wake_among_the_forgetful,
             self.pause_projections,
+            self.delay_followers,
             self.cut_one_way,
             self.hand_over_under_fire,
             self.wipe,
@@ -262,6 +263,15 @@ class Nemesis:
         self.cluster.network.cut(side, followers)
         for name in self.cluster.projections[1:]:
             self.cluster.network.cut(self.random.sample(followers, 1), [name])
+        self._hold()
+
+    def delay_followers(self) -> None:
+        """The projections that they feed stay behind the commit point."""
+        leader = self.cluster.leader()
+        followers = [name for name in self.cluster.logs if name != leader]
+        self.cluster.mark("delay-followers")
+        for name in self.random.sample(followers, len(followers) // 2):
+            self.cluster.network.delay(name)
         self._hold()
 
     def pause_projections(self) -> None:

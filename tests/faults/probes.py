@@ -1,7 +1,7 @@
 """Clients that only read, each on one projection, and never wait long.
 
 A deposed leader could give a stale answer only for a moment. The other clients spend that moment
-waiting for a write, so they would miss it. All these reads are traced, so a power cut always
+waiting for a write, so they would miss it. Most of these reads are traced, so a power cut always
 finds some whose records have not committed.
 """
 
@@ -28,9 +28,27 @@ class Probe(Client):
 
     def read(self, address: str, mode: str) -> None:
         step = Step("traced", [self.random.randrange(ACCOUNTS), next(self._tags)])
+        if self.role != INSPECTOR and mode == "fresh" and self.random.random() < 0.6:
+            step = self._busy_query()
         at = max(self._position, self.shared.origin) if mode == "position" else 0
         if self._perform(Operation([step], mode=mode, at=at), address).outcome == "YD002":
             self._position = self.shared.newest
+
+    def _busy_query(self) -> Step:
+        """One whose answer is likely to have changed since the projection last applied anything."""
+        pick, newest = self.random.randrange, self.shared.newest
+        return self.random.choice(
+            [
+                self._query(),
+                Step("dial_version", [0]),
+                Step("ticket_of", [pick(500)]),
+                Step("shelved_on", [pick(2)]),
+                Step(self.random.choice(("newest_stock", "forms", "holds", "applied"))),
+                Step("account_history", [6 + pick(ACCOUNTS - 6)]),
+                Step("changes", [newest, newest + 50]),
+                Step("clock", [pick(ACCOUNTS)]),
+            ]
+        )
 
 
 def probes(shared: Shared, name: str, seed: int) -> None:

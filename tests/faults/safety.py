@@ -180,6 +180,10 @@ def hashes(history: History, findings: Findings) -> None:
         rows = [(str(p), f"\\x{chain.hash(p)}") for p in range(after + 1, min(until, end) + 1)]
         same = operation.results == [summarize(len(rows), rows)]
         findings.expect(Rule.HASH, same, "differs:", operation)
+    for operation in history.acknowledged("clock"):
+        time = chain.times[min(operation.position, chain.end)]
+        same = operation.results == [summarize(1, [(str(time),)])]
+        findings.expect(Rule.ANSWER, same, f"the time was {time}:", operation)
     for operation in history.acknowledged("checkpoint"):
         root = b64encode(chain.roots.get(operation.position, b"")).decode()
         same = operation.results == [summarize(1, [(str(operation.position), root)])]

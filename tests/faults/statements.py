@@ -279,6 +279,10 @@ STATEMENTS = {
         modelled=False,
     ),
     "applied": Statement("SELECT position, hash FROM daybook.applied {at}", modelled=False),
+    "clock": Statement(
+        "SELECT (extract(epoch FROM now()) * 1000000)::bigint FROM accounts WHERE id = $1",
+        modelled=False,
+    ),
     "log": Statement(
         "SELECT position, hash FROM daybook.log {at} WHERE position > $1 AND position <= $2",
         modelled=False,

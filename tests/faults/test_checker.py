@@ -224,6 +224,11 @@ def dirty_read_before_rollback(record: Record) -> None:
     find(record, style="interactive", outcome="rolled-back").results[0] = "1:never"
 
 
+@caught_by(Rule.ANSWER)
+def now_is_not_the_time_of_the_position(record: Record) -> None:
+    find(record, "clock").results[0] += "0"
+
+
 @caught_by(Rule.ORDER)
 def write_ordered_before_an_earlier_one(record: Record) -> None:
     write = transfer(record)
