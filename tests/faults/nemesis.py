@@ -255,14 +255,16 @@ class Nemesis:
         self.cluster.wait(2)
 
     def cut_leader_from_followers(self) -> None:
-        """Every projection still reaches it, and most of the others, but maybe not their leader."""
-        side = self._minority()
-        followers = [name for name in self.cluster.logs if name not in side]
+        """It wakes deposed, with projections that slept too and that reach every replica."""
+        leader, projections = self.cluster.leader(), self.cluster.projections
+        followers = [name for name in self.cluster.logs if name != leader]
+        asleep = [leader, *self.random.sample(projections, len(projections) * 3 // 4)]
         self.cluster.mark("cut-leader-from-followers")
-        self.cluster.network.cut(followers, side)
-        self.cluster.network.cut(side, followers)
-        for name in self.cluster.projections[1:]:
-            self.cluster.network.cut(self.random.sample(followers, 1), [name])
+        self._signal(asleep, signal.SIGSTOP)
+        self.cluster.network.cut(followers, [leader])
+        self.cluster.network.cut([leader], followers)
+        self.cluster.wait(self.random.uniform(0.3, 0.8))
+        self._signal(asleep, signal.SIGCONT)
         self._hold()
 
     def delay_followers(self) -> None:
