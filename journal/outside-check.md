@@ -92,6 +92,24 @@ simulator's two planted bugs in the check of guesses were switched on in a real 
 The read log is checked through one query whose argument is unique. Of about 63,000 such reads on separate machines, 12 had no
 record, each on a projection that lost its power or disk about then, as the documents allow.
 
+## Stale reads
+
+A deposed leader resigns within about 0.3 s, and its successor needs 0.1 s to commit. A stale answer can come only in between,
+and the ordinary clients on that side spend that time waiting for a write. So `--probes` adds clients that only read, with short
+limits, and the group `reads` makes the moment longer by pausing the leader through the election. They are a run of their own, so that
+the long runs keep the plan and load under which they had failed.
+
+Planted bugs were switched on in a real build, each for one round of that group: 5 + 4 processes, about 35 s.
+
+| Planted bug | What the check said |
+|---|---|
+| None | Passed |
+| `stale-read-index`, when only the leader confirmed reads | 124 stale answers; 7 of them in `isolate-leader` and 32 in `cut-one-way`, the rest in the new faults |
+| `stale-read-index`, with projections counting the majority | 41 stale answers |
+| `early-read-ignores-keys`, `early-read-ignores-ranges` | 29 and 2 wrong answers |
+| `plain-raft` | Two replicas stopped, and the cluster never served again, when a leader woke among old disks |
+| `poll-ignores-terms` | **Missed** at first: a projection hears of the new term before its next read. With the projections paused too, eight tries stopped all four, each ahead of the commit point that it was given |
+
 ## Large writes
 
 The load had only small writes. The leader holds back writes of 16 KiB for a projection that is behind, and a replica
@@ -125,7 +143,9 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
    replaced by one queue (b02f485), after which no transaction on a single row did, of 1,955 judged in all.
 8. The durable position of a damaged projection fell after the healing had been marked. Such a projection now empties its store,
    and may meet the damage late. **The rule `monotonic` was loosened:** it allows one fall for each damage, while the projection is
-   `recovering`. The applied position is judged as before, and a second fall is one of the doctored records.
+   `recovering`. The applied position was judged as before. That was the wrong way round, and is undone: a projection now reports no durable position
+   while it mends (ac6429e), and damage excuses no fall at all. Putting back 0.2.0's rule would not have done, since that excused any
+   two reports with a damage between them, and the reports around a repair always have.
 9. Under a retention period of 2 s, the horizon stood still for 4.6 s. An `advance_horizon` that moved nothing still wrote the
    horizon's key, and the follower took any recent write for a move. A client could so have put off expiry for ever. It now
    goes by how long an entry is overdue.
@@ -140,8 +160,7 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
 14. After every node was killed, two projections took 1.2 s against 1.0 s. Their `/health` took 0.3 s each time meanwhile, on a
     busy machine. A later run had 1.04 s and 1.16 s, with the first leader after 0.57 s and every node as slow to answer. The cause was not found.
 15. One transaction of 658 lost its lock 0.15 s after it began, with no fault and no election. Every request on its projection
-    stood still for 90 ms just then, so it probably reconnected to the leader, which ends its locks. The manual now lists that.
-    The rule `queue` cannot see a reconnection, and was left as it is.
+    stood still for 90 ms just then. We guessed at a reconnection, and wrote that into the manual. See finding 18.
 16. A damaged projection emptied its store, replayed a short log and was serving again between two samples, with a durable
     position of 0. The rule was kept, and the projection now stays `recovering` until its old durable position is back (4f6ff38).
 17. **Not fixed.** The 30 minutes on 8 cores missed promise 5's bound 18 times in 1,836, and were not run again. Twelve followed the
@@ -149,8 +168,8 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
     is the likely cause. Six followed emptied disks, 0.5 to 1 million entries behind, by 0.2 to 2.46 s. In each of those, the
     projection's last report of `A` was 9 to 46% above the rate measured, and a high report tightens the bound. 0.2.0 missed 5 of 2,520
     on such a machine, by at most 0.54 s, under a rule that was kinder and another load.
-18. **Not fixed.** In the same run, 2 of 16,635 transactions lost a lock with no fault, 2.4 and 4.8 s after disks had been emptied. Both were
-    refused, as they must be then. The cause may be that of finding 15.
+18. In the same run, 2 of 16,635 transactions lost a lock with no fault. Neither had reconnected. Each had locked one row and written
+    another, and the 100 ms claim on the second ran out in a stall and took the lock with it. [Fixed](conflict-queue.md) in c41d2b6.
 19. **Not fixed.** Across three sites, two damaged projections took 1.64 s and 2.01 s against 1.15 s. Each chose to copy a peer, and its replayed
     position stood still for the 1.1 to 1.3 s that this took. An emptied projection 63,000 entries behind needed 0.65 s in the same run, so
     replaying these 24,000 would probably have won. The wait that 4f6ff38 added was at most one sample.
@@ -162,9 +181,10 @@ Each was reviewed by someone who had not made it.
 | Rule | Change | Effect |
 |---|---|---|
 | `catch-up` | No slack; `A` is at least 80% of the measured rate; `B` counts from what a living process had applied; four times as many samples | Stricter |
-| `read-log` | A power cut excuses nothing | Stricter |
-| `monotonic` | Finding 8 | Looser |
-| `available`, `refusal` | The fall of finding 8 counts as mending, and ends the excuse for `XX001` and an early `40003` | One more sign, for a shorter time |
+| `read-log` | A power cut excuses nothing, and for a `strict` role nor does a lost disk | Stricter |
+| `entry-time`, `connection` | New. Nothing had judged the times under clock jumps, or a connection closed with no fault | Stricter |
+| `monotonic` | Finding 8: looser for a time, and then with no excuse for damage | Stricter |
+| `available`, `refusal` | A report of no durable position counts as mending, and ends the excuse for `XX001` and an early `40003` | One more sign, for a shorter time |
 | `refusal`, `accounted`, `wait-limit` | Allow what locks, constraints and changes of password are documented to do | Only new statements |
 
 Changes to the simulator's scenarios were reviewed likewise. Five lost `repair_trial=600s`: they now run the default
