@@ -19,10 +19,12 @@ const QUEUE: Duration = Duration::from_millis(2);
 /// longer by one burst's time, up to a limit.
 const BURST_BYTES: f64 = (64 << 10) as f64;
 const MOST_FOR_BURSTS: Duration = Duration::from_millis(3);
-/// On a path whose delay is unsteady, the least round trip is far below the usual one. So the queue
-/// may be this many times the usual change from one round trip to the next, up to a limit.
-const JITTERS: u32 = 2;
-const MOST_FOR_JITTER: Duration = Duration::from_millis(8);
+/// Delay may also be other traffic's, or a busy thread's. Bytes in flight cannot queue for longer than
+/// it takes to carry them, so the budget is at least what the path has lately carried in the base
+/// and this much more.
+const HARMLESS_QUEUE: Duration = Duration::from_millis(5);
+/// In this time, what the path has carried loses about two thirds of its weight.
+const MEMORY: Duration = Duration::from_secs(3);
 /// The queue, while that is what it takes to reach the least rate.
 const PRESSED_QUEUE: Duration = Duration::from_millis(30);
 
@@ -32,13 +34,13 @@ pub struct Budget {
     /// The round trip without a queue of this fetch's making.
     base: Option<Duration>,
     round_trip: Duration,
-    /// A queue of its own making changes slowly, and adds little to this.
-    jitter: Duration,
+    /// The most bytes a second that the path has lately carried.
+    proven_rate: f64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO, jitter: Duration::ZERO }
+        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO, proven_rate: 0.0 }
     }
 }
 
@@ -52,20 +54,17 @@ impl Budget {
         self.round_trip
     }
 
-    /// Takes the quickest round trip of one budget's worth of bytes. The budget grows only if it
-    /// `was_spent`. `least_rate` is in bytes a second.
-    pub fn adjust(&mut self, round_trip: Duration, was_spent: bool, least_rate: f64) {
-        let last = std::mem::replace(&mut self.round_trip, round_trip);
+    /// Takes the quickest round trip of one budget's worth of bytes, and the `rate` at which they came.
+    /// The budget grows only if it `was_spent`. Rates are in bytes a second.
+    pub fn adjust(&mut self, round_trip: Duration, rate: f64, was_spent: bool, least_rate: f64) {
+        self.round_trip = round_trip;
         let is_first = self.base.is_none();
-        if !is_first && !planted("fetch-yields-to-jitter") {
-            self.jitter = (self.jitter * 15 + round_trip.abs_diff(last)) / 16;
-        }
         // A delay that remains at the least budget is the path's, or other traffic's.
         let known = self.base.filter(|_| self.bytes > LEAST_BYTES);
         let base = *self.base.insert(known.map_or(round_trip, |base| base.min(round_trip)));
         let burst = round_trip.mul_f64(BURST_BYTES / self.bytes).min(MOST_FOR_BURSTS);
         let steady_queue = QUEUE.max(base / 4);
-        let queue = steady_queue.max(QUEUE + burst).max(MOST_FOR_JITTER.min(self.jitter * JITTERS));
+        let queue = steady_queue.max(QUEUE + burst);
         let seconds = round_trip.as_secs_f64().max(1e-6);
         let keeping = |queue: Duration| self.bytes * (base + queue).as_secs_f64() / seconds;
         let is_clear = known.is_some() && round_trip <= base + steady_queue / 4;
@@ -75,7 +74,13 @@ impl Budget {
         let least_rate = if planted("fetch-has-no-least-rate") { 0.0 } else { least_rate };
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
         let most = if was_spent { self.bytes * 1.5 } else { self.bytes };
-        self.bytes = yielding.max(pressing).clamp(self.bytes / 2.0, most);
+        // So long a queue may mean that the path has become slower.
+        let has_narrowed = round_trip > base + steady_queue.max(PRESSED_QUEUE);
+        let kept = if has_narrowed { 0.5 } else { 1.0 - seconds / MEMORY.as_secs_f64() };
+        self.proven_rate = rate.max(self.proven_rate * kept);
+        let harmless = self.proven_rate * (base + HARMLESS_QUEUE).as_secs_f64();
+        let harmless = if planted("fetch-yields-to-jitter") { 0.0 } else { harmless };
+        self.bytes = yielding.max(pressing).max(harmless).clamp(self.bytes / 2.0, most);
         let first = if is_first { MOST_FIRST_BYTES.min(FIRST_RATE * seconds) } else { 0.0 };
         self.bytes = self.bytes.max(first).clamp(LEAST_BYTES, MOST_BYTES);
     }

@@ -50,6 +50,8 @@ pub struct Stream<W> {
 #[derive(Debug, Default)]
 struct Round {
     ends: u64,
+    /// When it began, and how much had been received then.
+    began: (Time, u64),
     quickest: Option<Duration>,
     /// The receiver had no room for part of it.
     was_held: bool,
@@ -146,10 +148,15 @@ impl<W: Clone> Stream<W> {
             self.round.quickest = Some(quickest);
             // The first bytes waited for the source's first read, which says nothing of the path.
             if offset == 0 {
-                self.round = Round { ends: self.until, ..Round::default() };
+                self.round =
+                    Round { ends: self.until, began: (now, self.received), ..Round::default() };
             } else if offset >= self.round.ends {
-                budget.adjust(quickest, !self.round.was_held, least_rate);
-                self.round = Round { ends: self.until, ..Round::default() };
+                let (since, received) = self.round.began;
+                let time = now.since(since).max(quickest).as_secs_f64().max(1e-6);
+                let rate = (self.received - received) as f64 / time;
+                budget.adjust(quickest, rate, !self.round.was_held, least_rate);
+                self.round =
+                    Round { ends: self.until, began: (now, self.received), ..Round::default() };
             }
         }
     }

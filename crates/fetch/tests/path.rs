@@ -20,8 +20,9 @@ struct Path {
     round_trip: Duration,
     /// The share of the path that live traffic takes.
     live_share: f64,
-    /// A queue that other traffic keeps for three of every four tenths of a second.
+    /// A queue that other traffic keeps for all but one of every `cycle` tenths of a second.
     other_queue: Duration,
+    cycle: u64,
     /// The mean of a further delay, which is drawn again every two milliseconds.
     jitter: Duration,
     least_rate: f64,
@@ -32,6 +33,7 @@ const SLOW: Path = Path {
     round_trip: Duration::from_millis(1),
     live_share: 0.5,
     other_queue: Duration::ZERO,
+    cycle: 4,
     jitter: Duration::ZERO,
     least_rate: 0.0,
 };
@@ -68,7 +70,7 @@ impl Path {
             while let Some((loan, ())) = lender.next_read() {
                 lender.supply(loan, Bytes::from_static(PARCEL), Some(()));
             }
-            let is_crowded = !(now.0 / 100_000).is_multiple_of(4);
+            let is_crowded = !(now.0 / 100_000).is_multiple_of(self.cycle);
             if now.0.is_multiple_of(2000) {
                 noise = self.jitter.mul_f64(-(1.0 - rng.random::<f64>()).ln());
             }
@@ -109,15 +111,25 @@ fn fills_the_path_once_with_a_short_queue() -> Result<(), String> {
 }
 
 fn fills_an_unsteady_path() -> Result<(), String> {
-    let outcome = Path { jitter: Duration::from_millis(3), ..FAST }.run(3.0);
-    let is_short = outcome.longest_queue <= Duration::from_millis(30);
-    if outcome.used >= 0.7 && is_short { Ok(()) } else { Err(format!("{outcome:?}")) }
+    let jittery = Path { jitter: Duration::from_millis(3), ..FAST };
+    for path in [jittery, Path { other_queue: Duration::from_millis(5), ..FAST }] {
+        let outcome = path.run(3.0);
+        if outcome.used < 0.7 || outcome.longest_queue > Duration::from_millis(30) {
+            return Err(format!("{outcome:?}"));
+        }
+    }
+    Ok(())
 }
 
 fn outruns_the_log_behind_other_traffic() -> Result<(), String> {
     let crowded = Path { other_queue: Duration::from_millis(20), ..FAST };
-    let outcome = Path { least_rate: EntryFetch::outrunning(100_000_000), ..crowded }.run(2.0);
-    if outcome.bytes_per_second >= 110e6 { Ok(()) } else { Err(format!("{outcome:?}")) }
+    for path in [crowded, Path { cycle: 20, ..crowded }] {
+        let outcome = Path { least_rate: EntryFetch::outrunning(100_000_000), ..path }.run(2.0);
+        if outcome.bytes_per_second < 110e6 {
+            return Err(format!("{outcome:?}"));
+        }
+    }
+    Ok(())
 }
 
 #[test]
