@@ -88,14 +88,63 @@ all that had come was lost. It now returns to the same donor (`paused-copy`).
 With that and the allowance for bursts, a log replica took 24.5 MB/s of the 25 over 100 s. A copy that is paused early still has all its bytes to move,
 so the third failure meets 2 s only with a small store.
 
-## Still open
+## Pings, in place of a timeout for each dead source
 
-Three of 106,000 fresh seeds at de0badc missed promise 5's bound. All had two of five replicas broken, tiny sizes and slow disks.
+Three of 106,000 fresh seeds at de0badc missed promise 5's bound. All had two of five replicas broken. Their traces showed one cause:
+the fetch learned of a dead source only by asking it and waiting.
 
-| Seed | Bound | Seen |
+| Seed | Bound | What the trace showed |
 |---|--:|---|
-| 20012493 | 1.44 s | It copied a slow donor three times, and fetched no entry between. Probably each start or end of following makes the fetch forget its dead sources, which cost 200 ms each. |
-| 20016020 | 1.19 s | It was told to fetch for over a second, and no entry came. A copy was under way. The cause was not found. |
-| 20017309 | 1.01 s | The election took 0.6 s, and the projection heard its first new commit point 0.4 s after that. |
+| 20012493 | 1.44 s | Both preferred sources were dead, at 200 ms each. Each start or end of following a copy began the fetch again, so it never got past them, and copied a slow donor three times. |
+| 20016020 | 1.19 s | Its source died in mid-stream, just after late messages, and no pull reached a live replica for 1.2 s. The limit counted three of the last round trips. That those were inflated is inferred, not seen. |
+| 20017309 | 1.01 s | The election took 0.6 s. The third replica of the quorum was far behind, and asked the leader only after 200 ms of silence from another. |
 
-60,000 seeds on a build of half an hour earlier had none. At this rate, that does not show a regression.
+Considered: fetching only from the feed's source, which already finds a live replica quickly. That source may be the leader for good, or a
+replica whose old entries are damaged, and log replicas have no feed. So the fetch pings all its sources while it wants anything. A ping is the
+closing of a stream that does not exist, which needed no new message. Answers come every 40 ms however long the path, so liveness needs no round trip.
+
+| Simulated, four seeds | Before | With pings |
+|---|--:|--:|
+| An emptied projection whose first two sources are dead | 424 to 426 ms | 66 to 72 ms |
+| The first write, when the quorum needs a replica that is far behind | 280 to 308 ms | 134 to 145 ms |
+
+New messages change a seed's trace, so that the three seeds now pass proves little. `dead-sources` holds the fix.
+
+My first rule left any source that was silent for 50 ms while another answered. On a slow lane the source's own first piece holds up its answers,
+so the fetch went round all five for ever, filling each lane: `slow-donors` took 44 s against 4. The short limit now applies only to a source that has
+not answered the ping that went ahead of the stream.
+
+## Starting on a long path
+
+Across three sites, two damaged projections took 1.64 and 2.01 s against 1.15. In their samples the replayed position stood still from before the trial began.
+The budget started at 16 KiB and grew by half each round trip, and a parcel of 1 MiB is of use only when whole. So the trial saw a replay that gained nothing,
+and any copy beat that. The copy then started just as slowly.
+
+The first round trip now sets the budget to what gives 8 MB a second, up to 1 MiB. Below 2 ms that changes nothing. In `distant-repair`, 10 MB took
+890 to 930 ms before and 350 ms after. A copy must also win by the length of the trial, since it has still to be checked and installed.
+
+## What the path has carried, in place of jitter
+
+The allowance for jitter did nothing for delay that comes and stays a while, as a busy processor's does. With 5 ms added for three tenths of every four, the modelled
+fetch used 34% of its path. Bytes in flight cannot queue for longer than the path takes to carry them. So the budget now has a floor: the best
+rate of the last few seconds, times the base and a little more. Shares of a 250 MB/s path over ten seconds, with the longest queue:
+
+| | Steady | Jitter of 3 ms | Of 6 ms | 5 ms that comes and goes | 10 ms that does, and jitter of 1 ms |
+|---|---|---|---|---|---|
+| The allowance for jitter | 100%, 3 ms | 96%, 28 ms | 76%, 26 ms | 34%, 4 ms | 30%, 9 ms |
+| With the floor: 2 ms more, remembered for 0.5 s | 100%, 3 ms | 96%, 37 ms | 79%, 28 ms | 50%, 3 ms | 43%, 10 ms |
+| 4 ms, 2 s | 100%, 4 ms | 97%, 28 ms | 85%, 29 ms | 98%, 13 ms | 65%, 12 ms |
+| The floor alone: 4 ms, 2 s | 100%, 4 ms | 95%, 21 ms | 74%, 14 ms | 98%, 13 ms | 78%, 19 ms |
+| 6 ms, 5 s | 100%, 6 ms | 99%, 25 ms | 95%, 36 ms | 100%, 13 ms | 96%, 24 ms |
+| **5 ms, 3 s** | 100%, under 6 ms | 98%, 24 ms | 85%, 21 ms | 99%, 16 ms | 81%, 17 ms |
+
+The floor did the allowance's work too, so that was deleted. The price is that a path which becomes slower keeps a longer queue for a few seconds. Past 30 ms
+the remembered rate halves each round.
+
+## The durable position during a repair
+
+A damaged projection empties its store, so its durable position fell, and the fault runner's rule had been loosened to allow that. It now reports none until
+the old one is back. Keeping that in memory was not enough: killed in mid-repair, it would restart with a sound store and a lower position, and a damaged manifest gives no old
+position at all. So an empty file marks the repair. After a restart the first fresh commit point stands in for the old position, since it cannot be lower.
+
+Also considered: reporting no durable position after any restart until it is current, which needs no file. That would hide it just when an operator wants it, with the log down.
