@@ -11,7 +11,7 @@ Write *g* for the usual gap between pings, which is at least 30 ms. Two rules we
 
 | Timeout, ms | Longest write, ms |
 |---|---|
-| 2*g* + 60 (kept) | 235, 187, 201 |
+| 2*g* + 60 | 235, 187, 201 |
 | *g* + 40 | 155, 126, 133 |
 
 To compare false alarms, a build printed every gap over 35 ms, and each rule was replayed on runs with no fault in the log replicas.
@@ -30,8 +30,8 @@ pings, so 10 ms was taken off each gap. It is a replay, and these elections did 
 So the rule that meets the target of 200 ms would depose a healthy leader about once a minute on a busy machine. No false election is a floor, so it lost.
 It is one line of `timeout` in the log's measurements of its peers: `usual_gap.max(ping + TICK) + ping * 2 + distance * 3`.
 
-*g* + 90 is the one to try next. It has the same least value, and one stall of 100 ms would lengthen it by 70 ms and not 140. The doubling is why the
-worst pauses cost 241 and 356 ms. Eighteen minutes of gaps were too few to change the rule on, and it was never run.
+**The third rule, which is kept, is *g* + max(*g*, 80)** (`868266c`). The 60 on top of the doubling was why the worst pauses cost 241 and 356 ms. A stall of 60 ms now
+makes the timeout 140 and not 180, and the least is 110. The doubling stays for machines whose gaps pass 80 ms, where stalls have a long tail. It is never below *g* + 60, which had no alarm above.
 
 **A sick leader taught its followers patience.** The gaps of a capped leader were remembered for up to a minute, so a pause 30 s later
 cost 356 ms. They were forgotten only if the old leader stayed slow, and a capped one does not: a follower sends little. Now they are also
@@ -43,8 +43,14 @@ The election was only half of the wait across three sites: it was over in 337 ms
 leader had lost was sent again with its old snapshot, which a new leader always refuses. Checking its reads first saves a round trip, and any
 conflicts are found a round trip sooner (`8265561`). Three pauses then cost 569, 545 and 577 ms. Their elections were also 20 to 55 ms quicker, so not all of that is the change.
 
-What is left is the new link: an entry that must commit and be fed before anything is sent. The first entry of a term could open every
-projection's link, which would save two more round trips. That was not built.
+Two more round trips were then taken out (`868266c`):
+
+- **The new link** is an entry that must commit and be fed before anything is sent. A projection asked for it only once a follower had told it who led. Now it asks every
+  replica while it searches. The term's first entry could open every link instead, but a new leader would have to know which projections' processes are alive.
+- **The pre-vote** begins a round trip before the timeout ends. Hearing the leader cancels it, so the candidate still needs the whole silence.
+
+On one overloaded machine at 3,000 a second, a pause cost 527 ms before and 449 after. A lost site cost 621 and 601 before, and 684 and 573 after, which shows nothing:
+in the worst, that machine's gaps had put off the first pre-vote until 260 ms.
 
 ## A slow leader
 
@@ -56,13 +62,21 @@ projection's link, which would save two more round trips. That was not built.
 The evidence of a full link arrives over that link. One follower had a slow sample at 41 ms, and the second that it needed at 336. Now silence
 stands in for the second sample, but only after a slow first one. So a paused leader is still a matter for the timeout, and begins no trial. With caps of 20 and 30 Mbit/s it took 220 ms.
 
-**Wrong guess:** that the load under which a leader was deposed is what the next should carry. It is measured for a fifth of a second
-while queues fill, and in the simulator it read 150 where any leader could keep up 82 to 121. So the next leader seemed slow under a *lighter* load, and
-6 of 200 seeds of `overload` changed leader twice. With "lighter" meaning half, and not three quarters, those 200 pass. It is rarer and not gone. On `de0badc`, 2 of 600 random seeds
-fail: 110322415943478 changes leader twice, and in 110322415943661 a leader that turns slow afterwards is left after 6 s, not 3.
+### Telling a fault from overload
 
-The vote has false alarms by design: the first overload costs one change. On the full cluster that happened in about one overload of six, and once
-2 s into a bulk load. One more came a second after a cluster first started. A handover costs writes 32 to 84 ms.
+| Design | `overload` seeds that fail | A burst that fills the link |
+|---|---|---|
+| Depose at once, and put the next leader on trial under three quarters of that load | 6 of 200 | Costs a change |
+| The same, with half | 2 of 600 | Costs a change |
+| Depose at once only under a load that was just carried well (kept, `868266c`) | 0 of 1,600, with those two among them | Costs none for 2 s |
+
+**Wrong guess:** that the load under which a leader was deposed is what the next should carry. It was measured for a fifth of a second
+while queues filled, and in the simulator it read 150 where any leader could keep up 82 to 121. So the next leader seemed slow under a *lighter* load. Widening the margin
+made that rarer, and opened a band of loads at which a trial could neither pass nor fail. The load was also counted in entries, so a bulk load looked light.
+On the full cluster, about one overload in six cost a change, as did one bulk load and one first start. A change costs writes 32 to 84 ms.
+
+The kept design compares only with loads measured for two whole seconds, in bytes. A fault does not raise the load, and an overload does. A lasting overload that
+fills the leader's link still costs one change, since no follower can tell it from a capped link without trying.
 
 ## A slow projection
 
@@ -71,7 +85,7 @@ staleness when the log announces such an entry cured that. The next run showed t
 any node's announcement counts.
 
 **Wrong guess:** that an emptied projection hurt the others' clients, who waited 1.3 s. The tool's own send delay reached 1.2 s in that second: it was logging in
-1,066 clients on two small machines. Its login threads are now limited. That case was not run again; with twelve projections and eight load machines, the longest write was 61 ms.
+1,066 clients on two small machines. Its login threads are now limited, and run at a lower priority. That case was not run again; with twelve projections and eight load machines, the longest write was 61 ms.
 
 ## Fixed durations
 
