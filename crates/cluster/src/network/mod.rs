@@ -253,7 +253,8 @@ impl Network {
                         self.announce(lane, Event::Disconnected(peer)).await;
                     }
                     self.0.refusals.lock().remove(&peer);
-                    retry = LAST_RETRY.min(retry * 2);
+                    // Slowly, since a peer that is restarting is back in a few tenths of a second.
+                    retry = LAST_RETRY.min(retry + retry / 8);
                 }
                 Err(refusal) => {
                     let reason = refusal.to_string();
