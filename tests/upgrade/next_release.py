@@ -43,9 +43,9 @@ EDITS = [
     ),
     # An answer.
     (
-        "crates/session/src/system/functions.rs",
+        "crates/session/src/host/functions.rs",
         '|_, _| Ok("public".into())',
-        f"""|system, _| Ok(match crate::version::version_at(system.snapshot)? >= {IS_NEW} {{
+        f"""|host, _| Ok(match crate::version::version_at(host.snapshot)? >= {IS_NEW} {{
             true => "next".into(),
             false => "public".into(),
         }})""",
