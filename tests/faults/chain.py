@@ -4,9 +4,9 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import reduce
 
 from findings import Findings, Rule
+from merkle import Tree, leaf
 from record import LogRow
 
 GENESIS, ROSTER, LINK, TRANSACTION = range(4)
@@ -81,22 +81,14 @@ def decode(data: bytes) -> Entry:
     return Entry(position, time, kind, actor, request_id, reason, salt, horizon, empty)
 
 
-def _leaf(data: bytes) -> bytes:
-    return hashlib.sha256(b"\0" + data).digest()
-
-
-def _node(left: bytes, right: bytes) -> bytes:
-    return hashlib.sha256(b"\1" + left + right).digest()
-
-
 def extend(previous: bytes, data: bytes) -> bytes:
-    return hashlib.sha256(previous + _leaf(data)).digest()
+    return hashlib.sha256(previous + leaf(data)).digest()
 
 
 class Chain:
     """The log at the end of the run. Lists are indexed by position."""
 
-    def __init__(self, rows: Iterable[LogRow], sizes: set[int], findings: Findings) -> None:
+    def __init__(self, rows: Iterable[LogRow], findings: Findings) -> None:
         digest = bytes(32)
         self.hashes, self.times = [digest.hex()], [0]
         #: Clients' entries, by the name that the client gave its write.
@@ -105,10 +97,7 @@ class Chain:
         self.blank: list[Entry] = []
         #: The horizon that each of these positions set.
         self.horizons: dict[int, int] = {}
-        #: The RFC 6962 root at each of `sizes`.
-        self.roots: dict[int, bytes] = {}
-        #: The roots of the complete subtrees, largest first.
-        subtrees: list[bytes] = []
+        self.tree = Tree()
         salts = {b""}
         for row in rows:
             data = bytes.fromhex(row.bytes)
@@ -128,12 +117,7 @@ class Chain:
             digest = bytes.fromhex(row.hash)
             self.hashes.append(row.hash)
             self.times.append(entry.time)
-            subtrees.append(_leaf(data))
-            size = len(self.hashes) - 1
-            for _ in range((size & -size).bit_length() - 1):
-                subtrees[-2:] = [_node(*subtrees[-2:])]
-            if size in sizes:
-                self.roots[size] = reduce(lambda right, left: _node(left, right), subtrees[::-1])
+            self.tree.leaves.append(leaf(data))
             if entry.horizon is not None:
                 self.horizons[entry.position] = entry.horizon
             if entry.kind == TRANSACTION and entry.actor and entry.empty and not entry.reason:

@@ -32,6 +32,8 @@ def stages(record: Record, slack: float, catch_up_slack: float) -> Iterator[Find
         safety.access,
         safety.logins,
         safety.hashes,
+        safety.proofs,
+        safety.locks_held,
         safety.monotonic,
         partial(timing.wait_limits, slack=slack),
         partial(timing.stale_after, slack=slack),

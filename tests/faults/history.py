@@ -41,8 +41,7 @@ class Peak:
 
 class History:
     def __init__(self, record: Record, findings: Findings) -> None:
-        sizes = {o.position for o in record.operations if o.steps[0].name == "checkpoint"}
-        self.chain = Chain(record.log, sizes, findings)
+        self.chain = Chain(record.log, findings)
         self.operations = sorted(record.operations, key=lambda operation: operation.began)
         self.marks = sorted(record.marks, key=lambda mark: mark.time)
         self.reads, self.logins = record.reads, record.logins

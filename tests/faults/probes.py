@@ -5,7 +5,6 @@ waiting for a write, so they would miss it. Most of these reads are traced, so a
 finds some whose records have not committed.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 from record import Operation, Step
@@ -34,6 +33,12 @@ class Probe(Client):
         if self._perform(Operation([step], mode=mode, at=at), address).outcome == "YD002":
             self._position = self.shared.newest
 
+    def ask_for_evidence(self) -> None:
+        size, name = self.shared.newest, self.random.choice(("inclusion", "consistency", "receipt"))
+        params = [] if name == "receipt" else [self.random.randint(1, size), size]
+        self._move()
+        self._perform(Operation([Step(name, params)]))
+
     def _busy_query(self) -> Step:
         """One whose answer is likely to have changed since the projection last applied anything."""
         pick, newest = self.random.randrange, self.shared.newest
@@ -53,7 +58,8 @@ class Probe(Client):
 
 def probes(shared: Shared, name: str, seed: int) -> None:
     """Runs them until `shared.stop` is set."""
-    jobs: list[Callable[[], None]] = []
+    witness = Probe(shared, f"{name}.witness", seed)
+    jobs = [partial(witness.run, witness.ask_for_evidence, 0.05)]
     for address in shared.addresses:
         for role, mode, limit, pause in PROBES:
             probe = Probe(shared, f"{name}.{len(jobs)}", seed, role, (limit,))

@@ -185,9 +185,38 @@ def hashes(history: History, findings: Findings) -> None:
         same = operation.results == [summarize(1, [(str(time),)])]
         findings.expect(Rule.ANSWER, same, f"the time was {time}:", operation)
     for operation in history.acknowledged("checkpoint"):
-        root = b64encode(chain.roots.get(operation.position, b"")).decode()
+        root = b64encode(chain.tree.root(0, operation.position)).decode()
         same = operation.results == [summarize(1, [(str(operation.position), root)])]
         findings.expect(Rule.HASH, same, f"the root is {root}:", operation)
+
+
+def proofs(history: History, findings: Findings) -> None:
+    tree = history.chain.tree
+    for name, prove, less in (
+        ("inclusion", tree.inclusion, 1),
+        ("consistency", tree.consistency, 0),
+    ):
+        for operation in history.acknowledged(name):
+            position, size = map(int, operation.steps[0].params)
+            rows = [(f"\\x{digest.hex()}",) for digest in prove(position - less, 0, size)]
+            same = operation.results == [summarize(len(rows), rows)]
+            findings.expect(Rule.HASH, same, "another proof:", operation)
+
+
+def locks_held(history: History, findings: Findings) -> None:
+    """One that only locked a row, and succeeded, has an entry before that row's next write."""
+    blanks = [entry.position for entry in history.chain.blank] + [history.chain.end + 1]
+    written: dict[object, list[int]] = defaultdict(list)
+    for position, write in history.writes.items():
+        for name, params in write.steps:
+            if name == "ring_up":
+                written[params[0]].append(position)
+    for operation in history.acknowledged("lock_till"):
+        if len(operation.steps) == 1:
+            writes = written[operation.steps[0].params[0]]
+            proof = blanks[bisect_right(blanks, min(operation.position, history.chain.end))]
+            held = bisect_right(writes, operation.position) == bisect_right(writes, proof)
+            findings.expect(Rule.QUEUE, held, "written under its lock:", operation)
 
 
 def monotonic(history: History, findings: Findings) -> None:

@@ -342,6 +342,13 @@ STATEMENTS = {
         " FROM daybook.checkpoint() AS note",
         modelled=False,
     ),
+    "inclusion": Statement("SELECT * FROM daybook.inclusion_proof($1, $2)", modelled=False),
+    "consistency": Statement("SELECT * FROM daybook.consistency_proof($1, $2)", modelled=False),
+    "receipt": Statement(
+        "SELECT r ->> 'position', r -> 'answer' -> 'rows' -> 0 ->> 0 FROM (SELECT daybook.receipt("
+        "'SELECT sum(n) FROM counters', '{}', NULL)::jsonb AS r) AS signed",
+        "SELECT position() - 1, sum(n) FROM counters",
+    ),
     "set_retention": _call(
         "CALL daybook.set_retention($1)",
         "UPDATE retention SET period = CAST($1 AS INTEGER) WHERE period <> CAST($1 AS INTEGER)",

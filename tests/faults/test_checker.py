@@ -437,6 +437,18 @@ def checkpoint_of_another_tree(record: Record) -> None:
     find(record, "checkpoint").results[0] += "A"
 
 
+@caught_by(Rule.HASH)
+def proof_of_another_entry(record: Record) -> None:
+    proof = find(record, "inclusion")
+    position, size = map(int, proof.steps[0].params)
+    proof.steps = [Step("inclusion", [position % size + 1, size])]
+
+
+@caught_by(Rule.ANSWER)
+def receipt_for_another_answer(record: Record) -> None:
+    find(record, "receipt").results[0] += "0"
+
+
 @caught_by(Rule.STALE_AFTER)
 def answered_long_after_losing_the_log(record: Record) -> None:
     for sample in record.samples:
@@ -540,6 +552,13 @@ def entry_dated_by_a_wrong_clock(record: Record) -> None:
 def held_row_changed(record: Record) -> None:
     turn = add_at_end(record, find(record, "lock_tills", style="interactive"), after=SLACK + 4)
     turn.tag, turn.outcome = "last", "40001"
+
+
+@caught_by(Rule.QUEUE)
+def lost_lock_went_unnoticed(record: Record) -> None:
+    turn = add_at_end(record, find(record, "lock_till", style="interactive"))
+    write = find(record, "ring_up", style="interactive")
+    turn.steps, turn.position = [Step("lock_till", write.steps[0].params[:1])], write.position - 1
 
 
 def last_read(record: Record) -> ReadRow:
