@@ -26,3 +26,15 @@ clock is a millisecond or more behind does not wait, since no answer could be ex
 
 Entries of different clients still share a millisecond, as those of one batch shared a microsecond. `AS OF TIME` takes all of them,
 and answers only once a later entry exists, so its answer never changes. Positions tell them apart.
+
+## A late reply made a right clock look fast
+
+The outside check found one entry in a million dated 376 ms before its client sent it, on one machine with one clock. The leader had been paused.
+It took each follower's clock from its last acknowledgement, as if that had just been sent. On waking it read them all as half a second slow, and held its own clock down to theirs.
+
+| Option | Trouble |
+|---|---|
+| Trust the leader's clock anywhere between a reply's question and its arrival | With replies 2 s late, one wrong clock could put an entry 2 s in the future |
+| **Keep each peer's highest offset, and lower it only when an echo proves it too high** | A peer that has never been heard promptly still looks slow |
+
+Only the second was built. The readings moved from acknowledgements to pings, so a new leader has them from before its term.

@@ -70,6 +70,7 @@ pub(crate) enum Says {
 pub struct Ping {
     /// The sender's monotonic clock.
     pub sent: Time,
+    pub clock: Timestamp,
     pub echo: Option<Echo>,
     pub leads: bool,
     pub finds_leader_slow: bool,
@@ -143,7 +144,6 @@ pub(crate) struct Ack {
     pub confirmed: bool,
     /// Its disk is full or far behind, and it wants no entries.
     pub stalled: bool,
-    pub clock: Timestamp,
 }
 
 /// The follower has this much of the batch that ends at `last`, which is coming in pieces.

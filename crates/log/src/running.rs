@@ -7,7 +7,6 @@ use daybook_format::{Incarnation, Now, Position};
 use rand::Rng;
 
 use crate::core::{Core, Latencies};
-use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::message::{Message, Says};
@@ -38,7 +37,8 @@ impl Running {
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
         me.confirmed |= planted("plain-raft");
         let latencies = Latencies::new(&config);
-        let mut core = Core { config, rng, now, storage, me, latencies, out: Outbox::default() };
+        let (clock, out) = Default::default();
+        let mut core = Core { config, rng, now, storage, me, latencies, clock, out };
         let raft = Raft::new(&mut core);
         Ok(Self { core, raft, feeds: Feeds::default(), loans, marker, disk_answers: 0 })
     }

@@ -187,7 +187,9 @@ impl Latencies {
         let member = Member { id, incarnation, confirmed: ping.confirmed };
         let heard = Heard { at: now, term, member, ping };
         (latency.heard, latency.owed) = (Some(heard), latency.owed.or(Some(heard)));
-        if let Some(echo) = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now) {
+        let echo = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now);
+        core.clock.hear(id, ping.clock, echo.map(|it| it.sent), now);
+        if let Some(echo) = echo {
             let round_trip = now.since(echo.sent).saturating_sub(echo.held);
             latency.round_trips.record(round_trip);
             latency.distance = Some(latency.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));
@@ -210,6 +212,7 @@ impl Latencies {
             });
             let ping = Ping {
                 sent: now,
+                clock: core.now.wall,
                 echo,
                 leads,
                 finds_leader_slow,

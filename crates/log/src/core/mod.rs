@@ -1,5 +1,6 @@
 //! What every role of a running replica shares, and the quorum rule.
 
+mod clock;
 mod latencies;
 mod samples;
 
@@ -23,6 +24,7 @@ pub struct Core {
     pub storage: Storage,
     pub me: HardState,
     pub latencies: Latencies,
+    pub clock: clock::Clock,
     pub out: Outbox,
 }
 

@@ -6,7 +6,7 @@ use daybook_format::Time;
 
 const RECENT: usize = 7;
 /// A peak is remembered for between one and two of these.
-const PEAK_PERIOD: Duration = Duration::from_secs(30);
+pub const PEAK_PERIOD: Duration = Duration::from_secs(30);
 
 /// The last few samples.
 #[derive(Debug, Default)]

@@ -7,7 +7,6 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
 
-use super::clock::Reading;
 use super::liveness::Liveness;
 use crate::Trouble;
 use crate::core::{Core, Member, ignores_incarnations};
@@ -18,7 +17,6 @@ type Candidate = (LogId, Incarnation);
 #[derive(Clone, Copy, Debug)]
 pub struct Voter {
     pub member: Member,
-    pub clock: Reading,
     granted: bool,
     blank: bool,
 }
@@ -231,7 +229,13 @@ impl Election {
         }
     }
 
-    pub fn take_reply(&mut self, core: &Core, from: Candidate, is_current: bool, reply: VoteReply) {
+    pub fn take_reply(
+        &mut self,
+        core: &mut Core,
+        from: Candidate,
+        is_current: bool,
+        reply: VoteReply,
+    ) {
         // A reply counts only for the question that it answers. A pre-vote is not a vote, and an
         // earlier pre-vote's grant may date from before the leader was heard again.
         let tally = if reply.pre_vote.is_some() { &mut self.pre_vote } else { &mut self.votes };
@@ -249,10 +253,9 @@ impl Election {
                 .unwrap_or(incarnation);
         }
         let member = Member { id, incarnation, confirmed: reply.confirmed };
-        let clock = Reading::new(core.now.time, reply.clock);
-        tally
-            .voters
-            .insert(id, Voter { member, clock, granted: reply.granted, blank: reply.blank });
+        // No ping may have arrived yet, and a leader must not rely on its own clock alone.
+        core.clock.hear(id, reply.clock, Some(tally.began), core.now.time);
+        tally.voters.insert(id, Voter { member, granted: reply.granted, blank: reply.blank });
     }
 
     /// Asks for votes in the term just entered.
@@ -358,9 +361,8 @@ impl Tally {
 }
 
 fn own_vote(core: &Core) -> Voter {
-    let clock = Reading::new(core.now.time, core.now.wall);
     let blank = core.storage.last().position == Position::ORIGIN;
-    Voter { member: core.member(), clock, granted: true, blank }
+    Voter { member: core.member(), granted: true, blank }
 }
 
 /// A replica refuses pre-votes for this long after it has heard its leader. It is less than the

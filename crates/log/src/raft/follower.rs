@@ -130,13 +130,13 @@ impl Follower {
         let (rewind, report) = (self.rewind.take(), (durable, confirmed, stalled));
         if std::mem::take(&mut self.owes_ack) || rewind.is_some() || report != self.reported {
             self.reported = report;
-            let (round, clock) = (self.round, core.now.wall);
+            let round = self.round;
             let assembled = self.pieces.as_ref().map(|(tip, bytes)| Assembled {
                 attempt: self.attempt,
                 last: tip.position,
                 bytes: bytes.len(),
             });
-            let ack = Ack { to, round, durable, rewind, assembled, confirmed, stalled, clock };
+            let ack = Ack { to, round, durable, rewind, assembled, confirmed, stalled };
             core.say(leader, Says::Ack(ack));
         }
     }

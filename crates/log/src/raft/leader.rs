@@ -8,7 +8,6 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
 use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp, Tip};
 
-use super::clock::{Clock, Reading};
 use super::election::Voter;
 use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
@@ -47,7 +46,6 @@ pub struct Leader {
     closed_at: Time,
     followers: Vec<Progress>,
     asks: VecDeque<Ask>,
-    clock: Clock,
     appender: Appender,
     sequencer: Sequencer,
     pub handover: Handover,
@@ -57,14 +55,12 @@ pub struct Leader {
 impl Leader {
     pub fn new(core: &mut Core, voters: &[Voter], table: KeyTable) -> Self {
         let (last, now) = (core.storage.last().position, core.now.time);
-        let mut clock = Clock::default();
         // A new incarnation is named at once only if the election needed every vote.
         let counted = voters.iter().map(|voter| voter.member).chain([core.member()]);
         let needs_all = counted.filter(|&it| core.counts(it)).count() < core.config.majority();
-        let mut follow = |id| {
+        let follow = |id| {
             let voter = voters.iter().find(|voter| voter.member.id == id);
             let voter = voter.filter(|it| !core.has_retired(id, it.member.incarnation))?;
-            clock.hear(id, voter.clock);
             let (member, durable) = (voter.member, Position::ORIGIN);
             let is_named = core.storage.incarnations.current(id) == Some(member.incarnation);
             (is_named || needs_all).then_some(Report {
@@ -85,7 +81,6 @@ impl Leader {
             closed_at: Time::default(),
             followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
-            clock,
             appender: Appender::new(core),
             sequencer: Sequencer::new(last, table),
             handover: Handover::new(core),
@@ -119,7 +114,7 @@ impl Leader {
 
     /// A whole millisecond, which every driver can hand back unchanged. See [`crate::Job::run_and_rest`].
     fn time(&self, core: &Core) -> Timestamp {
-        self.clock.read(core.now).max(core.storage.last_time).whole_millisecond()
+        core.clock.read(core.now).max(core.storage.last_time).whole_millisecond()
     }
 
     /// Names every replica: as it has answered in this term, or else as it was named before.
@@ -158,7 +153,6 @@ impl Leader {
             return;
         };
         follower.take_ack(core, Member { id, incarnation, confirmed: ack.confirmed }, &ack);
-        self.clock.hear(id, Reading::new(core.now.time, ack.clock));
         let answered = follower.report.map(|report| report.member.incarnation);
         if answered.is_some() && answered != core.storage.incarnations.current(id) {
             reached("log-incarnation-named");

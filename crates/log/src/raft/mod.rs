@@ -14,7 +14,6 @@
 //!
 //! This file routes messages and changes roles. `docs/log.md` lists the rules.
 
-mod clock;
 mod election;
 mod follower;
 mod handover;

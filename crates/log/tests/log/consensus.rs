@@ -209,3 +209,22 @@ fn a_leaders_wrong_clock_does_not_move_entry_times() {
         assert!((time - EPOCH_MICROS - cluster.now_ms as i64 * 1000).abs() < 200_000);
     }
 }
+
+#[test]
+fn late_replies_do_not_date_an_entry_before_its_request() {
+    let mut cluster = Cluster::running(5, 8);
+    let leader = cluster.leader().unwrap();
+    cluster.is_writing = false;
+    cluster.tap = Some((leader, Vec::new()));
+    cluster.run(500);
+    let (_, replies) = cluster.tap.take().unwrap();
+    cluster.run(1000);
+
+    let asked = Timestamp(EPOCH_MICROS + cluster.now_ms as i64 * 1000);
+    for (from, message) in replies {
+        cluster.give(leader, Input::Peer { from, message });
+    }
+    cluster.send(leader, ToLog::AskMark { after: cluster.history.time });
+    cluster.run(100);
+    assert!(cluster.history.time >= asked, "{:?} is before {asked:?}", cluster.history.time);
+}
