@@ -52,7 +52,7 @@ impl Authority {
             home.save_key(Peer::Operator, file, &text)?;
         }
 
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         home.save_key(Peer::Operator, KeyFile::Authority, &key.serialize_pem())?;
         let certificate = authority_params(cluster).self_signed(&key)?;
         Home::write(&home.ca_path(), certificate.pem().as_bytes())?;
@@ -123,8 +123,7 @@ impl Authority {
         name: Peer,
         address: Option<&Address>,
     ) -> Result<(Vec<u8>, Secret), ClusterError> {
-        // P-256, because libpq cannot bind a channel to an Ed25519 certificate.
-        let (key, signing) = (KeyPair::generate()?, Secret::generate());
+        let (key, signing) = (new_key()?, Secret::generate());
         self.home.save_key(name, KeyFile::Signing, &signing.to_file())?;
         self.home.save_key(name, KeyFile::Tls, &key.serialize_pem())?;
         self.certify(name, address, &key, CERTIFICATE_DAYS)?;
@@ -158,6 +157,12 @@ impl Authority {
         self.home.save_key(name, KeyFile::Certificate, &pem)?;
         Ok(pem)
     }
+}
+
+/// P-256. libpq cannot bind a channel to an Ed25519 certificate, and with the library's default, P-384,
+/// a cluster that restarts spends more time on handshakes than on anything else.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Constraints that allow these host names and IP addresses, and as little else as X.509 can.
@@ -226,6 +231,29 @@ mod tests {
         let all = rustls::crypto::ring::default_provider().signature_verification_algorithms.all;
         let leaf = ParsedCertificate::try_from(&leaf).unwrap();
         verify_server_cert_signed_by_trust_anchor(&leaf, &roots, &[], UnixTime::now(), all).is_ok()
+    }
+
+    #[test]
+    fn new_keys_are_p256_and_a_p384_authority_certifies_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let home = Home::in_folder(folder.path()).unwrap();
+        let address = |text: &str| text.parse::<Address>().unwrap();
+        let layout = Layout { logs: vec![address("log:1")], projections: vec![address("app:1")] };
+        let Config { cluster, roster, .. } = Authority::found(&home, &layout, None).unwrap();
+        let member = roster.node.last().unwrap();
+        for (owner, file) in [(Peer::Operator, KeyFile::Authority), (member.name, KeyFile::Tls)] {
+            let key = KeyPair::from_pem(&home.key_text(owner, file).unwrap()).unwrap();
+            assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        }
+
+        let old = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+        home.save_key(Peer::Operator, KeyFile::Authority, &old.serialize_pem()).unwrap();
+        let certificate = authority_params(cluster).self_signed(&old).unwrap();
+        Home::write(&home.ca_path(), certificate.pem().as_bytes()).unwrap();
+        let authority = Authority::open(&home, cluster).unwrap();
+        let member = authority.enrol(member.name, address("app:1")).unwrap();
+        let renewed = authority.renew(&member, 1).unwrap();
+        tls::Credentials::new(&home, member.name, renewed).unwrap();
     }
 
     #[test]
