@@ -57,8 +57,8 @@ pub(crate) struct Counters {
     pub dropped_versions: AtomicU64,
 }
 
-/// Locks are taken in the order of these fields. Only `current` is on a reader's path, and nobody
-/// holds it during I/O.
+/// Locks are taken in the order of these fields, and a follower's before its store's. Only `current` is
+/// on a reader's path, and nobody holds it during I/O.
 pub(crate) struct Shared {
     flusher: Mutex<Flusher>,
     merger: Mutex<Merger>,
@@ -154,14 +154,30 @@ impl Shared {
         Ok(layout.ready_for_reads(&self.options))
     }
 
-    /// Durably swaps the whole state for `layout`, dropping the tail and all work in hand.
-    pub fn replace(&self, layout: Layout) -> Result<()> {
+    /// Durably swaps the whole state for `layout`, dropping the tail and all work in hand. The runs
+    /// and the tail of a `follower` go on from there, and it is left with nothing to flush.
+    pub fn replace(&self, mut layout: Layout, follower: Option<&Self>) -> Result<()> {
+        let mut later =
+            follower.map(|it| (it.flusher.lock(), it.applier.lock(), it.current.lock().clone()));
+        if let Some((.., view)) = &later {
+            layout.head = view.parts.layout.head;
+            if !probe::planted("follower-runs-lost") {
+                layout.runs.extend(view.parts.layout.runs.iter().cloned());
+            }
+        }
         let (mut flusher, mut merger) = (self.flusher.lock(), self.merger.lock());
         let (mut applier, _committing) = (self.applier.lock(), self.committing.lock());
         let layout = self.write_manifest(layout)?;
         (*flusher, *merger) = Default::default();
         *applier = Applier::new(layout.head, self.options.tail_bytes);
-        let _old = std::mem::replace(&mut *self.current.lock(), view_of(layout));
+        let mut view = view_of(layout.clone());
+        if let Some((its_flusher, its_applier, View { head, parts })) = &mut later {
+            std::mem::swap(&mut *flusher, its_flusher);
+            std::mem::swap(&mut *applier, its_applier);
+            let parts = Arc::new(Parts { layout, segments: parts.segments.clone() });
+            view = View { head: *head, parts };
+        }
+        let _old = std::mem::replace(&mut *self.current.lock(), view);
         Ok(())
     }
 }
@@ -203,10 +219,6 @@ impl Store {
     pub(crate) fn follower(main: &Shared, layout: Layout) -> Self {
         let shared = Shared::new(main.folder.clone(), main.options.clone(), layout);
         Self(Arc::new(Shared { is_follower: true, ..shared }))
-    }
-
-    pub(crate) fn layout(&self) -> Arc<Layout> {
-        self.0.layout()
     }
 
     /// Takes a step for the import under way, unless this store's own step had work.
@@ -307,7 +319,7 @@ impl Store {
     /// Durably returns to the origin. Open views stay valid.
     pub fn reset(&self) -> Result<()> {
         self.0.folder.replace_small(REPAIR, &[])?;
-        self.0.replace(Layout::default())
+        self.0.replace(Layout::default(), None)
     }
 
     /// Whether it has been reset or erased since the last [`Store::end_repair`], so that its durable

@@ -300,26 +300,15 @@ impl Importer {
         self.follower.get()
     }
 
-    /// Call it before installing, which keeps only what the follower has flushed.
-    pub fn flush_follower(&self) -> Result<()> {
-        self.follower.get().map_or(Ok(()), Store::flush)
-    }
-
     /// Durably replaces the store's whole state, even by an earlier one, with the peer's runs and
-    /// then the follower's. Open views stay valid.
+    /// then the follower's. It takes over the follower's tail too, so nothing may be applied meanwhile,
+    /// or to the follower afterwards. Open views stay valid.
     /// Drop the importer afterwards: it keeps these files on the disk.
     pub fn install(&self) -> Result<()> {
         if let Some(file) = self.wanted.lock().keys().next() {
             return Err(bad_transfer(file, "it has not arrived yet"));
         }
-        let mut layout = self.layout.clone();
-        if let Some(later) = self.follower.get().map(Store::layout) {
-            layout.head = later.head;
-            if !probe::planted("follower-runs-lost") {
-                layout.runs.extend(later.runs.iter().cloned());
-            }
-        }
-        self.store.replace(layout)?;
+        self.store.replace(self.layout.clone(), self.follower.get().map(|it| &*it.0))?;
         probe::reached("store-import-installed");
         // The state has changed, so this must not report failure. A restart removes the file too.
         let _ = end_import(&self.store);

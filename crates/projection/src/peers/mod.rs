@@ -60,7 +60,7 @@ impl Peers {
         }
         self.donor.serve(shared.host.now(), effects);
         if !is_piece {
-            shared.gauges.lock().rebuild = self.rebuild.progress(shared.host.now());
+            shared.gauges.lock().rebuild = self.rebuild.progress();
         }
     }
 

@@ -77,8 +77,8 @@ impl Rebuild {
         }
     }
 
-    pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
-        self.transfer.as_ref()?.0.progress(now)
+    pub fn progress(&self) -> Option<RebuildProgress> {
+        self.transfer.as_ref()?.0.progress()
     }
 
     pub fn heard(&mut self, now: Time, peer: ProjectionId, status: PeerStatus) {
@@ -168,9 +168,9 @@ impl Rebuild {
     /// Compares the copy's time with the replay's, both as measured. A stall starts another trial.
     fn judge(&mut self, shared: &Shared, effects: &mut Vec<Effect>) {
         let now = shared.host.now();
-        let left = self.progress(now).and_then(|progress| progress.time_left);
+        let left = self.progress().and_then(|progress| progress.time_left);
         let Some((transfer, race)) = &mut self.transfer else { return };
-        let (spent, (_, backlog)) = (now.since(transfer.started), backlog(shared));
+        let (spent, (_, backlog)) = (transfer.spent, backlog(shared));
         let Some(left) = left else { return };
         let is_slower = match *race {
             Race::Following(_) if transfer.is_stalled(now) => {
@@ -279,7 +279,6 @@ fn install(
     importer: &Importer,
     effects: &mut Vec<Effect>,
 ) -> Result<(), StoreError> {
-    importer.flush_follower()?;
     let mut feed = feed.lock();
     if importer.tip().position > shared.store.view().tip().position {
         reached("rebuild-installed");

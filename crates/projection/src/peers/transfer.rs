@@ -28,6 +28,9 @@ pub(super) struct Transfer {
     pub donor: ProjectionId,
     pub copy: u64,
     pub started: Time,
+    /// The time since then, less this process's own pauses, which say nothing of the copy's speed.
+    pub spent: Duration,
+    advanced_at: Time,
     /// When the manifest was last asked for.
     asked: Option<Time>,
     /// `None` until the manifest arrives.
@@ -54,6 +57,8 @@ impl Transfer {
             donor,
             copy,
             started: now,
+            spent: Duration::ZERO,
+            advanced_at: now,
             asked: None,
             importer: None,
             fetch: Fetch::new(copy << 24, PATIENCE),
@@ -99,9 +104,10 @@ impl Transfer {
     /// Returns `false` if this donor is silent, or has another history.
     pub fn advance(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> bool {
         let (now, copy) = (shared.host.now(), self.copy);
+        self.spent += now.since(std::mem::replace(&mut self.advanced_at, now)).min(STALL);
         let is_heard = match &self.importer {
             Some(_) => self.pull(now),
-            None => now.since(self.started) < PATIENCE,
+            None => self.spent < PATIENCE,
         };
         // The pin needs renewing too, while no stream is open.
         if self.asked.is_none_or(|asked| now.since(asked) >= RESEND_AFTER)
@@ -159,11 +165,11 @@ impl Transfer {
         true
     }
 
-    pub fn progress(&self, now: Time) -> Option<RebuildProgress> {
+    pub fn progress(&self) -> Option<RebuildProgress> {
         let importer = self.importer.as_ref()?;
         let (total_bytes, missing) = (importer.total_bytes(), importer.missing_bytes());
         let time_left = (self.fetched_bytes > 0)
-            .then(|| now.since(self.started).mul_f64(missing as f64 / self.fetched_bytes as f64));
+            .then(|| self.spent.mul_f64(missing as f64 / self.fetched_bytes as f64));
         let copied_bytes = total_bytes - missing;
         Some(RebuildProgress { donor: self.donor, copied_bytes, total_bytes, time_left })
     }
