@@ -141,6 +141,32 @@ rate of the last few seconds, times the base and a little more. Shares of a 250 
 The floor did the allowance's work too, so that was deleted. The price is that a path which becomes slower keeps a longer queue for a few seconds. Past 30 ms
 the remembered rate halves each round.
 
+## The third failure
+
+With 0.2.0's own experiment, a store of 140 MB, it took 2.3 and 2.5 s against a floor of 2. I guessed that the flush of the follower's entries before installing
+was to blame, and removed it: the store now takes over the follower's tail. That gave 2.1 s. Polling the projection then showed a copy with 0 bytes for 1.5 s.
+The donor forgets a stream after 3 s and does not say so, and the receiver, waking from 4 s, excused the silence and waited its full patience.
+A receiver that wakes from a long pause now asks afresh. In `paused-fetch` that took the time from 4.2 to 5.0 s down to 0.51 s.
+The pause was also counted as the copy's own time, which could make a good copy lose to replaying. It no longer is.
+
+## After every node is killed
+
+Nodes took 0.2 to 0.4 s to answer anything, on one machine. A profile of that second on 8 cores had about 45% of all time in P-384 arithmetic, for 272
+handshakes between members and the clients' logins. A comment said that the certificates were P-256, but the library's default is P-384. They now are P-256, which
+matches the 128 bits of the links' cipher and of the receipts. The key exchange is unchanged. A dialler's wait also doubled, to 150 ms, while the log replicas read their
+open segments; it now grows by an eighth.
+
+| 17 nodes and 15,000 writes a second on 8 cores | Before, 3 kills | With both, 3 kills |
+|---|--:|--:|
+| The last projection serves after | 0.79 to 1.04 s | 0.41 to 0.56 s |
+| The slowest answer of `/health`, among nine nodes | 0.22 s | 0.08 s |
+
+## The reported rate
+
+`A` covered the last second. Several nodes that refill on shared cores each get faster as the others finish, so the last report was 9 to 46% above the rate
+of the whole catch-up, and gave a bound that the same rate could not have met. It now covers the whole catch-up. That makes no projection faster. The outside check still takes
+`A` to be at least 80% of what it measures.
+
 ## The durable position during a repair
 
 A damaged projection empties its store, so its durable position fell, and the fault runner's rule had been loosened to allow that. It now reports none until

@@ -9,6 +9,7 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::pull::{Piece, Pull};
 
 use crate::budget::Budget;
+use crate::lender::EXPIRY;
 use crate::pings::Pings;
 use crate::stream::{Stream, closing};
 
@@ -94,7 +95,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         want: impl FnOnce() -> W,
     ) -> Supply {
         self.least_rate = demand.least_rate;
-        if now.since(std::mem::replace(&mut self.advanced_at, now)) >= OWN_PAUSE {
+        let paused = now.since(std::mem::replace(&mut self.advanced_at, now));
+        if paused >= EXPIRY / 2 {
+            // The source may have forgotten the stream, and would not say so.
+            self.stop();
+        } else if paused >= OWN_PAUSE {
             self.stream.iter_mut().for_each(|stream| stream.allow_silence(now));
         }
         self.review(now, demand.sources);

@@ -11,7 +11,7 @@ use daybook_format::pull::{Piece, Pull};
 /// Beyond this many streams, the one that has been quiet for longest ends.
 const MAX_LOANS: usize = 64;
 /// A receiver repeats its pull many times in this while.
-const EXPIRY: Duration = Duration::from_secs(3);
+pub const EXPIRY: Duration = Duration::from_secs(3);
 const PARCELS_AHEAD: usize = 2;
 const LEAST_PIECE_BYTES: usize = 1 << 10;
 

@@ -305,8 +305,8 @@ pub(crate) struct ApplyRate {
 impl ApplyRate {
     fn record(&mut self, entries: usize, applying: Range<Time>, is_behind: bool) {
         // A longer gap is a fault or a rebuild, and says nothing of the rate after it.
-        let waited = self.behind_since.map(|since| applying.start.since(since).min(LONGEST_GAP));
-        let busy = applying.end.since(applying.start) + waited.unwrap_or_default();
+        let waited = self.behind_since.map(|since| applying.start.since(since));
+        let busy = LONGEST_GAP.min(applying.end.since(applying.start) + waited.unwrap_or_default());
         self.behind_since = is_behind.then_some(applying.end);
         if self.busy > if is_behind { LONGEST_CATCH_UP } else { Duration::from_secs(1) } {
             (self.entries, self.busy) = (self.entries / 2, self.busy / 2);
