@@ -31,7 +31,7 @@ pub struct Args {
     /// Listen here, if the address in the configuration is not this machine's own
     #[arg(long, value_name = "HOST:PORT", env = "DAYBOOK_LISTEN")]
     listen: Option<Address>,
-    /// A projection's threads for clients [default: the cores less two, but two on 2 or 3 cores]
+    /// The most threads for a projection's clients and links [default: one for each core]
     #[arg(long, value_name = "N", env = "DAYBOOK_THREADS")]
     threads: Option<NonZeroUsize>,
     /// A folder on tmpfs for a log replica's marker [default: /dev/shm/daybook-UID]

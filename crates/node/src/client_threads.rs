@@ -1,19 +1,27 @@
-//! The threads that serve a projection's SQL connections.
+//! The threads that serve a projection's SQL connections: as few as the load needs.
 //!
-//! A connection stays on one thread for life. A request is mostly cache misses, and a task that
-//! another thread may steal leaves its buffers, keys and session in the wrong core's cache.
+//! Waking a thread costs about as much as serving a request, and one that has slept finds its
+//! caches cold. So a light load is served on the thread that has the links to the log, where a
+//! write needs no other. Connections move only when the number of threads changes.
 
 use std::io;
-use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use daybook_wire::{Client, Server};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-pub(crate) struct ClientThreads {
-    /// Each connection holds a clone of its thread's handle, so the counts say how many each has.
-    threads: Vec<Arc<Handle>>,
-}
+use crate::descriptors::Slot;
+
+const REVIEW_GAP: Duration = Duration::from_millis(100);
+/// Threads are added once one of them works for this share of the time.
+const BUSY: f64 = 0.6;
+/// One is given up once the others could do all the work in this share, for several reviews.
+const EASY: f64 = 0.5;
+const EASY_REVIEWS: u32 = 10;
 
 /// A runtime of one thread. A spare takes its place while it waits for a disk.
 pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
@@ -25,89 +33,139 @@ pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
         .build()
 }
 
-/// How a projection's clients are shared out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Shape {
-    pub count: usize,
-    /// Whether one of them is the thread that has the links to the log. On a thread of their own
-    /// the links wait behind no client, but without a core to spare they would wait for one.
-    pub includes_links: bool,
-}
-
-impl Shape {
-    /// Every thread is woken for each batch of verdicts, so a few busy ones cost less than many idle
-    /// ones. By default two cores are left for the links, the store and the kernel's network.
-    pub fn new(asked: Option<NonZeroUsize>, cores: usize, shares_machine: bool) -> Self {
-        let count = asked.map_or(cores.saturating_sub(2).max(cores.min(2)), usize::from);
-        Self { count, includes_links: count <= 2 && (shares_machine || cores <= 2) }
-    }
+pub(crate) struct ClientThreads {
+    /// The first has the links.
+    threads: Vec<Handle>,
+    /// How many of them are in use.
+    used: AtomicUsize,
+    turn: AtomicUsize,
 }
 
 impl ClientThreads {
-    /// Call it on the thread that has the links. They run until the process ends.
-    pub fn start(shape: Shape) -> io::Result<Self> {
-        let start = |number| match number {
-            0 if shape.includes_links => Ok(Handle::current()),
-            _ => Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone()),
-        };
-        let handles = (0..shape.count).map(start);
-        Ok(Self { threads: handles.map(|handle| handle.map(Arc::new)).collect::<io::Result<_>>()? })
+    /// Call it on the thread that has the links, which counts toward `most`. They run until the
+    /// process ends.
+    pub fn start(most: usize) -> io::Result<Arc<Self>> {
+        let others = (1..most).map(|_| Ok(Box::leak(Box::new(runtime("sql")?)).handle().clone()));
+        let threads =
+            [Ok(Handle::current())].into_iter().chain(others).collect::<io::Result<_>>()?;
+        let this = Arc::new(Self { threads, used: 1.into(), turn: 0.into() });
+        tokio::spawn(Arc::clone(&this).follow_load());
+        Ok(this)
     }
 
-    /// Moves a connection to the thread that has the fewest, and serves it there.
-    pub fn serve<Work: Future<Output = ()> + Send>(
-        &self,
-        socket: TcpStream,
-        work: impl FnOnce(TcpStream) -> Work + Send + 'static,
-    ) {
-        let emptiest = self.threads.iter().min_by_key(|thread| Arc::strong_count(thread));
-        let thread = emptiest.expect("there is at least one thread");
-        let (socket, seat) = (socket.into_std(), Arc::clone(thread));
-        thread.spawn(async move {
-            let _seat = seat;
-            match socket.and_then(TcpStream::from_std) {
-                Ok(socket) => work(socket).await,
-                Err(error) => tracing::warn!(%error, "cannot serve a connection"),
+    pub fn serve(self: &Arc<Self>, server: Server, socket: TcpStream, slot: Slot) {
+        let (this, used) = (Arc::clone(self), self.used.load(Relaxed));
+        self.next_thread(used).spawn(async move {
+            if let Some(client) = server.admit(socket).await {
+                this.attend(client, used, slot).await;
             }
         });
+    }
+
+    /// Serves a client here while `used` threads are in use, and then passes it on.
+    async fn attend(self: Arc<Self>, client: Box<Client>, used: usize, slot: Slot) {
+        if let Some(client) = client.serve_while(|| self.used.load(Relaxed) == used).await {
+            self.pass_on(client, slot);
+        }
+    }
+
+    fn pass_on(self: &Arc<Self>, client: Box<Client>, slot: Slot) {
+        let used = self.used.load(Relaxed);
+        self.next_thread(used).spawn(Arc::clone(self).attend(client, used, slot));
+    }
+
+    /// An idle connection moves only with its next request, so the active ones are dealt evenly.
+    fn next_thread(&self, used: usize) -> &Handle {
+        let threads = &self.threads[for_clients(used)];
+        &threads[self.turn.fetch_add(1, Relaxed) % threads.len()]
+    }
+
+    async fn follow_load(self: Arc<Self>) {
+        let worked = || -> Vec<Duration> {
+            self.threads.iter().map(|it| it.metrics().worker_total_busy_duration(0)).collect()
+        };
+        let (mut need, mut before) = (Need::new(self.threads.len()), worked());
+        loop {
+            let started = Instant::now();
+            tokio::time::sleep(REVIEW_GAP).await;
+            let (after, elapsed) = (worked(), started.elapsed());
+            let share = |(after, before): (&Duration, Duration)| {
+                (*after - before).div_duration_f64(elapsed)
+            };
+            let shares: Vec<_> = after.iter().zip(before).map(share).collect();
+            self.used.store(need.review(&shares), Relaxed);
+            before = after;
+        }
+    }
+}
+
+/// Those of the first `used` threads that have clients. From three up, the links wait behind none.
+fn for_clients(used: usize) -> Range<usize> {
+    usize::from(used > 2)..used
+}
+
+/// How many threads the load calls for. It rises quickly and falls slowly.
+struct Need {
+    threads: usize,
+    most: usize,
+    easy_reviews: u32,
+}
+
+impl Need {
+    fn new(most: usize) -> Self {
+        Self { threads: 1, most, easy_reviews: 0 }
+    }
+
+    /// Takes the share of the time for which each thread has worked since the last review.
+    fn review(&mut self, shares: &[f64]) -> usize {
+        let is_busy = shares.iter().any(|&share| share > BUSY);
+        let others = for_clients(self.threads - 1).len();
+        let is_easy = !is_busy && shares.iter().sum::<f64>() < EASY * others as f64;
+        self.easy_reviews = if is_easy { self.easy_reviews + 1 } else { 0 };
+        if is_busy {
+            self.threads = self.most.min(self.threads + self.threads.div_ceil(2));
+        } else if self.easy_reviews == EASY_REVIEWS {
+            (self.threads, self.easy_reviews) = (self.threads - 1, 0);
+        }
+        self.threads
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
-    use tokio::net::TcpListener;
-    use tokio::sync::mpsc;
-
     use super::*;
 
-    #[test]
-    fn the_links_get_a_thread_only_where_there_is_a_core_for_it() {
-        let shape = |asked, cores, shares_machine| {
-            let shape = Shape::new(NonZeroUsize::new(asked), cores, shares_machine);
-            (shape.count, shape.includes_links)
+    /// The threads in use after each review, for work that would fill `load` threads.
+    fn follow(need: &mut Need, load: f64, reviews: usize) -> Vec<usize> {
+        let review = |_| {
+            let threads = for_clients(need.threads).len();
+            need.review(&vec![(load / threads as f64).min(1.0); threads])
         };
-        let defaults = [1, 2, 3, 4, 8].map(|cores| shape(0, cores, false));
-        assert_eq!(defaults, [(1, true), (2, true), (2, false), (2, false), (6, false)]);
-        assert_eq!([shape(2, 32, true), shape(4, 32, true)], [(2, true), (4, false)]);
+        (0..reviews).map(review).collect()
     }
 
-    #[tokio::test]
-    async fn open_connections_are_spread_over_every_thread() {
-        let threads = ClientThreads::start(Shape { count: 3, includes_links: true }).unwrap();
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (report, mut reports) = mpsc::unbounded_channel();
-        let mut used = HashSet::new();
-        for _ in 0..3 {
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let report = report.clone();
-            threads.serve(socket, async move |_socket| {
-                report.send(std::thread::current().id()).unwrap();
-                std::future::pending().await
-            });
-            used.insert(reports.recv().await.unwrap());
+    #[test]
+    fn threads_follow_the_load_up_at_once_and_down_slowly() {
+        let mut need = Need::new(8);
+        assert_eq!(follow(&mut need, 0.5, 3), [1, 1, 1]);
+        assert_eq!(follow(&mut need, 2.0, 4), [2, 3, 5, 5]);
+        assert_eq!(follow(&mut need, 20.0, 2), [8, 8]);
+        let falling = follow(&mut need, 0.1, 70);
+        assert_eq!([falling[8], falling[9], falling[68], falling[69]], [8, 7, 2, 1]);
+    }
+
+    #[test]
+    fn a_steady_load_moves_no_connections() {
+        for tenths in 1..60 {
+            let counts = follow(&mut Need::new(16), f64::from(tenths) / 10.0, 300);
+            assert!(counts[100..].iter().all(|&count| count == counts[100]), "{tenths}");
         }
-        assert_eq!(used.len(), 3);
+    }
+
+    #[test]
+    fn one_busy_connection_keeps_the_others_spread_out() {
+        let mut need = Need::new(4);
+        let counts: Vec<_> = (0..30).map(|_| need.review(&[0.0, 1.0, 0.0, 0.0])).collect();
+        assert_eq!(counts[2..], [4; 28]);
     }
 }

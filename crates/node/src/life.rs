@@ -27,7 +27,7 @@ pub struct Options {
     /// Where to listen, if not at the address that the others dial.
     pub listen: Option<Address>,
     pub marker_root: PathBuf,
-    /// A projection's threads for clients. By default, two fewer than the cores, or up to two.
+    /// The most threads for a projection's clients and links. By default, one for each core.
     pub threads: Option<NonZeroUsize>,
     /// Whether `up` started this node, and will pass on a Ctrl-C.
     pub supervised: bool,
@@ -62,10 +62,10 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
             (Role::Log(log), driver)
         }
         Peer::Projection(id) => {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            let shape = client_threads::Shape::new(options.threads, cores, network.is_loopback());
+            let threads = options.threads.or(std::thread::available_parallelism().ok());
+            let threads = threads.map_or(1, usize::from);
             let (projection, driver) =
-                ProjectionHandle::start(id, &membership, disk, shape, &network, events)?;
+                ProjectionHandle::start(id, &membership, disk, threads, &network, events)?;
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
             if let Ok(version) = engine.cluster_version()

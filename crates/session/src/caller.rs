@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
 use daybook_catalog::RoleId;
@@ -45,7 +45,7 @@ pub(crate) struct Caller {
     canceled: Notify,
     is_terminated: AtomicBool,
     /// The task of its connection.
-    task: OnceLock<Waker>,
+    task: Mutex<Option<Waker>>,
     pub activity: Mutex<Activity>,
     /// For its statements' random values.
     pub seed: [u8; 32],
@@ -70,7 +70,7 @@ impl Interrupter {
 
     /// Names the task to wake when that happens.
     pub fn set_task(&self, task: Waker) {
-        self.0.task.get_or_init(|| task);
+        *self.0.task.lock() = Some(task);
     }
 
     /// As a cancel request.
@@ -88,7 +88,7 @@ impl Caller {
     pub fn terminate(&self) {
         self.is_terminated.store(true, SeqCst);
         self.cancel();
-        self.task.get().into_iter().for_each(Waker::wake_by_ref);
+        self.task.lock().iter().for_each(Waker::wake_by_ref);
     }
 
     /// A cancel request that came between statements is not for the next one.
@@ -183,7 +183,7 @@ impl Engine {
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
                     is_terminated: AtomicBool::new(false),
-                    task: OnceLock::new(),
+                    task: Mutex::default(),
                     activity: Mutex::new(Activity::new()),
                     seed: rand::random(),
                     unsent: Unsent::default(),

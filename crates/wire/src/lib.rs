@@ -20,7 +20,7 @@ use daybook_value::SqlError;
 pub use attendance::{WAIT_BUCKETS_MS, Waits};
 pub use input::MAX_MESSAGE_BYTES;
 pub use login::LOGIN_TIME_LIMIT;
-pub use server::Server;
+pub use server::{Client, Server};
 pub use tls::{Tls, TlsError};
 
 /// Why a message could not be carried out.

@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use daybook_lock::Mutex;
 use daybook_session::Engine;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 
 use crate::attendance::{Attendance, Attendee};
 use crate::connection::Connection;
+use crate::input::Input;
 use crate::login::Door;
 use crate::{Tls, Waits};
 
-/// The pause after a failed `accept`, and between looks at a drain's progress.
+/// The pause between looks at a drain's progress.
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Cloning shares it. It may serve while the projection is still recovering: connections are then
@@ -28,7 +29,7 @@ pub struct Server(Arc<Shared>);
 struct Shared {
     door: Door,
     attendance: Arc<Attendance>,
-    /// Each session's task, registered once so that an ordinary read pays nothing for draining.
+    /// Each session's task, registered beforehand so that an ordinary read pays nothing for draining.
     sessions: Mutex<HashMap<u64, (Waker, Arc<Attendee>)>>,
     next_session: AtomicU64,
 }
@@ -48,35 +49,20 @@ impl Server {
         self.0.door.set_tls(tls);
     }
 
-    /// Serves everything that connects to `listener`, until the future is dropped.
-    pub async fn serve(self, listener: TcpListener) {
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    let server = self.clone();
-                    tokio::spawn(async move { server.connection(socket).await });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a SQL connection");
-                    tokio::time::sleep(PAUSE).await;
-                }
-            }
-        }
-    }
-
-    /// Serves one client, from the first byte that it sends. Give each a task of its own.
-    pub async fn connection(&self, socket: TcpStream) {
+    /// Logs a client in, from the first byte that it sends. Give each a task of its own.
+    pub async fn admit(&self, socket: TcpStream) -> Option<Box<Client>> {
         let attendance = &self.0.attendance;
         // Boxed so that the login's state is freed, not carried for the life of the connection.
         let admitted = Box::pin(self.0.door.admit(socket, attendance.dismissal())).await;
-        let Some((stream, input, session)) = admitted else { return };
-        let registered = Registered(&self.0, self.0.next_session.fetch_add(1, Relaxed));
-        let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
-        session.interrupter().set_task(waker.clone());
+        let (stream, input, session) = admitted?;
         session.rest();
         let attendee = Arc::new(Attendee::new(attendance.clone()));
-        self.0.sessions.lock().insert(registered.1, (waker, attendee.clone()));
-        Box::pin(Connection::new(stream, session, attendee).run(input)).await;
+        Some(Box::new(Client {
+            connection: Connection::new(stream, session, attendee.clone()),
+            input,
+            attendee,
+            registered: Registered(self.0.clone(), self.0.next_session.fetch_add(1, Relaxed)),
+        }))
     }
 
     /// Sends clients away as [`Server::drain`] does, or stops doing so.
@@ -109,9 +95,33 @@ impl Server {
     }
 }
 
-struct Registered<'a>(&'a Shared, u64);
+/// A client that has logged in.
+pub struct Client {
+    connection: Connection,
+    input: Input,
+    attendee: Arc<Attendee>,
+    registered: Registered,
+}
 
-impl Drop for Registered<'_> {
+impl Client {
+    /// Serves it to its end, or until `may_stay` is false between two requests. It then comes back,
+    /// and must be served again at once, by any task of any runtime.
+    pub async fn serve_while(
+        mut self: Box<Self>,
+        may_stay: impl Fn() -> bool,
+    ) -> Option<Box<Self>> {
+        let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
+        self.connection.settle_in(waker.clone());
+        let Registered(server, number) = &self.registered;
+        server.sessions.lock().insert(*number, (waker, self.attendee.clone()));
+        let is_open = self.connection.run(&mut self.input, may_stay).await;
+        is_open.then_some(self)
+    }
+}
+
+struct Registered(Arc<Shared>, u64);
+
+impl Drop for Registered {
     fn drop(&mut self) {
         self.0.sessions.lock().remove(&self.1);
     }

@@ -4,6 +4,7 @@
 //! way to the socket. A reply is nearly always one record, which `send` takes directly.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -11,6 +12,16 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 pub struct Socket(pub TcpStream);
+
+impl Socket {
+    /// Has this thread's runtime watch it. If that fails, the one that did so goes on doing it.
+    pub fn join_runtime(&mut self) {
+        let copy = self.0.as_fd().try_clone_to_owned();
+        if let Ok(socket) = copy.and_then(|copy| TcpStream::from_std(copy.into())) {
+            self.0 = socket;
+        }
+    }
+}
 
 impl AsyncRead for Socket {
     fn poll_read(

@@ -26,7 +26,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::client_threads::{ClientThreads, Shape};
+use crate::client_threads::ClientThreads;
 use crate::descriptors::{Descriptors, Slot};
 use crate::driver::{Condition, Driver};
 use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
@@ -52,7 +52,7 @@ pub(crate) struct ProjectionHandle {
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
     pub shedding: Shedding,
-    threads: ClientThreads,
+    threads: Arc<ClientThreads>,
 }
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ impl ProjectionHandle {
         id: ProjectionId,
         membership: &Arc<Membership>,
         disk: Arc<dyn Disk>,
-        shape: Shape,
+        most_threads: usize,
         network: &Network,
         events: mpsc::Receiver<Event>,
     ) -> Result<(Self, Driver), NodeError> {
@@ -120,9 +120,8 @@ impl ProjectionHandle {
             peers,
             comparison: comparison.clone(),
             shedding: shedding.clone(),
-            shares_thread: shape.includes_links,
         };
-        let threads = ClientThreads::start(shape)?;
+        let threads = ClientThreads::start(most_threads)?;
         Ok((
             Self { projection, engine, server, health, comparison, shedding, threads },
             tokio::spawn(driver.run(events, waker)),
@@ -130,11 +129,7 @@ impl ProjectionHandle {
     }
 
     pub fn serve_sql(&self, socket: TcpStream, slot: Slot) {
-        let server = self.server.clone();
-        self.threads.serve(socket, async move |socket| {
-            server.connection(socket).await;
-            drop(slot);
-        });
+        self.threads.serve(self.server.clone(), socket, slot);
     }
 
     pub fn condition(&self, address: &Address) -> Condition {
@@ -243,8 +238,6 @@ struct ProjectionDriver {
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
     shedding: Shedding,
-    /// Whether its thread serves clients too.
-    shares_thread: bool,
 }
 
 impl ProjectionDriver {
@@ -268,10 +261,8 @@ impl ProjectionDriver {
                     }
                 }
                 () = waker.0.notified() => {
-                    if self.shares_thread {
-                        // Clients that are ready to run go first, so that one write carries them all.
-                        tokio::task::yield_now().await;
-                    }
+                    // Clients that are ready to run go first, so that one write carries them all.
+                    tokio::task::yield_now().await;
                     self.projection.flush(&mut effects);
                 }
                 _ = ticks.tick() => {

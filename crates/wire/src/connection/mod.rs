@@ -10,7 +10,7 @@ mod simple;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, Waker};
 
 use daybook_session::{Call, Interrupter, Reply, Session, Then, TransactionStatus};
 use daybook_value::{SqlError, SqlState};
@@ -80,9 +80,20 @@ impl Connection {
         }
     }
 
-    pub async fn run(mut self, mut input: Input) {
+    /// Call it on each task that is to run the connection.
+    pub fn settle_in(&mut self, task: Waker) {
+        self.interrupter.set_task(task);
+        self.stream.get_mut().0.join_runtime();
+    }
+
+    /// Returns true if it has only stopped for `may_stay`, and false at the connection's end.
+    pub async fn run(&mut self, input: &mut Input, may_stay: impl Fn() -> bool) -> bool {
         loop {
-            let fault = match self.converse(&mut input).await {
+            if self.is_ready && !self.is_flush_due && !may_stay() {
+                return true;
+            }
+            let Err(fault) = self.step(input).await else { continue };
+            let fault = match fault {
                 Fault::Statement(error)
                     if error.code == SqlState::QUERY_CANCELED
                         && self.interrupter.is_terminated() =>
@@ -101,7 +112,7 @@ impl Connection {
                 fault => fault,
             };
             match fault {
-                Fault::Statement(error) => Box::pin(self.recover(error, &mut input)).await,
+                Fault::Statement(error) => Box::pin(self.recover(error, input)).await,
                 Fault::Fatal(error) => {
                     self.held.discard(&mut self.out);
                     let error = self.wait_for_records().await.err().unwrap_or(error);
@@ -109,17 +120,9 @@ impl Connection {
                     let said = self.out.error(Severity::Fatal, &error).send(&mut self.stream);
                     unless_terminated(&self.interrupter, said).await;
                     _ = self.stream.shutdown().await;
-                    return;
+                    return false;
                 }
-                Fault::Disconnected(_) => return,
-            }
-        }
-    }
-
-    async fn converse(&mut self, input: &mut Input) -> Fault {
-        loop {
-            if let Err(fault) = self.step(input).await {
-                return fault;
+                Fault::Disconnected(_) => return false,
             }
         }
     }

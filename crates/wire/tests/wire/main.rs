@@ -8,6 +8,8 @@ mod pipelines;
 mod read_log;
 
 use std::net::SocketAddr;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use daybook_catalog::{ClusterKey, genesis};
 use daybook_projection::standalone::Standalone;
@@ -15,6 +17,7 @@ use daybook_session::{Engine, Options};
 use daybook_wire::{Server, Tls};
 use rustls::pki_types::CertificateDer;
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::client::Client;
 
@@ -42,7 +45,7 @@ impl Cluster {
         let server = Server::new(tls, engine.clone());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(server.clone().serve(listener));
+        tokio::spawn(serve(server.clone(), listener));
         Self { address, certificate, server, engine, running }
     }
 
@@ -50,5 +53,24 @@ impl Cluster {
         let mut client = Client::connect(self, false).await;
         assert_eq!(client.log_in("admin", "secret", None).await, "ready I");
         client
+    }
+}
+
+/// Moves each connection between two runtimes as often as it may, which must change no answer.
+async fn serve(server: Server, listener: TcpListener) {
+    static OTHER: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+    });
+    while let Ok((socket, _)) = listener.accept().await {
+        let server = server.clone();
+        tokio::spawn(async move {
+            let mut client = server.admit(socket).await;
+            for runtime in [&Handle::current(), OTHER.handle()].into_iter().cycle() {
+                let Some(open) = client else { return };
+                let is_new = AtomicBool::new(true);
+                let stay = open.serve_while(move || is_new.swap(false, Relaxed));
+                client = runtime.spawn(stay).await.unwrap();
+            }
+        });
     }
 }
