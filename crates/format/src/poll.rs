@@ -9,6 +9,8 @@ use crate::{Incarnation, KeyHash, KeyRange, Timestamp, Tip};
 pub const MAX_FOOTPRINTS: usize = 4;
 pub const MAX_KEYS: usize = 64;
 pub const MAX_RANGES: usize = 8;
+/// Of a range's two ends together.
+pub const MAX_RANGE_BYTES: usize = 1 << 10;
 
 /// All that one query looked at, in the state after `snapshot`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use daybook_format::poll::{Footprint, MAX_KEYS, MAX_RANGES};
+use daybook_format::poll::{Footprint, MAX_KEYS, MAX_RANGE_BYTES, MAX_RANGES};
 use daybook_format::probe::reached;
 use daybook_format::{KeyHash, KeyRange, Position};
 use daybook_lock::Mutex;
@@ -31,9 +31,9 @@ pub enum Freshness {
 }
 
 impl Projection {
-    /// `None` unless it is serving.
+    /// `None` unless it is serving, and its next poll has room for a footprint.
     pub fn early_read(&self) -> Option<EarlyRead> {
-        let snapshot = self.0.desk.lock().serving(Position::ORIGIN)?.latest();
+        let snapshot = self.0.desk.lock().for_early_read()?.latest();
         let footprint = Footprint { snapshot: snapshot.view().tip(), keys: vec![], ranges: vec![] };
         Some(EarlyRead { snapshot, footprint: Mutex::new(Some(footprint)) })
     }
@@ -83,10 +83,11 @@ impl EarlyRead {
     }
 
     fn note_range(&self, range: &KeyRange) -> &Snapshot {
-        self.note(|footprint| match range.as_single() {
-            Some(key) => footprint.keys.push(KeyHash::of(key)),
-            None => footprint.ranges.push(range.clone()),
-        })
+        match range.as_single() {
+            Some(key) => self.note(|footprint| footprint.keys.push(KeyHash::of(key))),
+            None if range.start.len() + range.end.len() > MAX_RANGE_BYTES => self.unnoted(),
+            None => self.note(|footprint| footprint.ranges.push(range.clone())),
+        }
     }
 }
 

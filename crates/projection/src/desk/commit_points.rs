@@ -107,9 +107,13 @@ impl CommitPoints {
         self.complete_at.is_some() && (is_current || is_level)
     }
 
+    pub fn has_room_for_footprint(&self) -> bool {
+        self.footprints.len() < MAX_FOOTPRINTS
+    }
+
     pub fn wait(&mut self, footprint: Option<Footprint>, deadline: Time) -> Reply<CommitPoint> {
         let ((waiter, reply), place) = (Waiter::until(deadline), self.footprints.len());
-        let footprint = footprint.filter(|_| place < MAX_FOOTPRINTS).map(|footprint| {
+        let footprint = footprint.filter(|_| self.has_room_for_footprint()).map(|footprint| {
             self.footprints.push(footprint);
             place
         });

@@ -129,6 +129,11 @@ impl Desk {
         self.serving(position).filter(|_| lately || planted("endless-freshness"))
     }
 
+    /// A query whose footprint no poll would carry would only run twice.
+    pub fn for_early_read(&self) -> Option<&View> {
+        self.serving(Position::ORIGIN).filter(|_| self.commit_points.has_room_for_footprint())
+    }
+
     /// A number that no other ask of this process, or of an earlier one, has.
     pub fn number(&mut self) -> u64 {
         self.next_number += 1;

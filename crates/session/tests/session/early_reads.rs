@@ -7,7 +7,8 @@ use crate::{Cluster, say};
 
 const SCHEMA: &str = "CREATE TABLE rx (id INT PRIMARY KEY, patient INT, dose INT);
     CREATE INDEX ON rx (patient); INSERT INTO rx VALUES (1, 10, 5), (2, 20, 5), (3, 30, 5);
-    CREATE ROLE ann LOGIN PASSWORD 'hunter2'; GRANT SELECT ON rx TO ann";
+    CREATE TABLE notes (id TEXT PRIMARY KEY);
+    CREATE ROLE ann LOGIN PASSWORD 'hunter2'; GRANT SELECT ON rx, notes TO ann";
 const WAITED: [&str; 1] = ["error YD003"];
 
 /// Gives `ann`, on a projection that has not been fed `write`, and that write's position.
@@ -72,6 +73,14 @@ async fn a_read_that_a_later_entry_could_change_waits_for_it() {
         let mut admin = cluster.session(1, "admin").await;
         assert_eq!(say(&mut admin, query).await, expected, "{query}");
     }
+}
+
+#[tokio::test]
+async fn a_read_too_large_to_describe_to_the_leader_waits() {
+    let (_cluster, mut ann, _) = behind("UPDATE rx SET dose = 6 WHERE id = 2").await;
+    let between = |end: &str| format!("SELECT * FROM notes WHERE id BETWEEN 'a' AND '{end}'");
+    assert!(say(&mut ann, &between("z")).await.is_empty());
+    assert_eq!(say_briefly(&mut ann, &between(&"z".repeat(2000))).await, WAITED);
 }
 
 #[tokio::test]
