@@ -131,6 +131,7 @@ impl Election {
     }
 
     /// Answers a pre-vote or a request for a vote. `term` is the candidate's, and not above ours.
+    /// Returns whether it granted a pre-vote.
     pub fn answer(
         &mut self,
         core: &mut Core,
@@ -138,7 +139,7 @@ impl Election {
         term: Term,
         request: VoteRequest,
         is_leading: bool,
-    ) {
+    ) -> bool {
         let (theirs, ours) = ((request.last_term, request.last), log_rank(core));
 
         // The election restriction (Raft, section 5.4.1). A committed entry is on some voter of
@@ -158,7 +159,8 @@ impl Election {
             if granted && (self.pre_vote.is_none() || theirs > ours || from.0 < core.config.id) {
                 self.defer(core, from.0);
             }
-            return send_reply(core, from, request.pre_vote, granted);
+            send_reply(core, from, request.pre_vote, granted);
+            return granted;
         }
         // One vote in a term, so that two candidates cannot both have a quorum. It is given to an
         // incarnation: a candidate that lost its disk has forgotten what it appended in this term,
@@ -169,13 +171,15 @@ impl Election {
                     && (ignores_incarnations() || planted("no-incarnation-in-votes")))
         });
         if !is_fit || !is_free || self.heard.is_some() {
-            return send_reply(core, from, None, false);
+            send_reply(core, from, None, false);
+            return false;
         }
         if core.me.vote.choice.replace(from).is_none() {
             self.pre_vote = None;
             self.wait_for_leader(core);
         }
         self.owes_vote = true;
+        false
     }
 
     /// Another replica may know that the append which this one took for news was a late one.

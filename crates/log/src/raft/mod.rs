@@ -144,7 +144,10 @@ impl Raft {
         match says {
             Says::RequestVote(request) => {
                 let is_leading = self.leader.is_some();
-                self.election.answer(core, (from, incarnation), term, request, is_leading);
+                if self.election.answer(core, (from, incarnation), term, request, is_leading) {
+                    self.shuns_until =
+                        self.shuns_until.max(core.now.time + core.latencies.exchange());
+                }
             }
             Says::VoteReply(reply) => {
                 self.election.take_reply(core, (from, incarnation), is_current, reply)
