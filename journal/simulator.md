@@ -102,6 +102,7 @@ The fetch's six bugs cost only time, and its own tests catch them.
 | `index-keys-unchecked` | 2 | A wrong result |
 | `lapsed-lock-commits` | 436 | Two holders of one lock |
 | `last-pass-skipped` | 16 | A wrong result |
+| `late-clock-believed` | 106 | An entry in the past |
 | `leader-trusts-its-clock` | 8 | An entry in the future |
 | `manifest-before-files` | 9 | A recovered store is damaged |
 | `marker-only-before-replies` * | 118 | A confirmed replica has forgotten |

@@ -31,7 +31,8 @@ impl Clock {
     /// were sent. So an offset falls only as far as `asked` proves that it must.
     pub fn hear(&mut self, from: LogId, wall: Timestamp, asked: Option<Time>, now: Time) {
         let (least, most) = (offset(wall, now), asked.map_or(Offset::MAX, |at| offset(wall, at)));
-        let known = self.0.get(&from).map_or(least, |&(known, _)| known);
+        let known = self.0.get(&from).filter(|_| !planted("late-clock-believed"));
+        let known = known.map_or(least, |&(known, _)| known);
         self.0.insert(from, (known.min(most).max(least), now));
     }
 

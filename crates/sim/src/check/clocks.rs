@@ -1,4 +1,5 @@
-//! One wrong clock cannot put entries in the future, and so cannot expire history.
+//! One wrong clock cannot put entries in the future, and so cannot expire history. Nor can late
+//! messages put them in the past.
 
 use daybook_format::{LogId, Time, Timestamp};
 
@@ -7,24 +8,35 @@ use crate::world::EPOCH;
 /// How far the leader may stay from the median.
 const TOLERANCE_MICROS: i64 = 100_000;
 
-/// The furthest ahead of true time that each log replica's clock has ever been.
-pub struct Clocks(Vec<i64>);
+pub struct Clocks {
+    /// The furthest ahead of true time that each log replica's clock has ever been.
+    ahead: Vec<i64>,
+    /// The furthest behind that any has.
+    behind: i64,
+}
 
 impl Clocks {
     pub fn new(logs: u8) -> Self {
-        Self(vec![0; usize::from(logs)])
+        Self { ahead: vec![0; usize::from(logs)], behind: 0 }
     }
 
     /// `wall` is what the replica's clock shows, and `latest` the latest time in any entry.
     pub fn observe(&mut self, id: LogId, now: Time, wall: Timestamp, latest: Timestamp) {
         let true_time = EPOCH.0 + now.0 as i64;
-        self.0[id.index()] = self.0[id.index()].max(wall.0 - true_time);
+        self.ahead[id.index()] = self.ahead[id.index()].max(wall.0 - true_time);
+        self.behind = self.behind.max(true_time - wall.0);
         // The leader carries old readings forward on its own clock, which drifts.
         let ahead = latest.0 - true_time - TOLERANCE_MICROS - now.0 as i64 / 100;
-        let witnesses = self.0.iter().filter(|&&furthest| furthest >= ahead).count();
+        let witnesses = self.ahead.iter().filter(|&&furthest| furthest >= ahead).count();
         assert!(
-            witnesses >= self.0.len().min(2),
+            witnesses >= self.ahead.len().min(2),
             "one clock put an entry {ahead} µs in the future"
         );
+    }
+
+    /// Call it when a leader that has once heard its peers promptly appends. `latest` is as above.
+    pub fn expect_recent(&self, now: Time, latest: Timestamp) {
+        let early = EPOCH.0 + now.0 as i64 - self.behind - now.0 as i64 / 100 - latest.0;
+        assert!(early <= 0, "an entry is dated {early} µs before any clock");
     }
 }

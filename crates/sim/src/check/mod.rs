@@ -32,7 +32,7 @@ pub fn before(position: Position, entries: u64) -> Position {
 pub struct Checker {
     pub log: log::CommittedLog,
     leaders: leaders::Leaders,
-    clocks: clocks::Clocks,
+    pub clocks: clocks::Clocks,
     pub model: Model,
     pub tree: tree::TrueTree,
     pub transactions: transactions::Transactions,

@@ -186,6 +186,14 @@ impl World {
         log.machine.busy_until = log.machine.busy_until.max(self.now) + cost;
         let after = replica.status();
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
+        // A later process may have heard its peers only late.
+        if self.logs[index].machine.life == 0
+            && after.role == Role::Leader
+            && after.last > before.last
+        {
+            let checker = self.checker.borrow();
+            checker.clocks.expect_recent(self.now, checker.log.latest_time);
+        }
         self.check_memory(index, &before, &after);
         self.note_who_is_reliable(index, &after);
         self.spring_ambush(index, &before, &after);
