@@ -1,4 +1,4 @@
-//! Background disk work, in steps of a few megabytes.
+//! Background disk work, in steps of a megabyte at most.
 
 use std::sync::Arc;
 
@@ -16,11 +16,11 @@ use crate::{LogError, Sizes};
 /// An allocated file that is waiting to become the next segment.
 pub const SPARE: &str = "spare";
 
-/// How many messages' worth of bytes one step handles.
-const STEP_MESSAGES: usize = 4;
+/// How many blocks' worth of bytes one step of sealing handles.
+const STEP_BLOCKS: usize = 2;
 
 /// Frames that average a block divided by this, compressed, are sealed as they are.
-const COPIED_SHARE: usize = 8;
+const COPIED_SHARE: usize = 16;
 
 #[derive(Debug)]
 pub enum Chore {
@@ -131,7 +131,7 @@ impl Sealing {
         }
         let mut copied_bytes = 0;
         while draft.last() < self.source.last {
-            if copied_bytes >= STEP_MESSAGES * self.sizes.message_bytes {
+            if copied_bytes >= STEP_BLOCKS * self.sizes.block_bytes {
                 self.draft = Some(draft);
                 return Ok(ChoreDone::Unfinished(Chore::Seal(self)));
             }

@@ -11,8 +11,8 @@ use super::Storage;
 use super::catalog::{ReadDone, Reader};
 use super::chore::{Allocation, Chore, ChoreDone, Sealing};
 use super::segment::Segment;
-use crate::LogError;
 use crate::storage::{Requests, Work};
+use crate::{LogError, TICK};
 
 #[derive(Debug)]
 pub struct Upkeep {
@@ -25,6 +25,7 @@ pub struct Upkeep {
     /// Rotates the choice of segment, so that one which cannot be repaired blocks no other.
     setbacks: usize,
     resting_until: Time,
+    stepped_at: Time,
     /// The last position that the scrub checked.
     scrubbed: Position,
     /// Fixed when a pass begins, since the log may grow faster than the scrub reads.
@@ -61,6 +62,7 @@ impl Upkeep {
             damaged,
             setbacks,
             resting_until,
+            stepped_at: Time::default(),
             scrubbed,
             scrub_last,
             scrub_due,
@@ -87,6 +89,9 @@ impl Storage {
 
     pub(super) fn start_chore(&mut self, now: Time, out: &mut impl Requests) {
         self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
+        if self.is_sealing_ahead() && now.since(self.upkeep.stepped_at) < TICK {
+            return;
+        }
         let chore = match std::mem::replace(&mut self.upkeep.state, State::Working) {
             State::Working => return,
             State::Ready(chore) => Some(*chore),
@@ -97,6 +102,16 @@ impl Storage {
             Some(chore) => out.run(Work::Chore(chore)),
             None => self.upkeep.state = State::Idle,
         }
+    }
+
+    /// Sealing in one burst would take a core and the disk from the appends. So it goes half as
+    /// fast again as they do, and frees its file before the next segment needs one.
+    fn is_sealing_ahead(&self) -> bool {
+        let State::Ready(chore) = &self.upkeep.state else { return false };
+        let Chore::Seal(sealing) = &**chore else { return false };
+        let sealed = sealing.progress().since(sealing.source.after);
+        let appended = self.durable.position.since(sealing.source.last);
+        self.catalog.open.len() <= 2 && !sealing.source.is_sealed() && 2 * sealed > 3 * appended
     }
 
     fn fetch_patch(&mut self, now: Time, sealing: Box<Sealing>, out: &mut impl Requests) {
@@ -182,7 +197,7 @@ impl Storage {
     }
 
     pub fn finish_chore(&mut self, now: Time, done: ChoreDone) -> Result<(), LogError> {
-        self.upkeep.state = State::Idle;
+        (self.upkeep.state, self.upkeep.stepped_at) = (State::Idle, now);
         match done {
             ChoreDone::Unfinished(chore) => self.upkeep.state = State::Ready(Box::new(chore)),
             ChoreDone::Sealed { source, patched } => self.finish_sealing(&source, patched),
