@@ -89,7 +89,7 @@ impl Flusher {
             self.job = Some(Job::new(store, versions, dictionary, &mut self.heads));
             return Ok(());
         };
-        if job.write_some(store.options.step_versions)? {
+        if job.write_some(store.options.written_versions)? {
             self.job = Some(job);
             return Ok(());
         }
@@ -117,7 +117,7 @@ impl Flusher {
         let versions = Versions::new(sealed.segments);
         let dictionary = shared.lock().dictionary(store, &versions)?;
         let mut job = Job::new(store, versions, dictionary, &mut Vec::new());
-        while job.write_some(store.options.step_versions)? {}
+        while job.write_some(store.options.written_versions)? {}
         job.finish(sealed.tally)
     }
 

@@ -331,7 +331,7 @@ impl Writing {
     /// Returns whether anything is left.
     fn step(&mut self, store: &Shared, plan: &mut Plan) -> Result<bool> {
         let dropped = plan.merging.dropped.versions;
-        let at_cut = self.merge_some(plan, store.options.step_versions)?;
+        let at_cut = self.merge_some(plan, store.options.written_versions)?;
         store
             .counters
             .dropped_versions

@@ -33,8 +33,10 @@ pub struct Options {
     pub old_run_versions: u64,
     /// With this many runs the store counts as full, until merging catches up.
     pub max_runs: usize,
-    /// Versions handled by one step of a flush, a merge or a digest.
+    /// Versions that one step samples or surveys.
     pub step_versions: usize,
+    /// Versions that one step of a flush or a merge writes. Clients may wait for its core meanwhile.
+    pub written_versions: usize,
     /// Bytes in one chunk of a transfer, or checked by one step of a scrub or an import.
     pub chunk_bytes: usize,
     /// The least time between the horizon moving and the cleanup that follows.
@@ -59,6 +61,7 @@ impl Default for Options {
             old_run_versions: 32 << 20,
             max_runs: 256,
             step_versions: 4096,
+            written_versions: 512,
             chunk_bytes: MIB,
             cleanup_delay: Duration::from_secs(5),
             lull: Duration::from_secs(10),
@@ -83,6 +86,7 @@ impl Options {
             old_run_versions: 128,
             max_runs: 24,
             step_versions: 32,
+            written_versions: 32,
             chunk_bytes: 400,
             cleanup_delay: Duration::from_millis(300),
             lull: Duration::from_secs(1),
@@ -96,11 +100,11 @@ impl Options {
 
     pub(crate) fn check(&self) -> Result<()> {
         let sizes = [self.tail_bytes, self.block_bytes, self.file_bytes, self.chunk_bytes];
-        let counts = [self.max_open_files, self.blocks_per_page, self.step_versions];
+        let counts = [self.max_open_files, self.blocks_per_page, self.step_versions, self.written_versions];
         let problem = if !sizes.iter().all(|size| (1..=1024 * MIB).contains(size)) {
             "tails, blocks, files and chunks take from 1 byte to 1 GiB"
         } else if counts.contains(&0) {
-            "max_open_files, blocks_per_page and step_versions must not be zero"
+            "max_open_files, blocks_per_page and the steps must not be zero"
         } else if self.fan_in < 2 || self.max_runs < self.fan_in {
             "fan_in must be from 2 to max_runs"
         } else {

@@ -272,6 +272,11 @@ impl Store {
         self.0.tail_bytes() >= options.tail_bytes || self.runs() >= options.max_runs
     }
 
+    /// The share of the tail's bound that is in use.
+    pub fn tail_share(&self) -> f64 {
+        self.0.tail_bytes() as f64 / self.0.options.tail_bytes as f64
+    }
+
     /// Whether to drop even the entries that were on their way when it became full.
     pub fn is_overfull(&self) -> bool {
         self.0.tail_bytes() >= self.0.options.tail_bytes / 2 * 3

@@ -65,7 +65,7 @@ const CHORES: [Chore; 3] = [
         name: "flush",
         priority: Priority::Background,
         step: |store| store.flush_step(clock::time()),
-        after_work: |_, _| Duration::ZERO,
+        after_work: rest_after_flushing,
         after_idle: Duration::from_millis(20),
     },
     Chore {
@@ -85,6 +85,22 @@ const CHORES: [Chore; 3] = [
     },
 ];
 
+/// While clients crowd in, a flush is spread over its interval, unless the tail is filling. In one
+/// burst it would take a core from them for a fifth of the time, and set their slowest waits.
+fn rest_after_flushing(store: &Store, spent: Spent) -> Duration {
+    const LEAST_SHARE: f64 = 1.0 / 3.0;
+    const TAIL_FROM: f64 = 0.4;
+    const TAIL_FULL: f64 = 0.8;
+    let share = (store.tail_share() - TAIL_FROM) / (TAIL_FULL - TAIL_FROM);
+    rest_while_crowded(spent.working, share.max(LEAST_SHARE))
+}
+
+/// The rest that leaves `worked` as this share of the time.
+fn rest_while_crowded(worked: Duration, share: f64) -> Duration {
+    let share = if IS_CROWDED.load(Relaxed) { share.min(1.0) } else { 1.0 };
+    worked.mul_f64(1.0 / share - 1.0).min(AFTER_ERROR)
+}
+
 /// A merge is many seconds' work, which every projection meets at about the same time. While
 /// clients crowd in, it takes only the share of a core that the pile of runs calls for. Time spent
 /// waiting counts many times over: it shows that the disk or the cores are needed elsewhere.
@@ -93,12 +109,8 @@ fn rest_after_merging(store: &Store, spent: Spent) -> Duration {
     const LEAST_SHARE: f64 = 0.125;
     const PILE_FROM: f64 = 36.0;
     const PILE_FULL: f64 = 144.0;
-    if !IS_CROWDED.load(Relaxed) {
-        return Duration::ZERO;
-    }
     let share = (store.runs() as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
-    let worked = spent.working + WAITING_WEIGHT * spent.waiting;
-    worked.mul_f64(1.0 / share.clamp(LEAST_SHARE, 1.0) - 1.0).min(AFTER_ERROR)
+    rest_while_crowded(spent.working + WAITING_WEIGHT * spent.waiting, share.max(LEAST_SHARE))
 }
 
 /// The errors that the store's chores have met.
