@@ -85,7 +85,7 @@ impl Default for Timing {
             heartbeat: Duration::from_millis(50),
             ping: Duration::from_millis(20),
             election: Duration::from_millis(550),
-            batch_gap: Duration::from_millis(1),
+            batch_gap: Duration::from_micros(500),
             retry: Duration::from_millis(250),
             scrub_pause: Duration::from_millis(100),
             scrub_rest: Duration::from_secs(30),

@@ -60,7 +60,7 @@ impl LogHandle {
         let mut config = Config { salt_key: rand::random(), ..config };
         if network.is_loopback() {
             // One machine and one disk pay for every node's part in each batch.
-            config.timing.batch_gap *= 2;
+            config.timing.batch_gap *= 4;
         }
         let replica = Replica::open(config, disk.clone(), marker.disk, clock::now());
         let (replica, inbox) = (replica.map_err(NodeError::Log)?, Arc::<Inbox>::default());

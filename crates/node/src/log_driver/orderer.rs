@@ -23,7 +23,7 @@ use crate::prover::Prover;
 const OPERATOR: ClientId = ClientId(1 << 32);
 const READ_THREADS: usize = 4;
 /// Once its steps take this much of a tick, they are left to the core's own thread.
-const BUSY: Duration = Duration::from_millis(5);
+const BUSY: Duration = Duration::from_millis(2);
 /// So is a step whose inputs are this long together.
 const BRIEF_BYTES: usize = 512 << 10;
 

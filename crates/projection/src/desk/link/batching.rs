@@ -13,7 +13,7 @@ const FEW: usize = 8;
 /// Otherwise a batch leaves once it is this share of the proposals that are out. At any steady rate
 /// and round trip, about this many are then on their way, evenly spaced. A count of batches would
 /// not space them: their answers come together, and the next ones would leave together.
-const BATCHES_OUT: usize = 3;
+const BATCHES_OUT: usize = 2;
 /// It also leaves if the last one left this long ago, so that a distant leader adds no wait here.
 const LONGEST_GAP: Duration = Duration::from_millis(2);
 
@@ -61,7 +61,7 @@ mod tests {
     #[test]
     fn a_crowd_goes_in_even_batches() {
         let sizes = batches(40, 4000);
-        assert!(sizes[sizes.len() / 2..].iter().all(|size| (24..=34).contains(size)), "{sizes:?}");
+        assert!(sizes[sizes.len() / 2..].iter().all(|size| (33..=51).contains(size)), "{sizes:?}");
     }
 
     #[test]
