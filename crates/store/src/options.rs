@@ -100,7 +100,8 @@ impl Options {
 
     pub(crate) fn check(&self) -> Result<()> {
         let sizes = [self.tail_bytes, self.block_bytes, self.file_bytes, self.chunk_bytes];
-        let counts = [self.max_open_files, self.blocks_per_page, self.step_versions, self.written_versions];
+        let counts =
+            [self.max_open_files, self.blocks_per_page, self.step_versions, self.written_versions];
         let problem = if !sizes.iter().all(|size| (1..=1024 * MIB).contains(size)) {
             "tails, blocks, files and chunks take from 1 byte to 1 GiB"
         } else if counts.contains(&0) {
