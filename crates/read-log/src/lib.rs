@@ -4,6 +4,7 @@
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
 
+mod provisional;
 mod safe;
 mod sheet;
 mod spool;
@@ -27,6 +28,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use zstd::bulk::Compressor;
 
+pub use self::provisional::Provisional;
 pub use self::safe::Ticket;
 use self::spool::Spool;
 
@@ -84,6 +86,10 @@ struct Batch {
     /// They count from 1.
     number: u64,
     last: Ticket,
+    /// What its file has before the records.
+    opening_bytes: usize,
+    /// The offsets of the records that are neither kept nor void yet.
+    provisional: Vec<usize>,
 }
 
 impl ReadLog {
@@ -117,7 +123,7 @@ impl ReadLog {
     }
 
     pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
-        let ticket = self.enqueue(record);
+        let ticket = self.enqueue(&mut self.queue.lock(), record).0.last;
         match (&self.spool, outlive) {
             (Some(spool), Outlive::Process) => spool.write(),
             (Some(spool), Outlive::PowerCut) => spool.start_sync(),
@@ -126,8 +132,8 @@ impl ReadLog {
         ticket
     }
 
-    fn enqueue(&self, record: &Record<'_>) -> Ticket {
-        let mut queue = self.queue.lock();
+    /// Returns the batch that now ends with it, and where it starts in that batch's records.
+    fn enqueue<'q>(&self, queue: &'q mut Queue, record: &Record<'_>) -> (&'q mut Batch, usize) {
         let (now, previous) = (wall_clock(), queue.newest);
         let copy = |batch, bytes: &[u8], ticket| {
             self.spool.iter().for_each(|spool| spool.push(batch, bytes, ticket));
@@ -137,18 +143,27 @@ impl ReadLog {
             queue.batches_made += 1;
             let (packer, number) = (Packer::new(now), queue.batches_made);
             let name = Name { projection: &self.name, process: self.process, sequence: number };
-            copy(number, &packer.opening(name), previous);
-            queue.batches.push_back(Batch { packer, number, last: previous });
+            let opening = packer.opening(name);
+            copy(number, &opening, previous);
+            let (opening_bytes, provisional) = (opening.len(), Vec::new());
+            queue.batches.push_back(Batch {
+                packer,
+                number,
+                last: previous,
+                opening_bytes,
+                provisional,
+            });
             if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
         }
         let ticket = Ticket(previous.0 + 1);
         let batch = queue.batches.back_mut().expect("there is a batch to add to");
+        let offset = batch.packer.bytes();
         let added = batch.packer.push(now, record);
         copy(batch.number, added, ticket);
         self.waiting_bytes.fetch_add(added.len(), Relaxed);
         batch.last = ticket;
         queue.newest = ticket;
-        ticket
+        (batch, offset)
     }
 
     /// Whether a record that was added to outlive a power cut is safe within the time that a sound
@@ -205,7 +220,7 @@ impl ReadLog {
         }
         let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
         loop {
-            let Batch { packer, number: sequence, last } = self.next_batch().await;
+            let Batch { packer, number: sequence, last, .. } = self.next_batch().await;
             let (bytes, process) = (packer.bytes(), self.process);
             let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
             let finish = move || {
@@ -232,7 +247,13 @@ impl ReadLog {
         if self.queue.lock().batches.len() == 1 {
             _ = timeout(LINGER, self.is_urgent.notified()).await;
         }
-        self.queue.lock().batches.pop_front().expect("only this task takes batches")
+        let mut queue = self.queue.lock();
+        let mut batch = queue.batches.pop_front().expect("only this task takes batches");
+        // It waits for no reader, and its own entry would have spoilt their guess.
+        for offset in std::mem::take(&mut batch.provisional) {
+            self.make_void(&mut batch, offset);
+        }
+        batch
     }
 }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use daybook_disk::{Disk, File};
+use daybook_evidence::read_log::VOID;
 
 const PREFIX: &str = "read-log-";
 /// A chunk's length, and the checksum of the batch up to its end. A chunk left by the file's
@@ -47,6 +48,15 @@ impl Sheet {
     }
 }
 
+/// Makes the record at `offset` in the batch void. No other chunk starts with that byte.
+pub fn void_chunk(offset: usize) -> Vec<u8> {
+    [&[VOID][..], &(offset as u32).to_le_bytes()].concat()
+}
+
+pub fn voided_by(chunk: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(chunk.strip_prefix(&[VOID])?.try_into().ok()?) as usize)
+}
+
 /// The name and batch of each file that earlier processes left. Empty ones are removed.
 pub fn inherited(disk: &dyn Disk) -> Vec<(String, Vec<u8>)> {
     let names = disk.list().unwrap_or_default().into_iter();
@@ -72,7 +82,10 @@ fn whole_chunks(mut file: &[u8]) -> Vec<u8> {
         if chunk.is_empty() || checksum.clone().finalize() != (header >> 32) as u32 {
             break;
         }
-        batch.extend_from_slice(chunk);
+        match voided_by(chunk) {
+            Some(offset) => batch.get_mut(offset).into_iter().for_each(|kind| *kind = VOID),
+            None => batch.extend_from_slice(chunk),
+        }
         file = rest;
     }
     batch

@@ -15,7 +15,7 @@ use daybook_lock::Mutex;
 use tokio::time::timeout;
 
 use super::safe::{Safe, Ticket};
-use super::sheet::Sheet;
+use super::sheet::{Sheet, void_chunk, voided_by};
 
 /// One batch is being filled while another commits.
 const SPARES: usize = 2;
@@ -89,10 +89,17 @@ impl Spool {
     pub fn push(&self, batch: u64, bytes: &[u8], ticket: Ticket) {
         let mut unwritten = self.shared.unwritten.lock();
         match unwritten.chunks.back_mut() {
-            Some((last, chunk)) if *last == batch => chunk.extend_from_slice(bytes),
+            Some((last, chunk)) if *last == batch && voided_by(chunk).is_none() => {
+                chunk.extend_from_slice(bytes);
+            }
             _ => unwritten.chunks.push_back((batch, bytes.to_vec())),
         }
         unwritten.last = ticket;
+    }
+
+    /// Queues word that the record at `offset` in a batch is void.
+    pub fn push_void(&self, batch: u64, offset: usize) {
+        self.shared.unwritten.lock().chunks.push_back((batch, void_chunk(offset)));
     }
 
     /// Makes what is queued outlive the process, though not the machine's power.

@@ -1,6 +1,7 @@
 //! What all the sessions of one projection share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
@@ -93,6 +94,8 @@ pub(crate) struct Shared {
     pub transaction_memory: Budget,
     pub counts: Counts,
     pub read_log: ReadLog,
+    /// Whether the last short read's commit point was the position that it had begun at.
+    pub is_log_still: AtomicBool,
 }
 
 impl Engine {
@@ -103,6 +106,7 @@ impl Engine {
         let mut default_settings = Settings::default();
         default_settings.fix("max_connections", &options.max_connections.to_string());
         Self(Arc::new(Shared {
+            is_log_still: AtomicBool::new(false),
             writer: Writer::new(projection.clone(), key.clone())
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, Record, put_parameter};
 use daybook_format::{Actor, Position};
-use daybook_read_log::{Outlive, ReadLog, Room, Ticket};
+use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -278,6 +278,30 @@ impl Job {
         caller.add_record(&if fits { record } else { Record { parameters: &[], ..record } }, mode);
     }
 
+    /// Starts to record a short read that may turn out to be of `at`. `None` if its record needs no
+    /// sync, or is not to be made so simply.
+    pub fn guess_read(
+        &self,
+        asked: Asked<'_>,
+        at: Position,
+        today: &Catalog,
+    ) -> Option<Provisional<'_>> {
+        let caller = &*self.caller;
+        if caller.read_log_mode(today) != ReadLogMode::Synced {
+            return None;
+        }
+        let add = |record: &Record<'_>| Ok(caller.read_log().add_provisional(record));
+        self.with_record(asked, at, add).ok()
+    }
+
+    /// Makes that the read's record, unless it is too late.
+    pub fn keep_guess(&self, guess: Provisional<'_>) -> bool {
+        let Some(ticket) = guess.keep() else { return false };
+        self.shared().counts.reads.fetch_add(1, Relaxed);
+        self.caller.unsent.record.fetch_max(ticket.0, Relaxed);
+        true
+    }
+
     /// Records a read. Unless `may_block`, the caller has just seen that no wait is needed.
     pub fn witness_read(
         &self,
@@ -291,6 +315,35 @@ impl Job {
         if mode == ReadLogMode::Off {
             return Ok(());
         }
+        self.with_record(asked, at, |record| {
+            if !may_block || !caller.must_wait_to_read(today) {
+                caller.add_record(record, mode);
+                return Ok(());
+            }
+            let recorded = async {
+                read_log.wait_for(Room::Usual).await;
+                if mode == ReadLogMode::Strict {
+                    read_log.wait_for_commit(read_log.add(record, Outlive::Process)).await;
+                } else {
+                    caller.add_record(record, mode);
+                }
+            };
+            Handle::current().block_on(caller.unless_canceled(async {
+                caller
+                    .within_wait_limit(recorded)
+                    .await
+                    .ok_or_else(|| not_recorded(caller.waits.limit()))
+            }))
+        })
+    }
+
+    fn with_record<T>(
+        &self,
+        asked: Asked<'_>,
+        at: Position,
+        add: impl FnOnce(&Record<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let caller = &*self.caller;
         let parameters = &asked.parameters(&self.context());
         if asked.sql.len() + parameters.len() > MAX_READ_BYTES {
             let limit = MAX_READ_BYTES >> 20;
@@ -298,31 +351,13 @@ impl Job {
                 "a query and its parameters may take {limit} MiB"
             )));
         }
-        let record = Record {
+        add(&Record {
             actor: &caller.actor(&self.settings.person),
             statement: asked.sql,
             parameters,
             position: Some(at),
             ..caller.record(if asked.is_of_own_schema { Kind::ReadOfOwnSchema } else { Kind::Read })
-        };
-        if !may_block || !caller.must_wait_to_read(today) {
-            caller.add_record(&record, mode);
-            return Ok(());
-        }
-        let recorded = async {
-            read_log.wait_for(Room::Usual).await;
-            if mode == ReadLogMode::Strict {
-                read_log.wait_for_commit(read_log.add(&record, Outlive::Process)).await;
-            } else {
-                caller.add_record(&record, mode);
-            }
-        };
-        Handle::current().block_on(caller.unless_canceled(async {
-            caller
-                .within_wait_limit(recorded)
-                .await
-                .ok_or_else(|| not_recorded(caller.waits.limit()))
-        }))
+        })
     }
 }
 

@@ -13,6 +13,8 @@ use zstd::bulk::{Compressor, Decompressor};
 
 const PLAIN: u8 = 1;
 const COMPRESSED: u8 = 2;
+/// In place of a record's kind: it was never true, and readers pass over it.
+pub const VOID: u8 = 5;
 /// Every node hashes and stores a batch, so one of this size is worth compressing first.
 pub const COMPRESSED_FROM_BYTES: usize = 4 << 10;
 /// Above any batch's records.
@@ -127,6 +129,11 @@ impl Packer {
         &self.records[start..]
     }
 
+    /// Takes back the record that was pushed when it had this many [bytes](Self::bytes).
+    pub fn make_void(&mut self, offset: usize) {
+        self.records[offset] = VOID;
+    }
+
     fn put_text(&mut self, text: &str) {
         if let Some(&number) = self.texts.get(text) {
             return put_varint(&mut self.records, number);
@@ -229,10 +236,17 @@ pub struct Unpacker<'a> {
 
 impl<'a> Unpacker<'a> {
     pub fn next(&mut self) -> Result<Option<(Timestamp, Record<'a>)>, DecodeError> {
-        if self.input.is_empty() {
-            return Ok(None);
+        while !self.input.is_empty() {
+            match self.input.byte()? {
+                // Later records may use its texts.
+                VOID => self.record(Some(&Kind::Read))?,
+                kind => return self.record(Kind::ALL.get(usize::from(kind))).map(Some),
+            };
         }
-        let kind = Kind::ALL.get(usize::from(self.input.byte()?));
+        Ok(None)
+    }
+
+    fn record(&mut self, kind: Option<&Kind>) -> Result<(Timestamp, Record<'a>), DecodeError> {
         let time = Timestamp(self.first.0.saturating_add_unsigned(self.input.varint()?));
         let record = Record {
             kind: *kind.ok_or(DecodeError::Invalid("kind of record"))?,
@@ -244,7 +258,7 @@ impl<'a> Unpacker<'a> {
             sqlstate: self.text()?,
             parameters: self.input.bytes()?,
         };
-        Ok(Some((time, record)))
+        Ok((time, record))
     }
 
     fn text(&mut self) -> Result<&'a str, DecodeError> {

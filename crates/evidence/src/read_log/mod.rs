@@ -13,8 +13,8 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Type, Value};
 
 pub use batch::{
-    COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, keys_during,
-    put_parameter,
+    COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
+    keys_during, put_parameter,
 };
 use readers::Sieve;
 

@@ -1,11 +1,12 @@
 //! A short query about the present runs before its fresh commit point comes: see [`EarlyRead`].
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_projection::{EarlyRead, Freshness};
-use daybook_store::Snapshot;
+use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
 use crate::job::{Job, Pace, Sight};
@@ -28,11 +29,24 @@ pub(super) async fn read(job: &Job, early: EarlyRead) -> Result<Early> {
         early.abandon();
     }
     let (caller, projection) = (&*job.caller, &job.shared().projection);
+    let (asked, seen) = (job.call.asking(source), early.snapshot().position());
+    let is_log_still = &job.shared().is_log_still;
+    let was_still = is_log_still.load(Relaxed);
+    let guess = answer.as_ref().filter(|_| was_still);
+    let guess = guess.and_then(|(_, today)| job.guess_read(asked, seen, today));
     let confirmed = caller.waits.wait(|left| projection.confirm(early, left));
-    match caller.unless_canceled(confirmed).await? {
+    let freshness = caller.unless_canceled(confirmed).await?;
+    let is_still = matches!(freshness, Freshness::Confirmed(position) if position == seen);
+    if answer.is_some() && is_still != was_still {
+        is_log_still.store(is_still, Relaxed);
+    }
+    let is_recorded = guess.filter(|_| is_still).is_some_and(|guess| job.keep_guess(guess));
+    match freshness {
         Freshness::Confirmed(position) => {
             let (outcome, today) = answer.expect("an abandoned read is not confirmed");
-            job.witness_read(job.call.asking(source), (position, &today), false)?;
+            if !is_recorded {
+                job.witness_read(asked, (position, &today), false)?;
+            }
             Ok(Early::Answered(outcome, position))
         }
         Freshness::Outdated(snapshot) => Ok(Early::Left(snapshot)),

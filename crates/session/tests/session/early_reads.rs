@@ -1,9 +1,12 @@
 //! Plain reads on a projection that hears from the leader, but whose feed is held back.
 
-use daybook_format::{Position, ProjectionId};
-use daybook_session::Session;
+use std::sync::Arc;
 
-use crate::{Cluster, say};
+use daybook_disk::SimDisk;
+use daybook_format::{Position, ProjectionId};
+use daybook_session::{Engine, Options, Session};
+
+use crate::{Cluster, KEY, say};
 
 const SCHEMA: &str = "CREATE TABLE rx (id INT PRIMARY KEY, patient INT, dose INT);
     CREATE INDEX ON rx (patient); INSERT INTO rx VALUES (1, 10, 5), (2, 20, 5), (3, 30, 5);
@@ -49,6 +52,49 @@ async fn a_read_of_unchanged_rows_is_answered_and_recorded_at_the_commit_point()
     let recorded = "SELECT position FROM daybook.reads WHERE statement LIKE 'SELECT dose%'";
     let recorded = say(&mut cluster.session(0, "admin").await, recorded).await;
     assert_eq!(recorded, vec![format!("| {written}"); 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_has_one_record_at_its_own_position_however_that_was_guessed() {
+    const RECORDED: &str = "SELECT position FROM daybook.reads WHERE statement LIKE 'SELECT dose%'";
+    for loses_power in [false, true] {
+        let on =
+            |disk: &SimDisk| Options { disk: Some(Arc::new(disk.clone())), ..Options::default() };
+        let (cluster, disk) = (Cluster::start(), SimDisk::new(0));
+        let mut admin = cluster.session(0, "admin").await;
+        admin.query(SCHEMA).await.unwrap();
+        let mut engine = Engine::new(cluster.running.projection(1), KEY, on(&disk));
+        let login = engine.begin_login("ann", None).await.unwrap();
+        let mut ann = login.accept(&[("daybook.wait_limit".into(), "1min".into())]).unwrap();
+        let (query, mut expected) = ("SELECT dose FROM rx WHERE id = 1", Vec::new());
+        // The log stands still, and then moves: beside the row, and then over it.
+        for id in [2, 1] {
+            for round in 0..4 {
+                if round == 3 {
+                    cluster.running.starve(Some(ProjectionId(1)));
+                    admin.query(&format!("UPDATE rx SET dose = 6 WHERE id = {id}")).await.unwrap();
+                }
+                let said = match (round, id) {
+                    (3, 1) => say_briefly(&mut ann, query).await,
+                    _ => say(&mut ann, query).await,
+                };
+                expected.extend((said != WAITED).then(|| format!("| {}", ann.position().unwrap())));
+            }
+            cluster.running.starve(None);
+            ann.query("SELECT 1").await.unwrap();
+        }
+        assert_eq!(expected.len(), 7);
+        ann.wait_for_records().await.unwrap();
+        if loses_power {
+            engine = Engine::new(cluster.running.projection(1), KEY, on(&disk.copy_synced(0)));
+        }
+        tokio::spawn(engine.clone().housekeep());
+        // Its record commits after those that were inherited.
+        engine.begin_login("ann", None).await.unwrap().accept(&[]).unwrap();
+        engine.flush_read_log().await;
+        let reads = format!("{RECORDED} AND kind = 'read'");
+        assert_eq!(say(&mut admin, &reads).await, expected, "{loses_power}");
+    }
 }
 
 #[tokio::test]

@@ -51,6 +51,16 @@ async fn a_power_cut_right_after_an_answer_loses_no_record() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_loses_no_record_that_was_synced_during_its_poll() {
+    let disk = SimDisk::new(0);
+    let (cluster, mut client) = start(&disk).await;
+    for name in ["first", "second", "seen"] {
+        client.script(&format!("SELECT k AS {name} FROM t WHERE k = 'a'")).answer().await;
+    }
+    assert_eq!(records_after_power_cut(&cluster, &disk, "seen").await, "t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_batched_roles_record_outlives_the_process_only() {
     for (keeps_power, found) in [(true, "t"), (false, "f")] {
         let disk = SimDisk::new(0);

@@ -1,0 +1,60 @@
+//! A record that is being synced before it is known to be true.
+//!
+//! A fresh read waits for a commit point, and then for its record, which names that position.
+//! While the log stands still the position can be guessed, and the two waits overlap. A wrong guess
+//! is made void, in memory and in the spool, before the read's true record is added.
+
+use daybook_evidence::read_log::Record;
+
+use crate::{Batch, ReadLog, Ticket};
+
+/// Dropping it makes the record void.
+pub struct Provisional<'a> {
+    log: &'a ReadLog,
+    batch: u64,
+    /// Where it starts in its batch's records.
+    offset: usize,
+    ticket: Ticket,
+}
+
+impl ReadLog {
+    /// Adds a record to outlive a power cut. It counts only once it is [kept](Provisional::keep).
+    pub fn add_provisional(&self, record: &Record<'_>) -> Provisional<'_> {
+        let mut queue = self.queue.lock();
+        let (batch, offset) = self.enqueue(&mut queue, record);
+        batch.provisional.push(offset);
+        let provisional =
+            Provisional { log: self, batch: batch.number, offset, ticket: batch.last };
+        drop(queue);
+        self.spool.iter().for_each(|spool| spool.start_sync());
+        provisional
+    }
+
+    pub(crate) fn make_void(&self, batch: &mut Batch, offset: usize) {
+        batch.packer.make_void(offset);
+        let in_file = batch.opening_bytes + offset;
+        self.spool.iter().for_each(|spool| spool.push_void(batch.number, in_file));
+    }
+}
+
+impl Provisional<'_> {
+    /// `None` if it is void already, because its batch has left.
+    pub fn keep(self) -> Option<Ticket> {
+        let ticket = self.settle(|_| self.ticket);
+        std::mem::forget(self);
+        ticket
+    }
+
+    fn settle<T>(&self, then: impl FnOnce(&mut Batch) -> T) -> Option<T> {
+        let mut queue = self.log.queue.lock();
+        let batch = queue.batches.iter_mut().rfind(|batch| batch.number == self.batch)?;
+        batch.provisional.retain(|&offset| offset != self.offset);
+        Some(then(batch))
+    }
+}
+
+impl Drop for Provisional<'_> {
+    fn drop(&mut self) {
+        self.settle(|batch| self.log.make_void(batch, self.offset));
+    }
+}
