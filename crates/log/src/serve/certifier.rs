@@ -3,6 +3,9 @@
 //! Single keys go in a fixed table of small buckets, at one cache miss each. A full bucket drops
 //! its oldest write, so a key that is not in it was last written no later than any that is.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use daybook_format::codec::Decoder;
 use daybook_format::poll::Footprint;
 use daybook_format::probe::{planted, reached};
@@ -22,6 +25,10 @@ const MAX_WARMED: usize = 4096;
 
 /// A grant carries rows up to about this size, and only the positions of the rest.
 const MAX_GRANTED_BYTES: usize = 256 << 10;
+
+/// How much of the log is read for a proposal whose reads are older than the tables remember.
+const LOOK_BACK_PER_BYTE: usize = 4;
+const LEAST_LOOK_BACK_BYTES: usize = 4 << 10;
 
 /// The high half of a key's hash above the write's offset in its body, then its position.
 type Slot = [u64; 2];
@@ -132,14 +139,35 @@ impl Certifier {
     /// Refuses unless all that the proposal read still holds, its rebasable rows aside.
     pub fn check(&self, storage: &Storage, proposal: &Proposed<'_>) -> Result<(), Refusal> {
         let snapshot = proposal.snapshot;
-        self.check_keys(snapshot, proposal.keys)?;
+        if let Some(oldest) = self.forgotten(self.check_keys(snapshot, proposal.keys), snapshot)? {
+            let is_unknown =
+                |hash: &KeyHash| matches!(self.since(snapshot, *hash), Since::Unknown(_));
+            let unknown = LazyCell::new(|| {
+                BTreeSet::from_iter(proposal.keys.iter().copied().filter(is_unknown))
+            });
+            look_back(storage, proposal, oldest, |key| unknown.contains(&KeyHash::of(key)))?;
+        }
         let Some(reads) = proposal.other_reads else { return Ok(()) };
         let ranges = RangeSet::new(reads.ranges.clone());
-        if !ranges.is_empty() {
-            self.written.check(snapshot, &ranges)?;
+        if !ranges.is_empty()
+            && let Some(oldest) = self.forgotten(self.written.check(snapshot, &ranges), snapshot)?
+        {
+            look_back(storage, proposal, oldest, |key| ranges.contains(key))?;
         }
         self.check_speculative(storage, snapshot, &reads.speculative)?;
         self.check_live(storage, snapshot, &reads.live)
+    }
+
+    /// The position after which a check has passed, if it has forgotten some of this term's writes.
+    fn forgotten(
+        &self,
+        check: Result<(), Refusal>,
+        snapshot: Position,
+    ) -> Result<Option<Position>, Refusal> {
+        match check {
+            Err(Refusal::TooOld { oldest }) if snapshot >= self.start => Ok(Some(oldest)),
+            other => other.map(|()| None),
+        }
     }
 
     /// Whether a query would give the same answer after any later entry, committed or not. It says
@@ -272,6 +300,32 @@ impl Certifier {
         }
         Ok(images.len())
     }
+}
+
+/// Checks the entries up to `last` themselves, if that is little work beside the proposal's own.
+/// A large one is too old by the time that it arrives, however often it is sent.
+fn look_back(
+    storage: &Storage,
+    proposal: &Proposed<'_>,
+    last: Position,
+    was_read: impl Fn(&[u8]) -> bool,
+) -> Result<(), Refusal> {
+    let (tail, too_old) = (&storage.tail, Refusal::TooOld { oldest: last });
+    let most_bytes = LEAST_LOOK_BACK_BYTES + proposal.body.len() * LOOK_BACK_PER_BYTE;
+    let mut position = proposal.snapshot;
+    if position < tail.base() || tail.bytes_after(position) - tail.bytes_after(last) > most_bytes {
+        return Err(too_old);
+    }
+    reached("log-looked-back");
+    while position < last && !planted("forgotten-writes-unchecked") {
+        position = position.next();
+        let body =
+            body_at(storage, position).and_then(|it| Body::decode(it).ok()).ok_or(too_old)?;
+        if body.writes().any(|write| was_read(write.key)) {
+            return Err(Refusal::Conflict { with: position });
+        }
+    }
+    Ok(())
 }
 
 /// Encodes `body` with the values of some writes, given in order by number, replaced.

@@ -144,6 +144,23 @@ fn a_forgotten_write_is_too_old_and_never_missed() {
 }
 
 #[test]
+fn a_large_proposal_is_checked_against_the_entries_once_their_keys_are_forgotten() {
+    let (cluster, script) = &mut start(Sizes { certifier_keys: 4, ..Sizes::default() });
+    let with = script.put(cluster, b"rx/1", b"");
+    (0..20).for_each(|key| _ = script.put(cluster, &[key], &[0; 1000]));
+    let (snapshot, large) = (script.link, writing(Op::Insert, &full_key(b"~"), &[0; 50_000], with));
+    for (small, is_conflict) in [
+        (reading(&[b"rx/1"], &[], snapshot), true),
+        (reading(&[], &[b"rx/"], snapshot), true),
+        (reading(&[b"rx/2"], &[b"sx/"], snapshot), false),
+    ] {
+        assert!(matches!(script.propose(cluster, small.clone()), Err(Refusal::TooOld { .. })));
+        let verdict = script.propose(cluster, Proposal { body: large.body.clone(), ..small });
+        assert_eq!(verdict.err(), is_conflict.then_some(Refusal::Conflict { with }));
+    }
+}
+
+#[test]
 fn updates_are_rebased_onto_uncommitted_rows_but_not_deleted_ones() {
     let (cluster, script) = &mut start(Sizes::default());
     let snapshot = script.put(cluster, b"row", &counter_row(0, 5));

@@ -176,6 +176,12 @@ impl Attempts {
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
         let (mut snapshot, mut last_passes) = (proposal.snapshot, 0);
         loop {
+            // A large proposal takes long to make, and the leader's memory of writes is short.
+            if !extra.is_zero()
+                && let Some(view) = self.waits.try_applied(snapshot, Duration::ZERO).await
+            {
+                snapshot = self.advanced(run, &view, snapshot)?.unwrap_or(snapshot);
+            }
             proposal.snapshot = snapshot;
             let holds_at = match self.send(run, proposal, ack).await {
                 Verdict::Committed(position, time) => {
