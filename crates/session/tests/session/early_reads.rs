@@ -1,6 +1,7 @@
 //! Plain reads on a projection that hears from the leader, but whose feed is held back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_disk::SimDisk;
 use daybook_format::{Position, ProjectionId};
@@ -95,6 +96,45 @@ async fn a_read_has_one_record_at_its_own_position_however_that_was_guessed() {
         let reads = format!("{RECORDED} AND kind = 'read'");
         assert_eq!(say(&mut admin, &reads).await, expected, "{loses_power}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guesses_that_race_writes_and_their_batch_leave_one_true_record_each() {
+    let cluster = Cluster::with_delay(Options::default(), Duration::from_millis(1));
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(SCHEMA).await.unwrap();
+    tokio::spawn(cluster.engines[1].clone().housekeep());
+    let mut readers = tokio::task::JoinSet::new();
+    for reader in 0..4 {
+        let mut ann = cluster.session(1, "ann").await;
+        readers.spawn(async move {
+            let mut seen = Vec::new();
+            for trace in (0..150).map(|round| format!("{reader}.{round}")) {
+                let query = "SELECT dose, $1::text FROM rx WHERE id = 1";
+                ann.query_with(query, &[Some(&trace)]).await.unwrap();
+                seen.push(format!("| {trace} | {}", ann.position().unwrap()));
+            }
+            seen
+        });
+    }
+    let mut expected = Vec::new();
+    for id in [1, 2].into_iter().cycle() {
+        tokio::time::sleep(Duration::from_millis(15)).await;
+        admin.query(&format!("UPDATE rx SET dose = dose + 1 WHERE id = {id}")).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(15)).await;
+        cluster.engines[1].flush_read_log().await;
+        expected.extend(readers.try_join_next().into_iter().flat_map(Result::unwrap));
+        if readers.is_empty() {
+            break;
+        }
+    }
+    cluster.engines[1].flush_read_log().await;
+    let recorded =
+        "SELECT parameters[1], position FROM daybook.reads WHERE statement LIKE 'SELECT dose,%'";
+    let mut recorded = say(&mut admin, recorded).await;
+    recorded.sort();
+    expected.sort();
+    assert_eq!(recorded, expected);
 }
 
 #[tokio::test]
