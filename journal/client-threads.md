@@ -3,6 +3,8 @@
 All runs are on one 32-core AMD EPYC (Zen 5) virtual machine, with the main job and 1 to 3 million prescriptions,
 for 5 to 25 seconds, one run each.
 
+Since these runs, the number of threads [follows the load](request-cost.md#threads-that-follow-the-load).
+
 ## The problem
 
 At 200,000 a second the projections' client threads were more than half of all CPU time, and their profile was flat:

@@ -43,7 +43,7 @@ the others, which is their wait for a fresh commit point. On one machine the *or
 | Naps of 400 µs in client threads; 300 µs in the links' | 194 / 148; 27 / 16 | 171; 164 | No |
 
 On separate machines of 4 cores, two client threads used 76% of a core where four used 100%, and the slowest 1% of lookups
-was 17 ms against 20 to 24. So the default leaves two cores free. The price is the peak rate of lookups alone, which was not measured.
+was 17 ms against 20 to 24. So the default left two cores free, until threads came to [follow the load](request-cost.md#threads-that-follow-the-load).
 
 ## 2. Compressing for a neighbour
 
