@@ -8,7 +8,7 @@ The aim was half. It was **missed**: the one change kept saves a fifth under a l
 Projections of one cluster ran [side by side](client-threads.md#a-way-to-measure-small-differences) with different settings, on AMD EPYC virtual machines of 8 and 32 cores, for 8 to 15 s.
 Each had 250 writing connections and 830 lookups a second, as one of twelve does. There was one log replica, and two to four projections, so each
 applied fewer entries than in a full cluster, and proposals came back sooner. The machines have no performance counters, so all profiles are of time.
-Identical settings differed by 1% in one run and by 20% in another. The settings are `experiments/request-cost/settings.patch`, which applies to `829b846`.
+Identical settings differed by 1% in one run, but settings that otherwise tied were once 9% apart. The settings are `experiments/request-cost/settings.patch`, which applies to `829b846`.
 
 ## Where it goes
 
