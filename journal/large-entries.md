@@ -70,3 +70,27 @@ Repeating it after *every* step was a bug: hearing an excuse is itself a step, s
 the time ran out. A profile of `COPY` showed a whole core on each replica, and half of one on each projection, for
 seconds after an entry of 4 MiB or more. After one of 40 MB, a replica made 35,298 writes a second. It now repeats the
 excuse only after a message of its own or a tick, and makes 762. The figures above predate this.
+
+## Too old for ever
+
+Beside 60,000 writes a second on separate machines, an insert of 290,000 rows took 14.3 s, and committed only once the load had stopped.
+Its projection's other clients waited about a second, again and again. The leader's memory of writes is short for such a proposal: 16,384
+keys of a range, and among 290,000 hashes some bucket has overflowed after about 25,000 writes. Both last less than the journey, so
+each copy was too old when it came. On loopback the journey is short enough, and I could not reproduce it until the link to the leader was capped.
+
+| Option | Outcome |
+|---|---|
+| Larger tables or buckets | Not built. Every small write would pay in cache misses, and a slower link defeats any size |
+| Hold the keys in the queue, and send no reads | Not built. The queue would then decide what commits |
+| **Read the entries themselves** | Chosen. They are in memory, and four times the proposal's size costs about what the proposal does |
+
+The projection also brings its snapshot up to date just before it sends. On one machine, with the leader's link capped at 500 Mbit/s and 50,000 writes
+a second, the insert went from 13.8 s to 2.6 s, and the longest other write from 2,159 ms to 1,414 (one run each). It still fails if the log grows by
+more than the 64 MiB in memory during the journey.
+
+## Where the wait goes
+
+A profile in slices of 100 ms showed the entry passing whole from one thread to the next: the projection's link, the leader's socket and core,
+a follower, its feed, and the applying thread. No stage overlaps another, and the largest cost in each was the kernel clearing fresh pages. Three buffers
+were copied once more as they doubled, and now leave room. On a crowded machine the longest write was 2,169, 1,452 and 2,338 ms before, and 1,523, 2,055 and 1,567 after,
+which is within the noise. Removing the wait needs an entry that can be sent and staged in pieces before it takes its position.
