@@ -116,11 +116,13 @@ Seeds until caught, from seed 1,000.
 | Bug | Seeds | Caught by |
 |---|--:|---|
 | `granted-row-shown` | 5 | Wrong results |
-| `grant-not-awaited` | 7 | `40001` for a holder, with no fault |
-| `held-row-written` | 7 | The same |
-| `queue-served-backward` | 103 | A client starved |
-| `lapsed-lock-commits` | 418 | Two commits with one row locked at once |
-| `stale-result-shown` | 4 | An answer from before the transaction began |
+| `grant-not-awaited` | 41 | `40001` for a holder, with no fault |
+| `held-row-written` | 41 | The same |
+| `queue-served-backward` | 122 | A client starved |
+| `lapsed-lock-commits` | 3,314 | Two commits with one row locked at once |
+| `brief-claim-ends-locks` | 603 | `40001` for a holder, within its lease |
+| `reconnection-ends-locks` | 41 | The same |
+| `stale-result-shown` | 1 | An answer from before the transaction began |
 
 ## Left as it is
 
