@@ -94,10 +94,13 @@ Counting `Duration::from_…` with a number, outside tests, in the crates that a
 | | `log` | `fetch` | `projection` | `node` | `cluster` | `session` | Others | All |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | 0.2.0 | 15 | | 47 | 30 | 8 | 12 | 9 | 121 |
-| 0.3.0 | 26 | 12 | 48 | 38 | 8 | 12 | 10 | 154 |
+| With measured timeouts | 26 | 12 | 48 | 38 | 8 | 12 | 10 | 154 |
+| 0.3.0 | 22 | 15 | 43 | 35 | 7 | 10 | 13 | 145 |
 
-The aim was fewer, and there are more. The election timeout, check-quorum, the order of candidates and leases now follow measurements, but each measured value
-brought its own bounds and periods. A projection's choice of source is still all constants, eight of them.
+The aim was fewer than 0.2.0's, and there are more. The election timeout, check-quorum, the order of candidates and leases follow measurements, but each measured value
+brought its own bounds and periods. A second pass made five more follow a measured round trip: reopening a link, presuming a proposal lost, asking the log again, waiting for a proof,
+and deciding that commits have stopped. It merged nine that had to agree with another. Rewriting the rest as multiples of each other would lower the count and change nothing, so it was not done.
+A projection's choice of source is still all constants, eight of them.
 
 ## Missed bounds in the simulator, before 0.2.0
 
