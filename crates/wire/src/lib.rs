@@ -18,6 +18,7 @@ mod tls;
 use daybook_value::SqlError;
 
 pub use attendance::{WAIT_BUCKETS_MS, Waits};
+pub use connection::Habit;
 pub use input::MAX_MESSAGE_BYTES;
 pub use login::LOGIN_TIME_LIMIT;
 pub use server::{Client, Server};

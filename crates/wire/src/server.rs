@@ -13,7 +13,7 @@ use daybook_session::Engine;
 use tokio::net::TcpStream;
 
 use crate::attendance::{Attendance, Attendee};
-use crate::connection::Connection;
+use crate::connection::{Connection, Habit};
 use crate::input::Input;
 use crate::login::Door;
 use crate::{Tls, Waits};
@@ -104,11 +104,15 @@ pub struct Client {
 }
 
 impl Client {
+    pub fn habit(&self) -> Habit {
+        self.connection.habit()
+    }
+
     /// Serves it to its end, or until `may_stay` is false between two requests. It then comes back,
     /// and must be served again at once, by any task of any runtime.
     pub async fn serve_while(
         mut self: Box<Self>,
-        may_stay: impl Fn() -> bool,
+        may_stay: impl Fn(Habit) -> bool,
     ) -> Option<Box<Self>> {
         let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
         self.connection.settle_in(waker.clone());

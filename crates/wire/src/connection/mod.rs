@@ -46,6 +46,16 @@ enum Mode {
     CopyingIn(Box<Copying>),
 }
 
+/// A client that mixes reads and writes seldom reads this many times in a row.
+const HABITUAL_READS: u8 = 32;
+
+/// What a client has lately done. A new one counts as writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Habit {
+    Writes,
+    Reads,
+}
+
 pub struct Connection {
     stream: Stream,
     session: Session,
@@ -59,6 +69,8 @@ pub struct Connection {
     is_flush_due: bool,
     /// The last thing that the client asked has been answered with ReadyForQuery.
     is_ready: bool,
+    /// Statements since the last that might have written.
+    reads_in_a_row: u8,
     /// The server wakes this task when it begins to send clients away.
     attendee: Arc<Attendee>,
 }
@@ -76,6 +88,7 @@ impl Connection {
             flow: Flow::Simple,
             is_flush_due: false,
             is_ready: true,
+            reads_in_a_row: 0,
             attendee,
         }
     }
@@ -86,10 +99,14 @@ impl Connection {
         self.stream.get_mut().0.join_runtime();
     }
 
+    pub fn habit(&self) -> Habit {
+        if self.reads_in_a_row >= HABITUAL_READS { Habit::Reads } else { Habit::Writes }
+    }
+
     /// Returns true if it has only stopped for `may_stay`, and false at the connection's end.
-    pub async fn run(&mut self, input: &mut Input, may_stay: impl Fn() -> bool) -> bool {
+    pub async fn run(&mut self, input: &mut Input, may_stay: impl Fn(Habit) -> bool) -> bool {
         loop {
-            if self.is_ready && !self.is_flush_due && !may_stay() {
+            if self.is_ready && !self.is_flush_due && !may_stay(self.habit()) {
                 return true;
             }
             let Err(fault) = self.step(input).await else { continue };
@@ -142,7 +159,9 @@ impl Connection {
     }
 
     async fn execute_call(&mut self, call: Call, then: Then) -> Result<Reply, SqlError> {
+        self.reads_in_a_row = self.reads_in_a_row.saturating_add(1);
         if call.may_write() {
+            self.reads_in_a_row = 0;
             self.close_ended_portals();
             self.start_bound_queries().await?;
         }

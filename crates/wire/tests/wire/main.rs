@@ -14,10 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use daybook_catalog::{ClusterKey, genesis};
 use daybook_projection::standalone::Standalone;
 use daybook_session::{Engine, Options};
-use daybook_wire::{Server, Tls};
+use daybook_wire::{Habit, Server, Tls};
 use rustls::pki_types::CertificateDer;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
 
 use crate::client::Client;
 
@@ -68,9 +69,35 @@ async fn serve(server: Server, listener: TcpListener) {
             for runtime in [&Handle::current(), OTHER.handle()].into_iter().cycle() {
                 let Some(open) = client else { return };
                 let is_new = AtomicBool::new(true);
-                let stay = open.serve_while(move || is_new.swap(false, Relaxed));
+                let stay = open.serve_while(move |_| is_new.swap(false, Relaxed));
                 client = runtime.spawn(stay).await.unwrap();
             }
         });
     }
+}
+
+#[tokio::test]
+async fn a_client_is_a_reader_after_many_reads_and_until_its_next_write() {
+    let mut cluster = Cluster::start().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.address = listener.local_addr().unwrap();
+    let (server, (tell, mut habits)) = (cluster.server.clone(), mpsc::unbounded_channel());
+    tokio::spawn(async move {
+        let mut client = server.admit(listener.accept().await.unwrap().0).await;
+        while let Some(open) = client {
+            let habit = open.habit();
+            tell.send(habit).unwrap();
+            client = open.serve_while(|now| now == habit).await;
+        }
+    });
+    let mut client = cluster.client().await;
+    client.script("CREATE TABLE t (k INT PRIMARY KEY)").answer().await;
+    for (reads, change) in [(8, Some(Habit::Writes)), (8, None), (40, Some(Habit::Reads))] {
+        for _ in 0..reads {
+            client.script("SELECT k FROM t").answer().await;
+        }
+        assert_eq!(habits.try_recv().ok(), change);
+    }
+    client.script("INSERT INTO t VALUES (1)").answer().await;
+    assert_eq!(habits.recv().await, Some(Habit::Writes));
 }
