@@ -99,5 +99,7 @@ async fn a_client_is_a_reader_after_many_reads_and_until_its_next_write() {
         assert_eq!(habits.try_recv().ok(), change);
     }
     client.script("INSERT INTO t VALUES (1)").answer().await;
-    assert_eq!(habits.recv().await, Some(Habit::Writes));
+    // It moves as its next request arrives.
+    client.script("SELECT k FROM t").answer().await;
+    assert_eq!(habits.try_recv(), Ok(Habit::Writes));
 }
