@@ -51,6 +51,13 @@ fn thread_micros() -> [f64; 2] {
     [usage.ru_utime, usage.ru_stime].map(|time| time.tv_sec as f64 * 1e6 + time.tv_usec as f64)
 }
 
+async fn serve(server: Server, listener: TcpListener) {
+    while let Ok((socket, _)) = listener.accept().await {
+        let server = server.clone();
+        tokio::spawn(async move { server.admit(socket).await?.serve_while(|| true).await });
+    }
+}
+
 async fn measure(which: Loop, engine: Engine) {
     let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let (certificate, key) =
@@ -58,7 +65,7 @@ async fn measure(which: Loop, engine: Engine) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, chain) = (listener.local_addr().unwrap(), vec![certificate.clone()]);
     if let Loop::Daybook = which {
-        tokio::spawn(Server::new(Tls::new(chain, key).unwrap(), engine).serve(listener));
+        tokio::spawn(serve(Server::new(Tls::new(chain, key).unwrap(), engine), listener));
     } else {
         let tls = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key);
         let is_tuned = matches!(which, Loop::PgwireTuned);
