@@ -106,7 +106,7 @@ the hosts' own pauses use the rest. Nothing above shortens that path, and every 
 | Not built | Why |
 |---|---|
 | A lease, so that the leader answers without a quorum | A fresh read would then depend on clocks |
-| The projection asks the leader and the followers at once | It saves a round trip, but then waits for the entries to arrive. By the times above, the gain is under 1 ms |
+| The projection asks the leader and the followers at once | It saves a round trip, but then waits for the entries to arrive. By the times above, the gain is under 1 ms. [Built later](fresh-reads.md), with a way not to wait for them |
 | Followers tell projections what they have synced | It saves half a round trip of three, and puts the old-disk rule into every projection |
 
 **Wrong guess:** that the number follows the ceiling. I spent most of the machines' time on closed-loop probes, and took full minutes late. Two of the last were lost to my own

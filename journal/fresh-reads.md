@@ -90,4 +90,36 @@ The tail is on the slower projections' machines, which run out of processor: eac
 | Direct writes with `O_DSYNC`, in a program of its own, 1,000 turns twice | Medians of 302 and 275 µs against 298 and 278, with 72 µs of CPU time against 80, and as many sleeps | No |
 | A file written first in small pieces, in case a large cached page was written back whole | No change | No |
 | While syncs cover four records or more, a reader lets its thread's others run before it starts one (`experiments/read-syncs/crowd.patch`, on `354fa06`) | 32 closed-loop clients on one thread: 51,600 and 56,100 lookups a second on 1.17 and 1.19 cores, against 60,100 and 60,200 on 1.38 and 1.37. That is 4% more for each core, and 10% fewer in all | No |
-| Syncing an early read's record while its poll is out | Not built. The record must name the position reported, which is not known yet, and a query that ran again would have two | |
+| Syncing an early read's record while its poll is out | The record must name the position reported, which is known beforehand only while the log stands still. So it is guessed then, and made void if it was wrong | For that case |
+
+## On one machine the sync is the limit
+
+Seventeen nodes share one virtual disk on a quiet 32-core machine, at 130,000 writes a second over 2 million prescriptions. Settings alternated every 2 s
+within a run, so a figure is 4 to 6 s of one. Every run is listed, and identical settings differed by up to a factor of two.
+
+| On `32d86f0` | Lookup median | Lookup 1% | Write 1% |
+|---|---|---|---|
+| 0.2.0, in turn, 8 s | 1.2 to 1.5 | 10.7, 5.7, 5.7 | 53, 17, 16 |
+| No sync | 0.8 to 0.9 | 6.1, 5.5, 4.1 | 18, 16, 13 |
+| **All sync on a beat of 3 ms** (kept) | 3.9 to 4.2 | 11.5, 10.1, 13.0 | 19, 17, 22 |
+| 2 ms | 3.6 to 3.9 | 14.0, 14.4, 16.4 | 30, 23, 31 |
+| 1 ms | 2.9 to 3.3 | 16.6, 13.3, 13.5 | 31, 27, 28 |
+| No beat | 2.5 to 2.9 | 25.3, 14.3, 23.1 | 64, 29, 59 |
+
+So without the sync this build's waits are 0.2.0's or better, and with it the lookups miss their limit. On the beat, a sync took about 1 ms, and 4 at its slowest 1%.
+A reader waited 2.9 and 7.3 to 8.4. **Wrong guess:** that the tail came from syncs that overran a beat and so waited for the next.
+
+| `experiments/read-syncs/beats.patch`, on `1a173b8` | Lookup 1% |
+|---|---|
+| A beat of 3 ms | 12.4, 10.7, 11.3, 16.1, 13.6, 15.0 |
+| A sync that has missed its beat starts at once | 13.3, 13.6, 12.0, 14.2, 14.0, 20.6 |
+| That, with a beat of 4 ms | 19.8, 10.8, 19.7, 12.7, 16.1, 13.3 |
+| That at 3 ms, and the leader closes batches on the beat, so that the logs share the flush | 22.4, 9.8, 17.3, 11.5, 11.6, 12.3 |
+| The same at 2 ms | 19.1, 12.0, 15.0, 17.2, 14.9, 16.0 |
+
+None is outside the noise, so none was kept. What is left is to ask less of the disk, and neither way was built:
+
+| Not built | Why |
+|---|---|
+| One file and one sync for all the projections of a machine | They would no longer be independent, for the sake of a layout that is not meant for production |
+| Each writes its own pages out, and one of them flushes the disk for all | That is durable only on a file system that overwrites in place |

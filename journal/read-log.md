@@ -116,8 +116,7 @@ Writes suffer because the logs' syncs queue behind the same flushes of one disk.
 | All projections of a machine sync on one beat of its clock, while crowded | 2 ms: 23 / 14.2 and 32 / 16.5. **3 ms: 20 / 13.0 and 19 / 12.1.** 4 ms: 31 / 15.9 and 19 / 13.3. None: 38 / 21.8 and 41 / 18.0 | At 3 ms. It adds 1.4 ms to the median lookup |
 | Direct writes with `O_DSYNC`, in a program of its own | A quarter less CPU time with one writer, and the same waits. The flush is the cost | No |
 
-Not built: starting a sync only when the client thread has run out of work. It should make closed-loop lookups share
-more, and is the first thing to try for the missed floor on lookups for each core.
+[fresh-reads.md](fresh-reads.md#the-records-sync) has later attempts, such as starting a sync only when the client thread has run out of work.
 
 ## Left open
 
