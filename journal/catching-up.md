@@ -138,8 +138,10 @@ rate of the last few seconds, times the base and a little more. Shares of a 250 
 | 6 ms, 5 s | 100%, 6 ms | 99%, 25 ms | 95%, 36 ms | 100%, 13 ms | 96%, 24 ms |
 | **5 ms, 3 s** | 100%, under 6 ms | 98%, 24 ms | 85%, 21 ms | 99%, 16 ms | 81%, 17 ms |
 
-The floor did the allowance's work too, so that was deleted. The price is that a path which becomes slower keeps a longer queue for a few seconds. Past 30 ms
-the remembered rate halves each round.
+The floor did the allowance's work too, so that was deleted. The price is that a path which becomes slower keeps a longer queue for a few seconds. From the third
+round in a row past 30 ms, the remembered rate halves each round. At first any such round did that. With 17 nodes and 12 busy loops on 4 cores, a trace showed single waits
+for a processor taking the budget from 320 to 39 KB. After the change the two rounds that could be compared took 0.97 and 2.13 s, against 1.29 and 2.27. That is within their noise,
+and on so starved a machine the bound is still missed.
 
 ## The third failure
 

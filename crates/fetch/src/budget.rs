@@ -25,6 +25,8 @@ const MOST_FOR_BURSTS: Duration = Duration::from_millis(3);
 const HARMLESS_QUEUE: Duration = Duration::from_millis(5);
 /// In this time, what the path has carried loses about two thirds of its weight.
 const MEMORY: Duration = Duration::from_secs(3);
+/// This many very long round trips in a row mean a slower path. Fewer may be a wait for a processor.
+const LONG_ROUNDS: u32 = 3;
 /// The queue, while that is what it takes to reach the least rate.
 const PRESSED_QUEUE: Duration = Duration::from_millis(30);
 
@@ -36,11 +38,13 @@ pub struct Budget {
     round_trip: Duration,
     /// The most bytes a second that the path has lately carried.
     proven_rate: f64,
+    long_rounds: u32,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { bytes: LEAST_BYTES, base: None, round_trip: Duration::ZERO, proven_rate: 0.0 }
+        let (base, round_trip, proven_rate, long_rounds) = Default::default();
+        Self { bytes: LEAST_BYTES, base, round_trip, proven_rate, long_rounds }
     }
 }
 
@@ -74,8 +78,9 @@ impl Budget {
         let least_rate = if planted("fetch-has-no-least-rate") { 0.0 } else { least_rate };
         let pressing = (least_rate * seconds).min(keeping(PRESSED_QUEUE));
         let most = if was_spent { self.bytes * 1.5 } else { self.bytes };
-        // So long a queue may mean that the path has become slower.
-        let has_narrowed = round_trip > base + steady_queue.max(PRESSED_QUEUE);
+        let is_long = round_trip > base + steady_queue.max(PRESSED_QUEUE);
+        self.long_rounds = if is_long { self.long_rounds.saturating_add(1) } else { 0 };
+        let has_narrowed = self.long_rounds >= LONG_ROUNDS;
         let kept = if has_narrowed { 0.5 } else { 1.0 - seconds / MEMORY.as_secs_f64() };
         self.proven_rate = rate.max(self.proven_rate * kept);
         let harmless = self.proven_rate * (base + HARMLESS_QUEUE).as_secs_f64();
