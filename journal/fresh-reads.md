@@ -121,5 +121,5 @@ None is outside the noise, so none was kept. What is left is to ask less of the 
 
 | Not built | Why |
 |---|---|
-| One file and one sync for all the projections of a machine | They would no longer be independent, for the sake of a layout that is not meant for production |
+| One file and one sync for all the projections of a machine | They would no longer be independent, and a record would lie outside its own data folder |
 | Each writes its own pages out, and one of them flushes the disk for all | That is durable only on a file system that overwrites in place |
