@@ -62,6 +62,8 @@ A connection moves between two requests. The fixed default is gone, and a heavy 
 | 15,000 | 106, 103 | 99, 98 | 2 |
 
 The two runs of each swapped places. Their median writes were within 0.1 ms of each other, and neither had the shorter tail.
+In a full cluster on 4 cores, three threads then beat two for the writes' waits. So the shares became 50% and 35%, and readers got threads of their own (`55a6ce5`).
+That gives back some of this saving; the table was not taken again.
 
 My first rule for giving a thread up counted the links' own thread as one that could take clients. A test with a steady load showed it going back and forth for ever.
 

@@ -11,8 +11,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// For files being written or copied, the runtimes, and connections to other nodes.
 const OWN: usize = 96;
-/// Each runtime has a poller, its copy, and their wakers.
-const OWN_PER_CORE: usize = 4;
+/// Each core has two runtimes, and each of those a poller, its copy, and their wakers.
+const OWN_PER_CORE: usize = 2 * 4;
 /// Accepted connections that are not sessions: nodes, the console, cancel requests and refusals.
 const SPARE_SOCKETS: usize = 128;
 
