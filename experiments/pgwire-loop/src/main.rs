@@ -54,7 +54,7 @@ fn thread_micros() -> [f64; 2] {
 async fn serve(server: Server, listener: TcpListener) {
     while let Ok((socket, _)) = listener.accept().await {
         let server = server.clone();
-        tokio::spawn(async move { server.admit(socket).await?.serve_while(|| true).await });
+        tokio::spawn(async move { server.admit(socket).await?.serve_while(|_| true).await });
     }
 }
 
