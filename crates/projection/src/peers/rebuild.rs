@@ -47,8 +47,8 @@ pub(super) struct Rebuild {
 
 #[derive(Clone, Copy)]
 enum Race {
-    /// When it began, and the backlog then.
-    Trial(Time, u64),
+    /// The copy's [`Transfer::spent`] when it began, and the backlog then.
+    Trial(Duration, u64),
     /// The copy won. This is how long replaying was going to take.
     Following(Duration),
 }
@@ -127,7 +127,8 @@ impl Rebuild {
         if let Some(donor) = self.choose_donor(shared, applied) {
             reached("rebuild-begun");
             let copy = shared.desk.lock().number();
-            self.transfer = Some((Transfer::new(donor, copy, now), Race::Trial(now, backlog)));
+            self.transfer =
+                Some((Transfer::new(donor, copy, now), Race::Trial(Duration::ZERO, backlog)));
             self.swept = false;
         }
         self.advance(shared, Ok(()), effects)
@@ -175,18 +176,18 @@ impl Rebuild {
         let is_slower = match *race {
             Race::Following(_) if transfer.is_stalled(now) => {
                 reached("rebuild-stalled");
-                *race = Race::Trial(now, backlog);
+                *race = Race::Trial(spent, backlog);
                 self.feed.lock().redirect(shared, None, effects);
                 false
             }
             Race::Trial(since, _)
-                if now.since(since) < shared.config.copy_trial || transfer.is_stalled(now) =>
+                if spent - since < shared.config.copy_trial || transfer.is_stalled(now) =>
             {
                 false
             }
             Race::Trial(since, at_start) => {
                 let share = backlog as f64 / at_start.saturating_sub(backlog) as f64;
-                let replay = Duration::try_from_secs_f64(now.since(since).as_secs_f64() * share);
+                let replay = Duration::try_from_secs_f64((spent - since).as_secs_f64() * share);
                 let replay = replay.unwrap_or(Duration::MAX);
                 // A copy must still be checked, synced and installed, so a near tie goes to replaying.
                 let wins = left + shared.config.copy_trial < replay;

@@ -21,6 +21,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Short, because the catch-up bound has one second to spare.
 const STALL: Duration = Duration::from_millis(300);
+/// A gap this long between steps is a pause of the process.
+const OWN_PAUSE: Duration = Duration::from_secs(1);
 /// Files that may be waiting to be checked and synced.
 const MAX_UNCHECKED_FILES: usize = 8;
 
@@ -104,7 +106,10 @@ impl Transfer {
     /// Returns `false` if this donor is silent, or has another history.
     pub fn advance(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> bool {
         let (now, copy) = (shared.host.now(), self.copy);
-        self.spent += now.since(std::mem::replace(&mut self.advanced_at, now)).min(STALL);
+        let gap = now.since(std::mem::replace(&mut self.advanced_at, now));
+        if gap < OWN_PAUSE {
+            self.spent += gap;
+        }
         let is_heard = match &self.importer {
             Some(_) => self.pull(now),
             None => self.spent < PATIENCE,
