@@ -12,7 +12,56 @@ search from the block's first record.
 
 Without a pipeline the machine was a third idle. Even one key gave only 45,000 to 60,000 a second against PostgreSQL's 100,000, and a lone client waited 0.61 ms with a
 sync of 0.12. So the rate is 64 divided by a chain of waits: the poll for a commit point, then the record's sync, with a thread to wake at each step.
-Waking and switching threads was about a fifth of all busy time. From 2 to 6 client threads made no difference that showed above the noise.
+Waking and switching threads was about a fifth of all busy time.
+
+The stages can be left out one at a time, with `AS OF` and a role whose reads are not recorded. These are the latest ten, from 64 clients, in thousands a second, for two runs of 2 s.
+
+| Waits for | Before the overlap below | After it, with the host slower |
+|---|---|---|
+| The poll and the sync | 49, 49 | 49, 44 |
+| The poll | 88, 82 | 72, 70 |
+| The sync | 71, 90 | 82, 74 |
+| Neither | 149, 172 | 151, 150 |
+| PostgreSQL | 122, 136 | 111, 112 |
+
+So the executor alone passes PostgreSQL, and each wait about halves the rate.
+
+## Fewer wake-ups
+
+The same read, three interleaved runs of 2 s each. The host's speed drifted by a third between rounds. `experiments/short-reads/wake-ups.patch` applies to `7ca857a`.
+
+| Setting | Thousands a second | Kept |
+|---|---|---|
+| Eight client threads, four polls in flight, one thread that syncs | 41, 47, 48 | |
+| Three client threads; four | 51, 57, 56; 49, 49, 58 | No: the count now follows the load |
+| One poll in flight; two | 37, 45, 60; 41, 40, 56 | No |
+| Two threads that sync | 41, 37, 49 | No |
+| A sync starts only when its thread's other readers have run | 37, 41, 59 | No |
+| The links' thread adds the record, so the client's thread sleeps once less | 52, 55, 71 | No: with four client threads it gave 50, 55, 59, which is little more than four alone |
+| PostgreSQL | 118, 116, 142 | |
+
+## Overlapping the poll and the sync
+
+A record names the position that its reader was told, and that comes from the poll. So the sync began after it.
+
+| Option | Verdict |
+|---|---|
+| Record the position that the query ran on, which gives the same bytes if it is confirmed | Not built. The reader is told another, and a query that must run again would have two records. The outside check rightly refuses both |
+| Amend the position afterwards | Not built. It needs a field of fixed width, and a query that runs again may by then be refused, or be a strict role's |
+| **Guess, and make a wrong record void** | Chosen. After a wrong guess everything goes as before, so there is no new case for privileges, modes or schemas |
+
+It guesses only if the last short read found that the log had not moved. So it helps at the seven-year average of 27 writes a second, and not at the peak.
+A batch never waits for a guess: those unsettled when it leaves are made void, which costs little, since the batch's own entry was about to move the position.
+
+| Latest ten, thousands a second, three interleaved runs | One client | 64 clients |
+|---|---|---|
+| No guess | 1.4, 1.2, 1.1 | 29, 29, 28 |
+| A guess | | 39, 33, 38 |
+| A guess, and the poll's answer wakes nobody until the sync has ended (`one-wake.patch`, not kept) | 2.0, 1.8, 1.7 | 35, 39, 35 |
+| PostgreSQL | 7.8, 7.1, 7.3 | 71, 66, 81 |
+
+**Wrong guess.** I expected the rate of the slower stage alone, 0.6 to 0.7 of PostgreSQL's, and got about 0.5. Waking a thread on these virtual machines costs time on a core as well as a wait,
+and overlapping removes none of that. With four client threads the guess gained nothing in those runs: 35, 37, 46 without, and 36, 35, 33 with.
 
 ## Blocks
 
@@ -48,3 +97,8 @@ A note is also used before any run is opened, where it used to be after 24 steps
 
 Left alone: a read `AS OF` a position before every note crosses the gap once, and a backward scan uses no note. The simulator's tables are too small to make the survey pause in a gap,
 so only the store's tests reach that.
+
+## Lookups for each core, before this work
+
+At `cfc2c4b`, on a busy 32-core machine, three runs gave 13,100, 15,200 and 20,000 for each core. `baseline` gave 27,900, 21,600 and 35,200, and PostgreSQL 7,300, 8,200 and 7,100.
+The later runs were on a quiet machine, so the change from 1.9 times PostgreSQL to 2.6 is not all the code's. No run compared the two builds in turn.
