@@ -25,6 +25,9 @@ const SURVEY_EVERY: Duration = Duration::from_millis(100);
 const STATUS_LIFE: Duration = Duration::from_millis(500);
 /// A copy is not tried if it has more bytes than this for each entry that it saves replaying.
 const BYTES_PER_ENTRY: u64 = 400;
+/// No copy takes less than this many trials' time, so none is tried if replaying, at its rate so
+/// far, will fill an empty store sooner.
+const TRIALS_IN_A_COPY: u32 = 3;
 /// After a copy has proved slower than replaying, no other is tried for this long.
 const REPLAY_FOR: Duration = Duration::from_secs(30);
 
@@ -109,8 +112,12 @@ impl Rebuild {
             return self.advance(shared, Ok(()), effects);
         }
         let ((applied, backlog), config) = (backlog(shared), &shared.config);
-        let is_slow_to_fill =
-            self.emptied.is_some_and(|since| now.since(since) >= config.copy_trial);
+        let is_slow_to_fill = self.emptied.map(|since| now.since(since)).is_some_and(|spent| {
+            let replayed = applied.since(Position::ORIGIN) as f64;
+            let shortest_copy = (config.copy_trial * TRIALS_IN_A_COPY).as_secs_f64();
+            spent >= config.copy_trial
+                && spent.as_secs_f64() * backlog as f64 >= shortest_copy * replayed
+        });
         if backlog < config.rebuild_backlog && !is_slow_to_fill {
             let sweep = is_serving && !std::mem::replace(&mut self.swept, true);
             return if sweep { shared.store.abandon_import() } else { Ok(()) };
