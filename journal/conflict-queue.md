@@ -49,7 +49,8 @@ Without comments, blank lines and tests.
 | All | 1,885 | 2,361 |
 
 The aim was less code, and it was missed by a quarter. There is one mechanism for three, but it also does what turns did not:
-rows in grants, further claims, deadlocks, `NOWAIT`, renewal and table locks.
+rows in grants, further claims, deadlocks, `NOWAIT`, renewal and table locks. Keeping locks through stalls and reconnections has since added 40 lines,
+and making the end of a place one more denial took 12 away.
 
 ## Figures
 
@@ -128,3 +129,21 @@ Seeds until caught, from seed 1,000.
 
 A holder that found its rows by scanning a busy table must still bring that scan up to date, and may not wait for other holders
 to do so. Beside another holder in the same table it proposes without a claim, and can lose until its lease ends.
+
+## Beside PostgreSQL
+
+`FOR UPDATE` on ten rows ran at 881 a second against 984 on one set of machines, and at 1,050 and 1,240 against 1,694 and 1,710 on a faster one. The gap is the count of journeys
+for which a row is held. PostgreSQL needs three round trips: the standby, and two to the client. Here the previous write goes to the leader, to a quorum, and through a
+follower's feed, which makes five. The grant could bring the row ahead of the feed, but the snapshot would then be of two positions. I left it.
+
+## The busy-row floor
+
+On three projections of 4 cores, a pipelined block on one row ran at 57,182 and 55,226 a second against 0.2.0's 68,553 and 79,970. Profiles of both builds were flat and alike, and
+a transaction cost the projection about as much in each (34 µs of user time against 37, on a crowded machine). But 0.2.0 served clients on all four cores, and that build on two.
+Threads now [follow the load](client-threads.md). That this was the cause is an inference: on six projections the load machines were the limit, and 0.2.0, two threads
+and the new design gave 109,092, 114,013 and 115,966.
+
+## What a password costs
+
+The lookups' slowest 1% was once 120 to 224 ms with 3,000 logins, against 37 to 144 without, on three projections that the load nearly filled. I looked for a cost and found none
+that others pay. A change takes about 1.1 ms of processor time on a thread of its own, mostly the key derivation, and is no change of schema. With room to spare, the difference went.
