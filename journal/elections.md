@@ -3,7 +3,7 @@
 0.2.0 waited a fixed 550 ms for a silent leader, and kept a slow one for ever. At 25,000 writes a second on separate machines, a pause cost
 661 ms. A leader 30 ms late made the median write 70 ms, and one capped at 60 Mbit/s made writes wait 3.7 s.
 The measured timeout and the vote against a slow leader were first built against the simulator (`fff403a`), and no figures were kept of
-what was tried then. Everything here was measured afterwards. [The manual](../docs/performance/failures.md) describes the three clusters.
+what was tried then. Everything here was measured afterwards. The *full cluster* had 5 + 12 machines of 4 cores, and the *small* one 5 + 3. [The manual](../docs/performance/failures.md) has the release's figures.
 
 ## The timeout
 
@@ -84,8 +84,33 @@ Staleness raised a false alarm. The last projection to apply a 60 MB entry was 3
 staleness when the log announces such an entry cured that. The next run showed the same on the projection that *sends* it, before the log has heard of it. Now
 any node's announcement counts.
 
+Requests that were already waiting stayed when a projection shed, for up to 2.9 s. Shutting their sockets would have left writes in doubt, and cancelling their statements would have
+ended a long `COPY` too. So only waits for a position or a commit point are ended, which have written nothing. The longest wait then was 1.08 s, most of it before the decision to shed.
+
 **Wrong guess:** that an emptied projection hurt the others' clients, who waited 1.3 s. The tool's own send delay reached 1.2 s in that second: it was logging in
 1,066 clients on two small machines. Its login threads are now limited, and run at a lower priority. That case was not run again; with twelve projections and eight load machines, the longest write was 61 ms.
+
+## Earlier runs
+
+The longest write, in ms, or for a slow leader the seconds until waits were usual. The first three columns have the timeout 2*g* + 60 and the trial.
+
+| The leader is | Full, 35,000 a second, `e5693a1` | Small, 25,000 | One machine, 10,000 | 5 + 6 or 5 + 7, 25,000, after `868266c` |
+|---|---|---|---|---|
+| Killed | 58, 43, 52 | 87, 45, 52 | 26, 26, 27 | 35 |
+| Paused | 177, 201, 241 | 253, 267, 356 | 230, 182, 185 | 238, 197 |
+| Cut off | | 227 | 297, 198, 150 | |
+| Without power | | 232 | 169, 194, 153 | |
+| 30 ms late | 0.4, 0.4, 0.3 | 0.3, 0.4 | 0.3, 0.3, 0.3 | |
+| Capped | 0.3, 0.7, 0.3 | 0.3, 0.5 | 0.3, 0.4, 0.4 | |
+| Stopped for 40 ms in 50 | | 0.4, 0.4 | 0.5, 0.4, 0.4 | 0.5 |
+
+In both of the last column's pauses the next leader was elected within 135 ms. A kill, which leaves few writes waiting, is over in 35. So the rest probably goes on the 3,000 writes that wait by then, and their conflicts.
+
+With log replicas of 2 cores on busy hosts as heirs, every change of leader left writes' 1% near 40 ms, against 14 before it. One of them lost 15% of its time to its host, and led for 100 s without
+being voted out. It came after a change that was in doubt, so only a load that it had once carried well could have deposed it. Whether it was ever *clearly* slower was not recorded.
+
+**A pre-vote's grant could go stale.** In one simulator seed of 40,000, a delayed leader's appends reached a voter between its pre-vote and its vote. It then refused the candidate, whose log had become the shorter.
+A voter that grants now ignores the old leader for one exchange.
 
 ## Fixed durations
 
