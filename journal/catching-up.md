@@ -149,7 +149,23 @@ With 0.2.0's own experiment, a store of 140 MB, it took 2.3 and 2.5 s against a 
 was to blame, and removed it: the store now takes over the follower's tail. That gave 2.1 s. Polling the projection then showed a copy with 0 bytes for 1.5 s.
 The donor forgets a stream after 3 s and does not say so, and the receiver, waking from 4 s, excused the silence and waited its full patience.
 A receiver that wakes from a long pause now asks afresh. In `paused-fetch` that took the time from 4.2 to 5.0 s down to 0.51 s.
-The pause was also counted as the copy's own time, which could make a good copy lose to replaying. It no longer is.
+The pause was also counted as the copy's own time and as the trial's, so a good copy could lose to replaying the whole log (2.6 s). It no longer is.
+
+Also built: after a pause with under a quarter copied, drop the copy and pin the donor's newer files, in place of following 400,000 entries from the old ones.
+It lost the time of a survey and a second trial. On 8 shared cores, in turn:
+
+| | Current after, s |
+|---|---|
+| Keeping the copy, with the pause in the trial | 1.76, 1.94, 2.62 |
+| Pinning again (`experiments/pin-again`) | 1.76, 2.57, 2.85 |
+| **Keeping the copy, with the pause left out** | 1.57, 1.64, 2.36, 2.39 |
+
+The runs differ by more than the designs do, since the machine had other work. In the two that were polled, the copy moved about 40 MB a second while the follower applied, and 120 to 230 after.
+
+## A copy that should not have begun
+
+The outside check then missed one catch-up of 900, by 0.05 s. An emptied projection had replayed half the log in 0.45 s, began a copy, and its replay stood still
+during the trial, so the copy won and took 1.5 s. No copy is now tried if replaying, at its rate since the store was emptied, will end within three trials' time.
 
 ## After every node is killed
 
@@ -176,3 +192,18 @@ the old one is back. Keeping that in memory was not enough: killed in mid-repair
 position at all. So an empty file marks the repair. After a restart the first fresh commit point stands in for the old position, since it cannot be lower.
 
 Also considered: reporting no durable position after any restart until it is current, which needs no file. That would hide it just when an operator wants it, with the log down.
+
+## Earlier figures
+
+Before the changes above, on separate machines with links of 67 MB/s, at 25,000 writes a second unless said:
+
+| Emptied | Old bytes | Time | Share of what live traffic left |
+|---|--:|--:|--:|
+| A projection, with one log replica down | 6,669 MB | 150 s | 71% |
+| A projection | 799 MB | 16.1 s | 79% |
+| A log replica | 795 MB | 15.4 s | 82% |
+| A log replica at 200 Mbit/s, the first 100 s | 2,398 MB | | 97% |
+| A projection at 200 Mbit/s, the first 30 s | 649 MB | | 87% |
+
+The large copy began at 66 MB/s and ran at about 46. The budget's yielding to delay that was not its own would do that, but the run was not traced, so the cause is not shown.
+400,000 entries behind took 1.18 s, and the third failure 7.6 s with 977 MB to copy. On one busy machine, idle refills used 26 to 60% of 1 Gbit/s.
