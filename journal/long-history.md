@@ -64,3 +64,40 @@ On 8 cores at `cfc2c4b` and then `e4dbed9`, with a million rows and 64 clients, 
 The fill ended with cleanup at position 94 million and the horizon near 227 million, and with checks at 150 a second. `docs/performance/history.md` has the causes.
 I blamed the 149 runs, and had written that down. A second fill, to 3 billion, gave 3,400 checks a second at 49 runs early on, 550 at 76 runs at its end, and 800 and 1,200 once those had merged to 13 and 8.
 The rate follows the versions of each key far more than the count of runs. Moving an older run's cursor only when the newer ones lack a key should help, and was not tried.
+
+## Short reads before blocks were cached
+
+These were the published figures until `short-reads.md`.
+
+| Read | 100,000 rows, ms | 10 million, ms | In a pipeline: 100,000, µs | 10 million, µs |
+|---|--:|--:|--:|--:|
+| One key | 0.85 | 1.08 | 16 | 20 |
+| `ORDER BY key DESC LIMIT 10` | 1.00 | 1.33 | 64 | 171 |
+| `min` and `max` of the key | 1.17 | 1.38 | 59 | 93 |
+| `ORDER BY indexed LIMIT 10` | 1.30 | 1.73 | 77 | 109 |
+| `indexed IS NULL`, ten rows | 1.34 | 1.55 | 85 | 95 |
+| `OR` across two indexes, 20 rows | 1.37 | 2.06 | 194 | 261 |
+| One patient's `history()` | 1.44 | 1.94 | 265 | 291 |
+| One patient's `diff()` | 1.47 | 1.90 | 191 | 353 |
+| One row, by a primary key added later | 1.08 | 1.62 | 21 | 63 |
+| Its `history()` | 1.24 | 1.74 | 61 | 70 |
+| The head of a queue, behind all but 1,000 keys deleted | 1.11 | 1,073, the first time | 81 | 109 |
+
+The first scan to cross the ten million deleted keys read them all, and used up its run. It left a note in memory, by which later scans jump.
+
+The next table has a million rows and 64 clients, on 4 cores at `de0badc`. PostgreSQL 18 came from `scripts/postgres-peer`, with no standby.
+The two took turns, for three runs of 2 s. Rates are in thousands a second.
+
+| Statement | Daybook | PostgreSQL | Ratio of the medians |
+|---|---|---|--:|
+| One key | 37.1, 39.8, 31.7 | 55.6, 74.4, 55.0 | 0.67 |
+| `ORDER BY key DESC LIMIT 10` | 18.6, 18.9, 19.1 | 63.0, 63.8, 75.8 | 0.30 |
+| `min` and `max` | 23.9, 31.2, 26.5 | 59.6, 60.2, 68.6 | 0.44 |
+| `ORDER BY indexed LIMIT 10` | 18.2, 19.0, 21.2 | 59.3, 59.7, 63.1 | 0.32 |
+| `indexed IS NULL` | 21.0, 22.1, 25.8 | 71.4, 69.0, 59.6 | 0.32 |
+| `OR` across two indexes | 11.9, 12.4, 13.2 | 23.3, 23.9, 21.1 | 0.53 |
+| Ten rows by an index | 18.2, 25.1, 18.2 | 45.2, 42.1, 31.9 | 0.43 |
+| The same, with a join | 14.7, 14.0, 15.3 | 21.7, 20.1, 20.7 | 0.71 |
+| The head of a queue | 27.1, 22.6, 18.6 | 73.9, 73.9, 74.8 | 0.31 |
+| A read by a primary key added later | 27.7, 42.3, 31.9 | 54.5, 61.7, 61.9 | 0.52 |
+| An update by that key | 30.0, 33.7, 31.1 | 22.2, 19.1, 13.4 | 1.63 |

@@ -102,3 +102,23 @@ so only the store's tests reach that.
 
 At `cfc2c4b`, on a busy 32-core machine, three runs gave 13,100, 15,200 and 20,000 for each core. `baseline` gave 27,900, 21,600 and 35,200, and PostgreSQL 7,300, 8,200 and 7,100.
 The later runs were on a quiet machine, so the change from 1.9 times PostgreSQL to 2.6 is not all the code's. No run compared the two builds in turn.
+
+## The final runs on 4 and 32 cores
+
+Thousands a second from 64 clients, Daybook and then PostgreSQL. `docs/performance/history.md` has the ratios.
+
+| Statement | 4 cores | 32 cores |
+|---|---|---|
+| One key | 31.4, 26.6, 30.8; 55.7, 52.6, 58.9 | 46.1, 47.5, 41.9; 105.1, 95.2, 97.9 |
+| `ORDER BY key DESC LIMIT 10` | 27.6, 27.0, 27.6; 69.1, 68.2, 86.4 | 41.5, 38.7, 42.8; 104.0, 66.2, 111.3 |
+| `min` and `max` of the key | 29.7, 41.9, 31.0; 56.4, 62.5, 49.9 | 41.2, 28.5, 43.9; 98.7, 79.1, 99.9 |
+| `ORDER BY indexed LIMIT 10` | 26.7, 24.5, 23.0; 51.2, 46.5, 70.8 | 39.9, 26.8, 41.3; 97.2, 73.1, 100.2 |
+| `indexed IS NULL`, ten rows | 39.6, 42.6, 44.6; 71.3, 106.4, 72.1 | 40.9, 29.3, 42.2; 102.9, 85.2, 99.8 |
+| `OR` across two indexes, 20 rows | 22.7, 21.3, 22.8; 31.8, 29.6, 29.4 |  |
+| Ten rows by an index | 28.3, 21.8, 20.1; 34.2, 39.6, 27.9 | 39.5, 28.4, 41.1; 97.4, 73.7, 97.6 |
+| The same, with a join | 21.1, 28.5, 26.3; 25.3, 42.1, 36.1 | 36.8, 31.4, 39.5; 89.0, 61.9, 88.3 |
+| The head of a queue | 51.4, 53.8, 37.1; 93.9, 76.8, 62.6 |  |
+| One row, by a primary key added later | 36.9, 33.9, 32.2; 76.4, 54.8, 44.8 |  |
+| An update by that key | 32.6, 31.8, 35.7; 13.7, 19.3, 14.7 |  |
+
+On 32 cores every shape ran at about the same rate, whatever its own cost, so something serial limits it there. I did not get to profile that machine.
