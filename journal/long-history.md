@@ -101,3 +101,9 @@ The two took turns, for three runs of 2 s. Rates are in thousands a second.
 | The head of a queue | 27.1, 22.6, 18.6 | 73.9, 73.9, 74.8 | 0.31 |
 | A read by a primary key added later | 27.7, 42.3, 31.9 | 54.5, 61.7, 61.9 | 0.52 |
 | An update by that key | 30.0, 33.7, 31.1 | 22.2, 19.1, 13.4 | 1.63 |
+
+## The cluster's position
+
+A first run reached 24.6 million in three and a half minutes. The second shared one machine of 8 cores with the measuring of short reads, and reached 400 million.
+With 3,000 connections a third of the machine was idle at 135,000 a second. With 9,000 the best half minute was 185,000, but the host's own speed varied by over half. The load now spreads over all of
+the URL's projections, which should be the way to 1.2 billion within an hour. No further machines could be had, so that was not tried.
