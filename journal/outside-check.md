@@ -49,7 +49,7 @@ The simulator's last long run for 0.2.0, also at abe95f0, was 100,000 fresh seed
 
 ## Runs on the way to 0.3.0
 
-All but the last two were on one shared machine of 32 cores. None lost a write or gave a wrong or stale answer.
+Those with a load average were on one shared machine of 32 cores. None lost a write or gave a stale answer. One dated an entry wrongly (finding 20).
 [Fault testing](../docs/fault-testing.md#results) has the runs on the release.
 
 | Build | Processes | Load average | Operations | Faults | Result |
@@ -64,6 +64,15 @@ All but the last two were on one shared machine of 32 cores. None lost a write o
 | 5103fb5 | 5 + 3, the short form | | | 24 | Finding 16 |
 | 16c6b3e | 5 + 12 separate machines | | 709,871 | 31 | Passed |
 | 16c6b3e | The same, as three sites | | 174,279 | 27 | Passed; one catch-up took 1.12 s against 1.13 s |
+| 16c6b3e | 5 + 12 on 32 cores, upgraded one at a time | | 361,366 | 24 | Passed |
+| de0badc | 5 + 12 on 8 cores, 30 minutes | | 2,352,802 | 167 | **Failed:** findings 17, 18 and 20 |
+| 4f6ff38 | 5 + 12 on 32 cores: damaged, old and empty disks, and kills of all | | 586,259 | 58 | Passed |
+| 4f6ff38 | 5 + 12 separate machines, with three power cuts | | 740,818 | 31 | Passed |
+| 4f6ff38 | The same, as three sites | | 164,745 | 26 | **Failed:** finding 19 |
+| 5a7c45d | 5 + 12 on 8 cores, 30 minutes | | 3,240,993 | 185 | **Failed:** finding 21 |
+| 90ba286 | The same machine, 10 minutes of the faults that had come nearest the bound | | 1,251,254 | 75 | **Failed:** finding 22 |
+| 90ba286 | 5 + 3 with the probes, few writes and many kills | | 51,000 | | Passed |
+| 90ba286 | 5 + 6, as three sites | 12 to 30 | 101,676 | 18 | Passed |
 
 ## One timetable for separate machines
 
@@ -163,16 +172,29 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
     stood still for 90 ms just then. We guessed at a reconnection, and wrote that into the manual. See finding 18.
 16. A damaged projection emptied its store, replayed a short log and was serving again between two samples, with a durable
     position of 0. The rule was kept, and the projection now stays `recovering` until its old durable position is back (4f6ff38).
-17. **Not fixed.** The 30 minutes on 8 cores missed promise 5's bound 18 times in 1,836, and were not run again. Twelve followed the
+17. The 30 minutes on 8 cores missed promise 5's bound 18 times in 1,836. Twelve followed the
     killing of most or all nodes, by up to 0.31 s, like finding 14. On separate machines that took 0.3 s in all, so sharing cores
     is the likely cause. Six followed emptied disks, 0.5 to 1 million entries behind, by 0.2 to 2.46 s. In each of those, the
     projection's last report of `A` was 9 to 46% above the rate measured, and a high report tightens the bound. 0.2.0 missed 5 of 2,520
     on such a machine, by at most 0.54 s, under a rule that was kinder and another load.
+    Restarts have since become quicker: after all were killed, the longest took 0.31 s where it had taken 1.31.
+    **The reported `A` changed too, and that widens the bound.** It was the last second's rate, and is now the average over the whole
+    catch-up, waits for the source included. A lower `A` allows more time. The rule was not changed: it still takes at least 80% of the
+    rate that it measures, so the bound's second term can be at most a quarter longer than that rate would give.
 18. In the same run, 2 of 16,635 transactions lost a lock with no fault. Neither had reconnected. Each had locked one row and written
     another, and the 100 ms claim on the second ran out in a stall and took the lock with it. [Fixed](conflict-queue.md) in c41d2b6.
-19. **Not fixed.** Across three sites, two damaged projections took 1.64 s and 2.01 s against 1.15 s. Each chose to copy a peer, and its replayed
+19. Across three sites, two damaged projections took 1.64 s and 2.01 s against 1.15 s. Each chose to copy a peer, and its replayed
     position stood still for the 1.1 to 1.3 s that this took. An emptied projection 63,000 entries behind needed 0.65 s in the same run, so
     replaying these 24,000 would probably have won. The wait that 4f6ff38 added was at most one sample.
+    With the same seed on 561f94b they replayed, and the longest took 0.56 s.
+20. The new rule `entry-time` was run on the kept record of de0badc. One entry of 1,045,904 was dated 0.376 s before its client sent it,
+    so `AS OF TIME` would have shown it too early. A leader under fire in a handover had read old acknowledgements as slow clocks, and
+    held its own, which was right, to their median. A peer's offset now falls only as far as an echo proves (b61f499).
+21. One catch-up of 2,040 took 1.22 s against 1.14 s, after two log replicas and that projection had been dead for 14 s. It fetched 11,000 entries a
+    second, where the usual rate was 149,000, while the two replicas restarted on the same cores. The fetch now keeps its budget through
+    single waits for a processor (df437bb).
+22. One of 900 took 1.98 s against 1.93 s. An emptied projection had replayed half of the log at 340,000 a second, with 0.33 s to go, when it
+    began a copy. That starved the replay, so the copy won its trial, and took 1.5 s. No copy now starts so near the end (9466074).
 
 ## Changes to the rules for 0.3.0
 
@@ -192,6 +214,14 @@ settings in a world where old entries come slowly, with the same limits. `third-
 during the burst, since one that copies now follows the log. `slow-donors` asserts that no copy was installed, in place of a path that is
 gone. One seed in eleven is now a lone fault, an overload or contention, and not a mix of faults. The test of fixed seeds went from 300 to 400 after it
 once reached too few rare paths. The review called that a loosening, and it is 300 again.
+
+After 829b846 the simulator's checks only gained: no fall of the durable position, locks through stalls, reads that run before they are
+confirmed, and entries dated before every clock. Two new kinds of fault changed what its fixed seeds draw, but not their number or any limit.
+
+The comparison with PostgreSQL had its random statements narrowed three times, each after a difference. A later review ran each by hand.
+`UNIQUE` is tested at the end of a statement, as documented. A `VARCHAR` that would cut spaces is refused. `INTERSECT ALL` keeps another of two
+equal numbers, such as 10.0 and 10.000, but the same one as 0.2.0, on every projection, with or without an index. Two tests of the limit on `WITH`
+had been replaced when their statements began to succeed, and nothing then held the answer; a test now does.
 
 ## Wrong guesses
 
