@@ -141,7 +141,7 @@ follower's feed, which makes five. The grant could bring the row ahead of the fe
 On three projections of 4 cores, a pipelined block on one row ran at 57,182 and 55,226 a second against 0.2.0's 68,553 and 79,970. Profiles of both builds were flat and alike, and
 a transaction cost the projection about as much in each (34 µs of user time against 37, on a crowded machine). But 0.2.0 served clients on all four cores, and that build on two.
 Threads now [follow the load](client-threads.md). That this was the cause is an inference: on six projections the load machines were the limit, and 0.2.0, two threads
-and the new design gave 109,092, 114,013 and 115,966.
+and the new design gave 109,092, 114,013 and 115,966. On twelve, the release gave 110% of 0.2.0. Four round trips went from 95% to 89%, and I did not find why.
 
 ## What a password costs
 

@@ -70,3 +70,8 @@ looking for.
 | 64 | 667, 646, 758 | 2,240, 1,872, 1,845 |
 | 256 | 437, 762, 617 | 5,047, 4,567, 3,464 |
 | 512 | 486, 876, 444 | 4,063, 4,748, 3,497 |
+
+## Earlier pgbench runs
+
+On one machine of 8 cores, `01be3ba` was 1.6 to 3.1 times PostgreSQL, best against best, and under twice in two rounds of six. With 256 clients it ran at 14,987,
+9,647 and 9,758 a second, and with 8 at 1,876, 2,109 and 1,133. PostgreSQL's own rate varied twofold in that sitting.
