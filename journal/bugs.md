@@ -180,3 +180,12 @@ The rule allows one fall after damage, but only while `recovering`, and earlier 
 
 Letting the rule accept any state would have been looser. Now a repaired projection flushes as soon as it has replayed to its old durable
 position, and serves only after that (4f6ff38).
+
+That still rested on a loosened rule: 0.2.0's allowed no fall once the fault had healed. A projection now reports no durable position while it
+mends (ac6429e), and the rule allows none on a disk that was kept.
+
+## An entry dated before its request
+
+A leader that woke from a pause dated one entry 376 ms early, so `AS OF TIME` showed it too soon. It took late replies for slow clocks.
+The simulator checked entry times only against clocks that jump, and no outside rule compared them with when a request was sent. Both do now.
+[entry-times.md](entry-times.md#a-late-reply-made-a-right-clock-look-fast) has the fix.
