@@ -65,3 +65,32 @@ They are all of the gap that remains: see [read-log.md](read-log.md#outliving-a-
   a second, and each such read moves its connections to another thread. Its part in long runs was not measured.
 - A client that is idle for over 40 ms acknowledges each reply in a packet of its own. At about 60,000 a second that was 0.7 more
   packets for each request.
+
+## Full minutes of `e1b8cb6`
+
+In turn with 0.2.0, over 10 million prescriptions. *Stolen* is how long the 32 cores together waited for the host in that turn, which decided more than the build did.
+
+| Turn | Stolen, s | A second | Write median | Write 1% | Lookup 1% | Limits |
+|---|--:|--:|--:|--:|--:|---|
+| 0.2.0 | 254 | 112,000 | 11.5 | 44 | 13.8 | **Missed** |
+| | | 98,000 | 8.7 | 28.1 | 8.1 | **Missed** |
+| This build | 10 | 98,000 | 6.6 | 13.8 | 9.6 | Met |
+| 0.2.0 | 14 | 84,000 | 6.3 | 530 | 7.0 | **Missed** |
+| | | 70,000 | 4.6 | 8.9 | 3.1 | Met |
+| This build | 414 | 98,000 | 9.1 | 39.3 | 22.7 | **Missed** |
+| | | 84,000 | 15.8 | 100 | 37.4 | **Missed** |
+| 0.2.0 | 79 | 70,000 | 5.4 | 17.6 | 4.5 | Met |
+| This build | 551 | 70,000 | 10.1 | 28.5 | 19.0 | **Missed** |
+| | | 56,000 | 6.6 | 23.5 | 14.8 | **Missed** |
+
+## Short runs with threads that follow the load
+
+A draft of `221f698`, with higher thresholds and stretches of 128 KiB applied in place, took three turns with 0.2.0, for 8 s over 3 million prescriptions. The host took more from the draft's turns.
+
+| Offered | Lookup 1%, draft | 0.2.0 | Acknowledged, thousands, draft | 0.2.0 |
+|--:|---|---|---|---|
+| 100,000 | 11.8, 9.5, 9.2 | 3.9, 3.7, 3.6 | 100 | 100 |
+| 130,000 | 20.4, 28.6, 27.4 | 5.7, 5.1, 5.1 | 130, 128, 130 | 130 |
+| 260,000 | 30, 43, 603 | 18, 15, 16 | 142, 137, 115 | 125, 183, 174 |
+
+**Wrong guess:** that these runs foretold a minute's. I chose 0.2.0's rates from them, and all were too high, so its number is [unknown](../docs/performance.md#one-machine).
