@@ -109,6 +109,8 @@ In both of the last column's pauses the next leader was elected within 135 ms. A
 With log replicas of 2 cores on busy hosts as heirs, every change of leader left writes' 1% near 40 ms, against 14 before it. One of them lost 15% of its time to its host, and led for 100 s without
 being voted out. It came after a change that was in doubt, so only a load that it had once carried well could have deposed it. Whether it was ever *clearly* slower was not recorded.
 
+Across three sites on one machine at 10,000 a second, build `1e4ec89` cost 569, 545 and 577 ms for a pause and 809 for a lost site. Its clients were in their projections' sites, and the release's were not, so the two cannot be compared.
+
 **A pre-vote's grant could go stale.** In one simulator seed of 40,000, a delayed leader's appends reached a voter between its pre-vote and its vote. It then refused the candidate, whose log had become the shorter.
 A voter that grants now ignores the old leader for one exchange.
 
