@@ -178,6 +178,7 @@ The run of abe95f0 on separate machines committed about 5,900 and 24 of them. Th
     projection's last report of `A` was 9 to 46% above the rate measured, and a high report tightens the bound. 0.2.0 missed 5 of 2,520
     on such a machine, by at most 0.54 s, under a rule that was kinder and another load.
     Restarts have since become quicker: after all were killed, the longest took 0.31 s where it had taken 1.31.
+    Part of that is the machine: the later runs had another of the same size, which took 0.77 s before the change.
     **The reported `A` changed too, and that widens the bound.** It was the last second's rate, and is now the average over the whole
     catch-up, waits for the source included. A lower `A` allows more time. The rule was not changed: it still takes at least 80% of the
     rate that it measures, so the bound's second term can be at most a quarter longer than that rate would give.
