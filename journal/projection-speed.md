@@ -94,3 +94,12 @@ A draft of `221f698`, with higher thresholds and stretches of 128 KiB applied in
 | 260,000 | 30, 43, 603 | 18, 15, 16 | 142, 137, 115 | 125, 183, 174 |
 
 **Wrong guess:** that these runs foretold a minute's. I chose 0.2.0's rates from them, and all were too high, so its number is [unknown](../docs/performance.md#one-machine).
+
+## `cfc2c4b` beside `baseline`
+
+Three turns each on a busy host, for 8 s over 3 million prescriptions.
+
+| Acknowledged, thousands a second | This build | `baseline` |
+|---|---|---|
+| Offered 120,000 | 95, 96, 91 | 96, 78, 98 |
+| Then 230,000 | 91, 83, 85 | 57, 66, 59 |
