@@ -122,7 +122,7 @@ Counting `Duration::from_…` with a number, outside tests, in the crates that a
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | 0.2.0 | 15 | | 47 | 30 | 8 | 12 | 9 | 121 |
 | With measured timeouts | 26 | 12 | 48 | 38 | 8 | 12 | 10 | 154 |
-| 0.3.0 | 22 | 15 | 43 | 35 | 7 | 10 | 13 | 145 |
+| 0.3.0 | 22 | 15 | 44 | 35 | 7 | 10 | 13 | 146 |
 
 The aim was fewer than 0.2.0's, and there are more. The election timeout, check-quorum, the order of candidates and leases follow measurements, but each measured value
 brought its own bounds and periods. A second pass made five more follow a measured round trip: reopening a link, presuming a proposal lost, asking the log again, waiting for a proof,
