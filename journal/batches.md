@@ -36,7 +36,7 @@ second, so nearly every stored entry comes in a batch of one. Kept so, it would 
 sealed again. A dictionary also takes 1.6 s to train, holds pieces of records, and would have to be stored, sent and repaired. So it was
 measured in that program and never wired into the log.
 
-**Chosen:** no dictionary. Batches under 2 KiB travel plain. Sealing copies frames that average 16 KiB or more compressed, about 115 entries, which
+**Chosen:** no dictionary. Batches under 2 KiB travel plain. Sealing copies frames that average 16 KiB or more compressed ([later 8](tails.md)), about 115 entries, which
 gives up at most 7% of the space. It compresses shorter ones again, and the cluster is then quiet enough to afford that.
 
 With a request id and a reason an entry is 430 bytes, and 208 at level 1 in batches of 300. The id is in the entry twice, which compression

@@ -39,7 +39,7 @@ to the next line each 4 s by its own clock. A figure is the median of **two or t
 | Every stage inline | 183,443 | 3.4 | 72 | 10.6 / 24.7 | 2.6 |
 | Inline but for compression | 185,997 | 3.0 | 62 | 12.4 / 29.4 | 3.5 |
 
-**Chosen:** one socket thread, which steps the core itself while the steps take under half of the time, and compresses batches under 48 KiB. That
+**Chosen:** one socket thread, which steps the core itself while the steps take under half of the time ([later a fifth](tails.md)), and compresses batches under 48 KiB. That
 is the second row at 120,000 and the third at the ceiling. The stages remain for what is beyond: a faster network, and large entries.
 So the busiest thread costs more for a transaction than it need, about 3.4 µs against 2.0, and the cluster is quicker for it.
 

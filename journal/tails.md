@@ -9,7 +9,7 @@ Five log replicas and twelve projections of 4 cores, and four or five load machi
 each node, and its load tool kept each request's host and load machine. Its settings changed every second by the clock, in a cycle, so each row
 of a table is four to seven seconds spread through **one run**. Compare only within a table. Waits are in ms, as median / slowest 10% / slowest 1%.
 
-Rows that should have been the same differed by about a sixth in their slowest 1%. Short turns also mislead in two ways. Work that is paused in one
+Rows that should have been the same differed by about a fifth in their slowest 1%. Short turns also mislead in two ways. Work that is paused in one
 turn spoils the next. And a cycle of six seconds meets a seal every three in the same turns.
 
 ## Where they wait
@@ -73,7 +73,7 @@ the seconds' own figures were the same. It stays because the shorter batches bel
 
 In another run, at 130,000, a gap of 0.25 ms gave 10.9 / 17.9 / 27.3 against 10.4 / 18.0 / 31.7, and proposals at a half gave 10.3 / 16.8 / 26.6. So neither gap could be deleted:
 each is what keeps a tunnel from filling with small packets. Leaving the core's steps to its own thread from a fifth of the time, and not a half, cost nothing
-(10.1 / 17.4 / 29.2), and unloads the busiest thread. Frames are now shorter, so sealing copies them from 8 KiB and not 16. By the table in [batches.md](batches.md), that gives up about 11% of the space where it was 7%.
+(10.1 / 17.4 / 29.2), and unloads the busiest thread. Frames are now shorter, so sealing copies them from 8 KiB and not 16. By the table in [batches.md](batches.md), that gives up about 10% of the space where it was 7%.
 
 ## What did not
 
@@ -98,7 +98,7 @@ each is what keeps a tunnel from filling with small packets. Leaving the core's 
 | Seen | What was done |
 |---|---|
 | A load machine's tunnel is one thread, and 82% busy at 40,000 requests a second | Each helper is given three projections, which took about 0.8 ms off a lookup and 1 ms off a write. Four more machines of 2 cores were tried, but their hosts took 26% of their time, and their lookups' 1% was 25 to 32 |
-| The machines drop cached pages that have not been used lately, with 13 GB free | Stores are read through once after a start |
+| Cached pages of the stores are dropped and read again, with 13 GB free | Stores are read through once after a start |
 | Single machines stop for 40 to 70 ms about every 2.4 s, for a while after processes end, with either build | Probably freed memory going back to the host. Runs warm up for longer |
 
 ## The experimental build
