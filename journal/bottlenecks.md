@@ -1,9 +1,9 @@
 # Trying to double the number
 
 **Problem.** 0.2.0 held 140,000 a second on good machines and about 70,000 on slow ones. The aim was twice that, and at least one and a half times.
-It was **missed**. This is each limit in the order met. [The current figures](../docs/performance/separate-machines.md) are elsewhere.
+It was **missed**. This is each limit in the order met. The first eight ended with [these figures](figures-slow-hosts.md), and the rest with [the current ones](../docs/performance/separate-machines.md).
 
-From the fourth on, runs are on 25 virtual machines of 4 cores, on shared hosts: five log replicas, twelve projections and eight for the load.
+From the fourth to the eighth, runs are on 25 virtual machines of 4 cores, on shared hosts: five log replicas, twelve projections and eight for the load.
 A figure is one run, and most are a few seconds of it, taken as [stages.md](stages.md#method) describes. Compare only within a table.
 Waits are in ms, as median / slowest 1%.
 
@@ -95,7 +95,7 @@ Real-time priority only moved the wait to the tunnel. Idle priority was not kept
 What helped was fewer threads. A projection with two client threads and not four used 76% of a core in them and not 100, and its lookups' 1% was 17.
 A log replica with [one thread for sockets and core](stages.md) took the ceiling from 172,000 to about 185,000.
 
-## 8. Where it ends
+## 8. Histories, and not the ceiling
 
 At the ceiling the projections' machines are 70% busy, the leader's 70%, and the load machines' tunnels 60 to 70% of a core. No thread is full.
 
@@ -111,6 +111,27 @@ the hosts' own pauses use the rest. Nothing above shortens that path, and every 
 
 **Wrong guess:** that the number follows the ceiling. I spent most of the machines' time on closed-loop probes, and took full minutes late. Two of the last were lost to my own
 timetable, which switched builds in mid-run: this build's ceiling again, and 0.2.0 at 90,000. Not tried: the number with the read log's `batched` mode, which would show what the sync costs it.
+
+## 9. The slowest 1%, at a fixed rate
+
+These were found on other machines, where 0.2.0 held 115,000. [tails.md](tails.md) has each attempt with its figures.
+
+| In order | Limit | What was done |
+|--:|---|---|
+| 9 | Histories used up the lookups' allowance | [One round trip](fresh-reads.md) for a fresh read |
+| 10 | The load machines' tunnels | A fifth machine, and three projections for each helper |
+| 11 | A flush took a core in bursts | It is spread out, and so is sealing |
+| 12 | Lookups queued twice behind writes | Readers have their own thread |
+| 13 | The projections' machines are 70 to 80% busy | Not cured. The number is 135,000, or 1.2 times |
+
+Every projection applies, flushes, merges and compares every entry, which is about 0.6 of a core at 150,000 a second. Its clients take 1.1 more, and the tunnel 0.5. So
+more projections would not lift much of it. Two designs were tried against it: [fewer threads](client-threads.md), which saved 5% at these rates, and
+[a cheaper request](request-cost.md). Not tried: projections that take one peer's runs and do not each flush, or machines of 8 cores. One projection
+whose tunnel had four spare cores showed a lookup 1% of 5.9, where the others had 9 to 23.
+
+**Wrong guess:** that 0.2.0's number would stay at the 50,000 to 75,000 of the slow hosts. Its lookups had been held by that network, and its leader had time to spare.
+
+**A mistake in the last runs.** The script restarted 0.2.0's leaders to choose one, and twice the load began before that had ended. Both builds should have been left running.
 
 ## Runs that show nothing
 
