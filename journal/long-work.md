@@ -52,3 +52,11 @@ The binder looks tables up in the past's catalog, and the target's rules come fr
 so it records no read. The parser takes `AS OF` out of the text, so nobody knows which table it stood behind. A subquery in
 `ON CONFLICT` or `RETURNING` could mean either time, and is refused. A position that has expired is not refused until the
 run, since a repeat under a request id must still be told that its first try committed.
+
+## Where the passes stop shortening
+
+Beside 60,000 writes a second on 10 million rows, everything committed in under 9 s. Beside 90,000, the six-row `UPDATE` took 15.5 s and `SET NOT NULL` 11.9, and `ADD FOREIGN KEY`
+was still running after 52 s, when the load ended. It committed 4 s later. No other writer waited over 125 ms.
+
+I did not profile it. A pass reads each changed row twice by key, on one thread, and the times look like passes that barely gain on the writers. The first scan is
+parallel and the passes are not, so splitting them by range is the next thing to try. A rebased `fills + 1` also changes no column that the test uses, and could be dismissed more cheaply.
