@@ -219,6 +219,9 @@ once reached too few rare paths. The review called that a loosening, and it is 3
 After 829b846 the simulator's checks only gained: no fall of the durable position, locks through stalls, reads that run before they are
 confirmed, and entries dated before every clock. Two new kinds of fault changed what its fixed seeds draw, but not their number or any limit.
 
+One of the checker's own tests failed once after the last runs. Its doctoring renamed every damage in the record, which took the excuse from a true
+`XX001`. It now shows that damage mended instead. A review confirmed the cause on that record, and that each doctored write is still caught. No rule changed.
+
 The comparison with PostgreSQL had its random statements narrowed three times, each after a difference. A later review ran each by hand.
 `UNIQUE` is tested at the end of a statement, as documented. A `VARCHAR` that would cut spaces is refused. `INTERSECT ALL` keeps another of two
 equal numbers, such as 10.0 and 10.000, but the same one as 0.2.0, on every projection, with or without an index. Two tests of the limit on `WITH`

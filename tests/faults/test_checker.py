@@ -501,7 +501,11 @@ def unknown_outcome_at_end(record: Record, damaged: bool, state: str) -> Operati
     write = add_at_end(record, transfer(record), after=SLACK + 4)
     write.tag, write.address, write.wait_limit = "last", sample.address, SLACK + 1
     refuse(write, "40003")
-    record.marks = [replace(m, kind="wipe") if m.kind == DAMAGE else m for m in record.marks]
+    # The run's own damage is seen to be mended first. It still explains the errors that it caused.
+    mended = write.began - SLACK - 3.5
+    mending = Sample(sample.address, mended, mended, "recovering", sample.name, durable=10**9)
+    record.samples.append(replace(mending, copying=True))
+    record.samples.append(replace(mending, began=mended + 0.1, ended=mended + 0.1, state="serving"))
     if damaged:
         moment = write.began - SLACK - 3
         record.marks += [Mark(moment, DAMAGE, [sample.name]), Mark(moment + 1, HEALED, [])]
