@@ -28,5 +28,7 @@ pub use record::{CATALOG_VERSION, Change};
 pub use rows::encode_key;
 pub use secret::{ClusterKey, Verifier};
 pub use sequence::{Identity, Sequence};
-pub use table::{Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, Table, Timing};
+pub use table::{
+    Action, Check, Column, Constraint, EarlierType, ForeignKey, Index, Table, Timing, UniqueKey,
+};
 pub use view::{Source, View, ViewColumn};

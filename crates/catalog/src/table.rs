@@ -98,6 +98,18 @@ pub enum Constraint {
     Unique,
 }
 
+/// A table's own key, or one of its unique indexes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UniqueKey<'a> {
+    pub name: &'a str,
+    /// Where its entries are, or the table's rows.
+    pub space: Space,
+    pub places: &'a [usize],
+    pub constraint: Option<Constraint>,
+    /// Whether every row has been tested against it.
+    pub is_enforced: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Check {
     pub name: String,
@@ -220,22 +232,47 @@ impl Table {
         self.index(space).map(|index| index.columns.as_slice())
     }
 
-    /// The declared primary key's name, space and places, whether or not it orders the rows.
-    pub fn primary_key(&self) -> Option<(&str, Space, &[usize])> {
-        if !self.key.is_empty() {
-            return Some((&self.key_name, self.space(), &self.key));
-        }
-        let primary = Some(Constraint::PrimaryKey);
-        let index = self.indexes.iter().find(|index| index.constraint == primary)?;
-        Some((&index.name, index.space, &index.columns))
+    /// Every unique key that has been declared, the table's own first. One whose index is
+    /// unfinished has its name and its columns, and says nothing about the rows.
+    pub fn declared_keys(&self) -> impl Iterator<Item = UniqueKey<'_>> {
+        let own = (!self.key.is_empty()).then(|| UniqueKey {
+            name: &self.key_name,
+            space: self.space(),
+            places: &self.key,
+            constraint: Some(Constraint::PrimaryKey),
+            is_enforced: true,
+        });
+        let indexes = self.indexes.iter().filter(|index| index.unique).map(|index| UniqueKey {
+            name: &index.name,
+            space: index.space,
+            places: &index.columns,
+            constraint: index.constraint,
+            is_enforced: index.valid,
+        });
+        own.into_iter().chain(indexes)
     }
 
-    /// The table's key and valid unique indexes that have exactly these places, in any order.
+    /// The keys that no two rows share. Only these may decide an answer, or what a write does.
+    pub fn enforced_keys(&self) -> impl Iterator<Item = UniqueKey<'_>> {
+        self.declared_keys().filter(|key| key.is_enforced)
+    }
+
+    /// The primary key, even an unfinished one. A table may declare only one.
+    pub fn declared_primary_key(&self) -> Option<UniqueKey<'_>> {
+        self.declared_keys().find(|key| key.constraint == Some(Constraint::PrimaryKey))
+    }
+
+    /// The enforced primary key's name, space and places, whether or not it orders the rows.
+    pub fn primary_key(&self) -> Option<(&str, Space, &[usize])> {
+        let key = self.declared_primary_key().filter(|key| key.is_enforced)?;
+        Some((key.name, key.space, key.places))
+    }
+
+    /// The enforced keys that have exactly these places, in any order.
     pub fn unique_keys_over(&self, places: &[usize]) -> impl Iterator<Item = (Space, &[usize])> {
-        let indexes = self.valid_indexes().filter(|index| index.unique);
-        let keys = indexes.map(|index| (index.space, index.columns.as_slice()));
-        [(self.space(), self.key.as_slice())].into_iter().chain(keys).filter(move |(_, key)| {
-            !key.is_empty() && key.len() == places.len() && key.iter().all(|p| places.contains(p))
+        let keys = self.enforced_keys().map(|key| (key.space, key.places));
+        keys.filter(move |(_, key)| {
+            key.len() == places.len() && key.iter().all(|place| places.contains(place))
         })
     }
 

@@ -71,5 +71,7 @@ pub fn constraint(schema: Schema, table: &Table, constraint: &Constraint) -> Opt
         Timing::InitiallyImmediate => " DEFERRABLE",
         Timing::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
     };
-    Some(text + timing + if constraint.is_valid() { "" } else { " NOT VALID" })
+    // No statement could add a key that way.
+    let is_plain = constraint.is_valid() || matches!(constraint, Constraint::Key(_));
+    Some(text + timing + if is_plain { "" } else { " NOT VALID" })
 }

@@ -86,7 +86,7 @@ impl Constraint<'_> {
 
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Key(_) => true,
+            Self::Key(index) => index.valid,
             Self::Check(check) => !check.not_valid,
             Self::Foreign(foreign) => !foreign.not_valid,
         }

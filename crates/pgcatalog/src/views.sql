@@ -83,7 +83,8 @@ SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schem
                     ELSE 'FOREIGN KEY'
        END AS constraint_type,
        CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END AS is_deferrable,
-       CASE WHEN condeferred THEN 'YES' ELSE 'NO' END AS initially_deferred, 'YES' AS enforced
+       CASE WHEN condeferred THEN 'YES' ELSE 'NO' END AS initially_deferred,
+       CASE WHEN convalidated OR contype IN ('c', 'f') THEN 'YES' ELSE 'NO' END AS enforced
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
 CREATE VIEW information_schema.check_constraints AS

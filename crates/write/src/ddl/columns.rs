@@ -134,7 +134,8 @@ impl Editor<'_, '_> {
         use ast::AlterColumnOperation as Op;
         let mut table = self.table(id);
         let place = names::place(&table, &identifier(name))?;
-        let is_primary = table.primary_key().is_some_and(|(_, _, key)| key.contains(&place));
+        let is_primary =
+            table.declared_primary_key().is_some_and(|key| key.places.contains(&place));
         let column = &mut table.columns[place];
         let is_identity = column.identity.is_some_and(|identity| !identity.is_serial);
         match operation {

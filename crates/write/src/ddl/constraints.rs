@@ -100,7 +100,7 @@ impl Editor<'_, '_> {
         };
         self.check_free(&name)?;
         if is_primary {
-            if table.primary_key().is_some() {
+            if table.declared_primary_key().is_some() {
                 let name = &table.name;
                 let message = format!("multiple primary keys for table \"{name}\" are not allowed");
                 return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));

@@ -170,13 +170,8 @@ fn arbiters(
     table: &Table,
     target: Option<&ast::ConflictTarget>,
 ) -> Result<Vec<(Space, Vec<usize>)>> {
-    let own = (!table.key.is_empty()).then_some((table.space(), &table.key_name, true));
-    let indexes = table.indexes.iter().filter(|index| index.unique);
-    let all = own
-        .into_iter()
-        .chain(indexes.map(|i| (i.space, &i.name, i.constraint.is_some() && i.valid)));
     let spaces: Vec<Space> = match target {
-        None => all.map(|(space, ..)| space).collect(),
+        None => table.enforced_keys().map(|key| key.space).collect(),
         Some(ast::ConflictTarget::Columns { columns, predicate: None }) => {
             let places = names::places(table, columns.iter().map(identifier))?;
             table.unique_keys_over(&places).map(|(space, _)| space).collect()
@@ -186,9 +181,9 @@ fn arbiters(
         }
         Some(ast::ConflictTarget::OnConstraint(name)) => {
             let wanted = names::bare(name)?;
-            let mut named =
-                all.filter(|&(_, name, is_constraint)| is_constraint && *name == wanted);
-            vec![named.next().ok_or_else(|| names::no_constraint(table, &wanted))?.0]
+            let mut keys = table.enforced_keys();
+            let named = keys.find(|key| key.constraint.is_some() && key.name == wanted);
+            vec![named.ok_or_else(|| names::no_constraint(table, &wanted))?.space]
         }
     };
     if spaces.is_empty() && target.is_some() {
