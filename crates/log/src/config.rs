@@ -117,6 +117,9 @@ pub struct Sizes {
     pub unwritten_bytes: usize,
     /// Written keys that the leader remembers, to certify proposals.
     pub certifier_keys: usize,
+    /// Bits of a key's hash, up to 32, that tell it from others in its bucket of that table.
+    /// Fewer give false conflicts, and never a missed one.
+    pub certifier_tag_bits: u32,
     /// A proposal with a body this large waits for projections that have fallen behind.
     pub bulk_bytes: usize,
 }
@@ -135,6 +138,7 @@ impl Default for Sizes {
             uncommitted_bytes: 32 << 20,
             unwritten_bytes: 256 << 20,
             certifier_keys: 1 << 20,
+            certifier_tag_bits: 32,
             bulk_bytes: BULK_BYTES,
         }
     }
@@ -155,6 +159,7 @@ impl Sizes {
             uncommitted_bytes: 16 << 10,
             unwritten_bytes: 64 << 10,
             certifier_keys: 256,
+            certifier_tag_bits: 32,
             bulk_bytes: 512,
         }
     }

@@ -27,6 +27,8 @@ pub struct Profile {
     pub projections: u16,
     /// Whether files, windows and caches are so small that a short run reaches every bound.
     pub tiny: bool,
+    /// Whether the leader tells keys apart by so few bits that zero and equal tags are common.
+    pub weak_tags: bool,
     /// Whether the faults all aim at the log's elections, which are made ten times as quick.
     pub stormy: bool,
     /// The most that a leader has in flight to one follower. A backlog then takes several round
@@ -75,6 +77,7 @@ impl Profile {
             logs: 5,
             projections,
             tiny: false,
+            weak_tags: false,
             stormy: false,
             narrow_bytes: None,
             feed_from_leader: false,
@@ -104,6 +107,7 @@ impl Profile {
 
     pub fn log_sizes(&self) -> Sizes {
         let sizes = if self.tiny { Sizes::tiny() } else { Sizes::default() };
+        let sizes = if self.weak_tags { Sizes { certifier_tag_bits: 3, ..sizes } } else { sizes };
         let narrow = |bytes| Sizes { message_bytes: bytes, follower_window_bytes: bytes, ..sizes };
         self.narrow_bytes.map_or(sizes, narrow)
     }
@@ -114,14 +118,15 @@ impl Profile {
 
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mixed = Self::mixed(rng);
-        match rng.random_range(0..11) {
+        let drawn = match rng.random_range(0..11) {
             10 if rng.random_ratio(1, 10) => Self { plot: Plot::Overload, ..Self::calm(1) },
             10 if rng.random_ratio(1, 3) => Self::contention(rng),
             10 => Self::lone_fault(rng),
             0 => mixed.into_storm(rng).one_entry_at_a_time(),
             1..3 => mixed.into_storm(rng),
             _ => mixed,
-        }
+        };
+        Self { weak_tags: true, ..drawn }
     }
 
     fn mixed(rng: &mut impl Rng) -> Self {

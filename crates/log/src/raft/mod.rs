@@ -72,7 +72,7 @@ impl Raft {
     pub fn new(core: &mut Core) -> Self {
         Self {
             leader: None,
-            key_table: KeyTable::new(core.config.sizes.certifier_keys),
+            key_table: KeyTable::new(&core.config.sizes),
             follower: Follower::default(),
             election: Election::new(core),
             is_retiring: false,

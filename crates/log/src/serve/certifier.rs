@@ -16,6 +16,7 @@ use daybook_format::{
 };
 
 use super::ranges::{RangeSet, WrittenKeys};
+use crate::Sizes;
 use crate::storage::Storage;
 
 const BUCKET_SLOTS: usize = 4;
@@ -30,32 +31,41 @@ const MAX_GRANTED_BYTES: usize = 256 << 10;
 const LOOK_BACK_PER_BYTE: usize = 4;
 const LEAST_LOOK_BACK_BYTES: usize = 4 << 10;
 
-/// The high half of a key's hash above the write's offset in its body, then its position.
+/// A key's tag above the write's offset in its body, then its position. All zeros if empty.
 type Slot = [u64; 2];
 
-const TAG_MASK: u64 = !0 << 32;
+/// A tag is high bits of a key's hash, and [`USED`].
+const TAG_MASK: u64 = !0 << 31;
+
+/// Set in every tag, so that no key, whatever its hash, can be taken for an empty slot.
+const USED: u64 = 1 << 31;
+const _: () = assert!((MAX_BODY_BYTES as u64) < USED);
 
 /// An empty table, in memory that has been touched. A replica keeps one while it follows, since
 /// faulting in fresh pages would stall a new leader for tens of milliseconds.
 #[derive(Default)]
-pub struct KeyTable(Vec<Slot>);
+pub struct KeyTable {
+    slots: Vec<Slot>,
+    hash_mask: u64,
+}
 
 impl KeyTable {
-    pub fn new(keys: usize) -> Self {
+    pub fn new(sizes: &Sizes) -> Self {
         // Zeros would be left to the system to supply on first use.
-        let slots = vec![[1; 2]; keys.max(BUCKET_SLOTS).next_power_of_two()];
-        Self::emptied(std::hint::black_box(slots))
+        let slots = vec![[1; 2]; sizes.certifier_keys.max(BUCKET_SLOTS).next_power_of_two()];
+        let hash_mask = !(u64::MAX >> sizes.certifier_tag_bits.min(32));
+        Self::emptied(std::hint::black_box(slots), hash_mask)
     }
 
-    fn emptied(mut slots: Vec<Slot>) -> Self {
+    fn emptied(mut slots: Vec<Slot>, hash_mask: u64) -> Self {
         slots.fill([0; 2]);
-        Self(slots)
+        Self { slots, hash_mask }
     }
 }
 
 impl std::fmt::Debug for KeyTable {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "KeyTable({} slots)", self.0.len())
+        write!(f, "KeyTable({} slots)", self.slots.len())
     }
 }
 
@@ -63,7 +73,10 @@ pub struct Certifier {
     /// Nothing is known of writes up to here.
     start: Position,
     schema_written: Position,
+    /// Invariant: a bucket has each tag at most once, with the last write of any key of that tag.
     slots: Vec<Slot>,
+    /// The bits of a hash that go into its tag.
+    hash_mask: u64,
     written: WrittenKeys,
 }
 
@@ -83,13 +96,17 @@ enum Since {
 }
 
 impl Certifier {
-    pub fn new(start: Position, KeyTable(slots): KeyTable) -> Self {
+    pub fn new(start: Position, KeyTable { slots, hash_mask }: KeyTable) -> Self {
         let written = WrittenKeys::new(slots.len());
-        Self { start, schema_written: Position::ORIGIN, slots, written }
+        Self { start, schema_written: Position::ORIGIN, slots, hash_mask, written }
     }
 
     pub fn into_table(self) -> KeyTable {
-        KeyTable::emptied(self.slots)
+        KeyTable::emptied(self.slots, self.hash_mask)
+    }
+
+    fn tag(&self, hash: KeyHash) -> u64 {
+        hash.get() & self.hash_mask | USED
     }
 
     fn bucket(&self, hash: KeyHash) -> std::ops::Range<usize> {
@@ -107,10 +124,8 @@ impl Certifier {
     }
 
     fn since(&self, snapshot: Position, hash: KeyHash) -> Since {
-        let bucket = &self.slots[self.bucket(hash)];
-        if let Some(&[word, position]) =
-            bucket.iter().find(|slot| slot[0] & TAG_MASK == hash.get() & TAG_MASK)
-        {
+        let (tag, bucket) = (self.tag(hash), &self.slots[self.bucket(hash)]);
+        if let Some(&[word, position]) = bucket.iter().find(|slot| slot[0] & TAG_MASK == tag) {
             let (position, offset) = (Position::new(position), (word & !TAG_MASK) as usize);
             return if position > snapshot {
                 Since::Written(position, offset)
@@ -125,10 +140,12 @@ impl Certifier {
     /// Notes the writes of the entry at `position`.
     pub fn record(&mut self, position: Position, body: &[u8], writes: &[WriteAt]) {
         for write in writes {
-            let (tag, bucket) = (write.hash.get() & TAG_MASK, self.bucket(write.hash));
-            let slots = self.slots[bucket].iter_mut();
-            let slot = slots.min_by_key(|slot| (slot[0] & TAG_MASK != tag, slot[1]));
+            let (tag, bucket) = (self.tag(write.hash), self.bucket(write.hash));
+            let slots = &mut self.slots[bucket];
+            let slot = slots.iter_mut().min_by_key(|slot| (slot[0] & TAG_MASK != tag, slot[1]));
             *slot.expect("a bucket has slots") = [tag | u64::from(write.offset), position.get()];
+            let copies = slots.iter().filter(|slot| slot[0] & TAG_MASK == tag).count();
+            assert_eq!(copies, 1, "tag {tag:#x} is in a bucket {copies} times at {position}");
             self.written.record(position, write.key(body));
             if write.key(body) == key::SCHEMA {
                 self.schema_written = position;

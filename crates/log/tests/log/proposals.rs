@@ -106,6 +106,35 @@ fn only_later_writes_to_what_was_read_conflict() {
 }
 
 #[test]
+fn a_key_whose_hash_starts_with_zeros_conflicts_with_its_last_write() {
+    // The integer 1934945756 in a cluster's first table.
+    let key = b"\0\0\x01\0\xf3\x73\x54\xed\xdc";
+    assert_eq!(KeyHash::of(key).get() >> 32, 0);
+    let (cluster, script) = &mut start(Sizes::default());
+    let reads = Reads { keys: vec![KeyHash::of(key)], ..Reads::default() };
+    for _ in 0..6 {
+        let before = cluster.history.tip().position;
+        let update = Proposal { reads: reads.clone(), ..writing(Op::Update, key, b"", before) };
+        let with = script.propose(cluster, update.clone()).unwrap();
+        assert_eq!(script.propose(cluster, update), Err(Refusal::Conflict { with }));
+    }
+}
+
+#[test]
+fn keys_that_share_a_tag_miss_no_conflict() {
+    for certifier_tag_bits in 0..3 {
+        let sizes = Sizes { certifier_keys: 4, certifier_tag_bits, ..Sizes::default() };
+        let (cluster, script) = &mut start(sizes);
+        for step in 0..40u8 {
+            let before = script.put(cluster, &[step % 7], b"").previous();
+            script.put(cluster, &[step % 5], b"");
+            let verdict = script.propose(cluster, reading(&[&[step % 7]], &[], before));
+            assert!(matches!(verdict, Err(Refusal::Conflict { .. })), "{step}: {verdict:?}");
+        }
+    }
+}
+
+#[test]
 fn a_row_that_need_only_exist_conflicts_with_its_delete_but_not_its_updates() {
     let (cluster, script) = &mut start(Sizes::default());
     let (parent, snapshot) = (full_key(b"parent"), script.put(cluster, b"parent", b"1"));
