@@ -8,7 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{BackupError, Damage};
 
 const MARK: &[u8] = b"daybook backup\n";
-const VERSION: u8 = 1;
+/// Version 2 is laid out as 1 is. It keeps releases before 0.4.0 from entries that they would misread.
+const VERSION: u8 = 2;
 const PART_PREFIX: &str = "part-";
 
 pub const HEAD: &str = "head";
@@ -45,7 +46,7 @@ pub fn decode<'a, H: DeserializeOwned>(
     let checked = bytes.strip_prefix(MARK).and_then(<[u8]>::split_first_chunk);
     let checked = checked.filter(|(sum, content)| xxh3_64(content).to_le_bytes() == **sum);
     match checked.and_then(|(_, content)| content.split_first()) {
-        Some((&VERSION, rest)) => {
+        Some((1..=VERSION, rest)) => {
             postcard::take_from_bytes(rest).map_err(|_| Damage::Unreadable.of(file))
         }
         Some((&version, _)) => Err(BackupError::UnknownVersion { file: file.into(), version }),

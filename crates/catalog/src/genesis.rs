@@ -1,10 +1,10 @@
 //! The first entry's writes.
 
-use daybook_format::{Body, Label, Op, Write};
+use daybook_format::{Body, ClusterVersion, Label, Op, Write, key};
 
 use crate::{Catalog, ClusterKey, Role, RoleId, Verifier};
 
-/// The encoded [`Body`] that gives a new cluster its administrator.
+/// The encoded [`Body`] that gives a new cluster its version and its administrator.
 pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8> {
     let mut catalog = Catalog::default();
     let id = catalog.new_role_id();
@@ -21,6 +21,9 @@ pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8>
         key: &change.key,
         value: change.value.as_deref().unwrap_or_default(),
     });
+    let version = Write { op: Op::Insert, key: key::VERSION, value: &[ClusterVersion::OLDEST.0] };
+    let mut writes = Vec::from_iter(writes.chain([version]));
+    writes.sort_by_key(|write| write.key);
     let mut body = Vec::new();
     Body::encode(Label::default(), writes, &mut body);
     body

@@ -105,11 +105,11 @@ async fn another_cluster_or_version_is_refused_by_name() {
     assert!(listener.starts_with(&format!("it is proj1 of cluster {}", pair.config.cluster)));
 
     let mut greeting = MAGIC.to_vec();
-    frame::put(&mut greeting, &2_u32);
+    frame::put(&mut greeting, &3_u32);
     let mut socket = handshake::connect(&pair.config.layout().logs[0]).await.unwrap();
     socket.write_all(&greeting).await.unwrap();
     let refusal = pair.accept(&pair.load(LOG)).await.err().unwrap();
-    assert!(matches!(refusal, HandshakeError::TooOld { newest, .. } if newest.0 == 2));
+    assert!(matches!(refusal, HandshakeError::TooOld { newest, .. } if newest.0 == 3));
 }
 
 #[tokio::test]

@@ -16,7 +16,9 @@ const LOOK_GAP: Duration = Duration::from_millis(500);
 /// Runs on every projection. The entry is an ordinary transaction, so two at once is harmless.
 pub async fn follow_log(engine: Engine, membership: Arc<Membership>, network: Network) {
     loop {
-        if let Ok(committed) = engine.cluster_version() {
+        if engine.is_upgraded()
+            && let Ok(committed) = engine.cluster_version()
+        {
             membership.learn_version(committed);
             if let Some(common) = network.common_version().filter(|common| *common > committed)
                 && let Err(error) = engine.raise_cluster_version(common).await

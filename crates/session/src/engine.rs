@@ -96,6 +96,8 @@ pub(crate) struct Shared {
     pub read_log: ReadLog,
     /// Whether the last short read's commit point was the position that it had begun at.
     pub is_log_still: AtomicBool,
+    /// Set once [`Engine::is_upgraded`] has been true.
+    pub was_upgraded: AtomicBool,
 }
 
 impl Engine {
@@ -107,6 +109,7 @@ impl Engine {
         default_settings.fix("max_connections", &options.max_connections.to_string());
         Self(Arc::new(Shared {
             is_log_still: AtomicBool::new(false),
+            was_upgraded: AtomicBool::new(false),
             writer: Writer::new(projection.clone(), key.clone())
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),

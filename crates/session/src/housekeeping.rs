@@ -26,6 +26,7 @@ const IDS_PER_SWEEP_STEP: usize = 2000;
 impl Engine {
     /// Never returns.
     pub async fn housekeep(self) {
+        self.upgrade().await;
         let retention = async {
             loop {
                 sleep(RETENTION_INTERVAL).await;

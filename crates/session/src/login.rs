@@ -168,7 +168,8 @@ pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Snapshot> {
 pub(crate) fn check_serving(shared: &Shared) -> Result<()> {
     let status = shared.projection.status();
     let message = match (status.state, status.rebuild) {
-        (State::Serving, _) => return Ok(()),
+        (State::Serving, _) if shared.is_upgraded() => return Ok(()),
+        (State::Serving, _) => "this projection is waiting for the log to take the upgrade".into(),
         (State::Failed(failure), _) => format!("this projection has stopped: {failure}"),
         (State::Recovering, Some(copy)) => format!(
             "this projection is recovering: it has copied {} of {} bytes from a peer",

@@ -92,10 +92,10 @@ fn a_whole_backup_that_was_made_with_other_keys_is_refused() {
 fn a_newer_format_is_refused_by_its_version() {
     let (site, _) = Site::filled();
     let mut bytes = fs::read(site.file("head")).unwrap();
-    bytes[CONTENT_START] = 2;
+    bytes[CONTENT_START] = 3;
     reseal(&mut bytes);
     fs::write(site.file("head"), bytes).unwrap();
-    assert!(matches!(site.checked(), Err(BackupError::UnknownVersion { version: 2, .. })));
+    assert!(matches!(site.checked(), Err(BackupError::UnknownVersion { version: 3, .. })));
 }
 
 #[test]

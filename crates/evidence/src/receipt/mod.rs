@@ -3,7 +3,6 @@
 //! What they sign is a C2SP note with one line for each field, so a verifier can say which field
 //! was changed. `docs/evidence.md` gives the format.
 
-mod corrections;
 mod question;
 mod reproduce;
 
@@ -17,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::ReplayError;
-pub use corrections::Correction;
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
 
 const VERSION: u32 = 1;
@@ -51,11 +49,10 @@ pub enum ReceiptError {
     Statement(#[from] SqlError),
 
     #[error(
-        "{cause}. If an earlier release made it, that may be why: answers of its kind have been \
-         corrected since.{}",
-        corrections.iter().map(|it| format!("\n  {it}")).collect::<String>()
+        "{0}. Its position is from before the cluster ran 0.4.0. If an earlier release made it, \
+         that may be why: the changelog lists the answers that have been corrected since"
     )]
-    MaybeCorrected { cause: Box<Self>, corrections: Vec<&'static Correction> },
+    MaybeCorrected(Box<Self>),
 
     #[error(transparent)]
     Replay(#[from] ReplayError),

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
-use daybook_format::{Header, Timestamp};
+use daybook_format::{ClusterVersion, Header, Timestamp, key};
 use daybook_proof::{Checkpoint, Walk};
 use daybook_query::{Context, ReadPoint};
-use daybook_store::{Snapshot, View};
+use daybook_store::{Reader, Snapshot, View};
 
 use super::ReceiptError::{Refuted, Statement};
-use super::{Receipt, ReceiptError, corrections, require};
+use super::{Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
 
 impl Receipt {
@@ -25,15 +25,12 @@ impl Receipt {
 
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
         let catalog = CatalogCache::default().of(&snapshot)?;
-        self.answer_again(&snapshot, &catalog).map_err(|cause| {
-            let corrections = corrections::touching(&self.statement, &catalog);
-            match cause {
-                Refuted("answer") | Statement(_) if !corrections.is_empty() => {
-                    ReceiptError::MaybeCorrected { cause: Box::new(cause), corrections }
-                }
-                cause => cause,
+        match self.answer_again(&snapshot, &catalog) {
+            Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
+                Err(ReceiptError::MaybeCorrected(Box::new(cause)))
             }
-        })
+            outcome => outcome,
+        }
     }
 
     fn answer_again(&self, snapshot: &Snapshot, catalog: &Catalog) -> Result<(), ReceiptError> {
@@ -54,6 +51,12 @@ impl Receipt {
             Some(ReadPoint::AsOfTime(time)) => (view.time()..next_time(log, view)?).contains(&time),
         })
     }
+}
+
+/// Whether only a release with today's answers can have answered at this position.
+fn is_corrected(snapshot: &Snapshot) -> bool {
+    let stored = snapshot.get(key::VERSION).ok().flatten();
+    stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
 }
 
 fn next_time(log: &dyn LogCopy, view: &View) -> Result<Timestamp, ReplayError> {

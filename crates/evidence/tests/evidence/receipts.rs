@@ -143,7 +143,8 @@ fn a_projection_that_lies_is_contradicted_by_its_peers_and_by_the_log() {
             error,
             format!("the projections DISAGREE about `{field}`: proj1, proj2 against proj3")
         );
-        assert!(matches!(reproduce(&liar), Err(ReceiptError::Refuted(named)) if named == field));
+        let complaint = reproduce(&liar).unwrap_err().to_string();
+        assert!(complaint.starts_with(&format!("the log does not bear out its `{field}`")));
     }
 }
 
@@ -163,25 +164,10 @@ fn a_replay_refutes_another_log_and_a_position_that_the_statement_did_not_ask_fo
 }
 
 #[test]
-fn a_replay_that_differs_names_the_corrections_of_its_kind_and_no_others() {
-    let complaint = |name: &str, statement: Option<&str>| {
-        let mut receipt = receipt(name);
-        receipt.answer.rows.clear();
-        if let Some(statement) = statement {
-            (receipt.statement, receipt.parameters) = (statement.into(), Vec::new());
-        }
-        reproduce(&receipt).unwrap_err().to_string()
-    };
-    assert_eq!(complaint("lookup.json", None), "the log does not bear out its `answer`");
-    assert!(!complaint("lookup.json", Some("SELECT 'to_date(' -- diff(")).contains("corrected"));
-    for (name, statement, kind) in [
-        ("history.json", None, "history()"),
-        ("view.json", None, "a view"),
-        ("lookup.json", Some("SELECT TO_DATE('2011 12 18', 'YYYYxMMxDD')"), "to_date"),
-        ("lookup.json", Some("SELECT regexp_replace('a', '\\s', '')"), "character classes"),
-    ] {
-        let complaint = complaint(name, statement);
-        assert!(complaint.contains(&format!("\n  0.3.0 corrected {kind}")), "{complaint}");
-        assert_eq!(complaint.lines().count(), 2, "{complaint}");
-    }
+fn a_replay_that_differs_before_version_four_fails_and_names_the_changelog() {
+    let mut receipt = receipt("lookup.json");
+    receipt.answer.rows.clear();
+    let complaint = reproduce(&receipt).unwrap_err().to_string();
+    assert!(complaint.starts_with("the log does not bear out its `answer`. "), "{complaint}");
+    assert!(complaint.contains("the changelog lists"), "{complaint}");
 }

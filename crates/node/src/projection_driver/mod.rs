@@ -135,8 +135,10 @@ impl ProjectionHandle {
     pub fn condition(&self, address: &Address) -> Condition {
         let status = self.projection.status();
         let (state, problem) = match &status.state {
-            State::Recovering => (NodeState::Recovering, self.health.problem()),
-            State::Serving => (NodeState::Serving, self.health.problem()),
+            State::Serving if self.engine.is_upgraded() => {
+                (NodeState::Serving, self.health.problem())
+            }
+            State::Serving | State::Recovering => (NodeState::Recovering, self.health.problem()),
             State::Failed(failure) => (NodeState::Failed, Some(failure.to_string())),
         };
         let role = RoleReport::Projection(ProjectionReport {
