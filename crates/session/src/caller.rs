@@ -40,7 +40,7 @@ pub(crate) struct Caller {
     /// What the current statement may still wait.
     pub waits: WaitBudget,
     pub holdings: SessionHoldings,
-    /// Set by a cancel request, and cleared when the next statement begins.
+    /// Set by a cancel request, and cleared by an error or once the session has been idle.
     pub is_canceled: AtomicBool,
     canceled: Notify,
     is_terminated: AtomicBool,
@@ -91,7 +91,10 @@ impl Caller {
         self.task.lock().iter().for_each(Waker::wake_by_ref);
     }
 
-    /// A cancel request that came between statements is not for the next one.
+    pub fn check_canceled(&self) -> Result<()> {
+        if self.is_canceled.load(Relaxed) { Err(errors::canceled()) } else { Ok(()) }
+    }
+
     pub fn forget_cancel(&self) {
         if self.is_canceled.load(Relaxed) {
             self.is_canceled.store(false, SeqCst);

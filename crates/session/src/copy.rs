@@ -4,17 +4,19 @@
 //! so it is bounded anyway, and it is needed again if the transaction must run again.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
-use daybook_query::Limits;
 use daybook_query::ast::{Ident, ObjectName};
 use daybook_value::{Result, SqlError, Value};
 use daybook_write::{Execution, Loader};
 
-use crate::errors::is_transient;
+use crate::caller::Caller;
+use crate::errors::{is_transient, timed_out};
 use crate::host::HostNames;
+use crate::job::Job;
 use crate::plans::to_columns;
 use crate::statement::Action;
 use crate::{Call, Column, RowStream, Statement};
@@ -109,13 +111,23 @@ pub struct CopyIn {
     data: Vec<u8>,
     /// Covers `data`, within the second figure.
     memory: (Held, usize),
+    caller: Arc<Caller>,
+    /// The statement's time includes the wait for its data.
+    deadline: Option<Instant>,
 }
 
 impl CopyIn {
-    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>, limits: Limits) -> Result<Self> {
-        let (width, memory) =
-            (copy.loader(catalog)?.columns().len(), (Held::default(), limits.process_memory_bytes));
-        Ok(Self { copy, width, data: Vec::new(), memory })
+    /// `job` is that of the `COPY` statement.
+    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>, job: Job) -> Result<Self> {
+        let timeout = job.settings.statement_timeout;
+        Ok(Self {
+            width: copy.loader(catalog)?.columns().len(),
+            copy,
+            data: Vec::new(),
+            memory: (Held::default(), job.shared().options.limits.process_memory_bytes),
+            caller: job.caller,
+            deadline: (!timeout.is_zero()).then(|| Instant::now() + timeout),
+        })
     }
 
     pub fn is_binary(&self) -> bool {
@@ -133,9 +145,18 @@ impl CopyIn {
             let message = format!("one COPY takes at most {} MiB", MAX_COPY_BYTES >> 20);
             return Err(advise_parts(SqlError::limit(message)));
         }
+        self.check_stopped()?;
         self.memory.0.cover(self.data.len() + bytes.len(), self.memory.1)?;
         self.data.extend_from_slice(bytes);
         Ok(())
+    }
+
+    fn check_stopped(&self) -> Result<()> {
+        self.caller.check_canceled()?;
+        match self.deadline {
+            Some(deadline) if Instant::now() >= deadline => Err(timed_out()),
+            _ => Ok(()),
+        }
     }
 
     /// The call that loads the data.

@@ -22,3 +22,8 @@ pub fn is_transient(error: &SqlError) -> bool {
     ["08", "40", "53", "54", "57", "58", "XX", "YD"].contains(&class)
         || error.code == SqlState::LOCK_NOT_AVAILABLE
 }
+
+/// Whether an error is about the whole transaction, so that no savepoint undoes it.
+pub fn ends_transaction(error: &SqlError) -> bool {
+    error.code.as_str().starts_with("40")
+}

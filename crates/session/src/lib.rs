@@ -7,6 +7,7 @@
 //! - `job` runs one plan: in place if it is short, or else on a thread of its own.
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
+//! - `fate` keeps what became of a commit until its client has been told. Every error consults it.
 //! - `host` gives a statement the system tables, and the functions that ask about the session.
 //! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
 //!
@@ -18,6 +19,7 @@ mod copy;
 mod counts;
 mod engine;
 mod errors;
+mod fate;
 mod holdings;
 mod host;
 mod housekeeping;
@@ -46,6 +48,7 @@ pub use daybook_catalog::Verifier;
 pub use daybook_copy::CopyEncoder;
 pub use daybook_value::{Column, Layout};
 pub use engine::{Engine, Options};
+pub use fate::Replaces;
 pub use holdings::Claim;
 pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};

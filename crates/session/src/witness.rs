@@ -6,8 +6,8 @@
 
 use std::borrow::Cow;
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
@@ -22,7 +22,7 @@ use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
 use crate::statement::Action;
-use crate::{Call, Session, syntax};
+use crate::{Call, Replaces, Session, syntax};
 
 /// A read with a longer statement and parameters is refused, since it cannot be recorded whole.
 const MAX_READ_BYTES: usize = 32 << 20;
@@ -44,7 +44,6 @@ pub(crate) enum Event {
 pub(crate) struct Unsent {
     /// The ticket of the last record that must be safe first, or 0.
     record: AtomicU64,
-    has_commit: AtomicBool,
 }
 
 /// A statement and its arguments.
@@ -127,7 +126,6 @@ impl Caller {
             }
             Event::Commit { at } => {
                 tracing::trace!(role, %at, "commit");
-                self.unsent.has_commit.store(true, Relaxed);
                 &counts.commits
             }
             Event::RunAgain => &counts.reruns,
@@ -246,18 +244,11 @@ impl Session {
     pub async fn wait_for_records(&self) -> Result<()> {
         let caller = self.caller();
         let record = caller.unsent.record.swap(0, Relaxed);
-        let has_commit = caller.unsent.has_commit.swap(false, Relaxed);
-        if record == 0 {
-            return Ok(());
+        if record != 0 && Box::pin(caller.wait_until_safe(Ticket(record))).await.is_none() {
+            return Err(self.qualify(not_recorded(caller.waits.limit()), Replaces::Output));
         }
-        let safe = Box::pin(caller.wait_until_safe(Ticket(record))).await;
-        safe.ok_or_else(|| match not_recorded(caller.waits.limit()) {
-            error if has_commit => {
-                SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, error.message.clone())
-                    .with_hint("A write was under way. Send it again only under its request id.")
-            }
-            error => error,
-        })
+        self.note_told(Replaces::Output);
+        Ok(())
     }
 }
 

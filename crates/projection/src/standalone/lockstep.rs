@@ -63,6 +63,8 @@ pub struct Lockstep {
     projections: Vec<ProjectionNode>,
     /// Its feed's messages wait in its inbox.
     pub starved: Option<ProjectionId>,
+    /// All of the log's messages wait in the projections' inboxes.
+    pub are_deaf: bool,
 }
 
 impl Lockstep {
@@ -74,7 +76,13 @@ impl Lockstep {
             log::create(Arc::new(disk.clone()), genesis, sizes).expect("a log is created");
             LogNode { disk, marker, replica: None, inbox: Vec::new() }
         });
-        Self { sizes, logs: logs.collect(), projections: Vec::new(), starved: None }
+        Self {
+            sizes,
+            logs: logs.collect(),
+            projections: Vec::new(),
+            starved: None,
+            are_deaf: false,
+        }
     }
 
     /// Starts a replica on its disk, in place of any that runs there.
@@ -154,7 +162,9 @@ impl Lockstep {
         let node = &mut self.projections[id.index()];
         let (projection, mut effects) = (&node.projection, Vec::new());
         let is_starved = self.starved == Some(id);
-        let is_due = |it: &mut (_, FromLog)| !(is_starved && matches!(it.1, FromLog::Feed { .. }));
+        let is_due = |it: &mut (_, FromLog)| {
+            !(self.are_deaf || is_starved && matches!(it.1, FromLog::Feed { .. }))
+        };
         for (from, message) in node.from_logs.extract_if(.., is_due) {
             projection.step(Input::FromLog(from, message), &mut effects);
         }

@@ -22,6 +22,7 @@ pub struct Standalone {
     projections: Vec<Projection>,
     stop: Arc<AtomicBool>,
     starved: Arc<Mutex<Option<ProjectionId>>>,
+    are_deaf: Arc<Mutex<bool>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -38,6 +39,8 @@ impl Standalone {
         let (body, stopped) = (genesis_body.to_vec(), stop.clone());
         let starved = Arc::new(Mutex::new(None));
         let to_starve = starved.clone();
+        let are_deaf = Arc::new(Mutex::new(false));
+        let to_deafen = are_deaf.clone();
         let (ready, serving) = std::sync::mpsc::channel();
         let thread = thread::spawn(move || {
             let mut cluster = Cluster::new(&body, projections);
@@ -47,6 +50,7 @@ impl Standalone {
             ready.send(cluster.nodes.projections().cloned().collect()).expect("the starter waits");
             while !stopped.load(Ordering::Relaxed) {
                 cluster.nodes.starved = *to_starve.lock();
+                cluster.nodes.are_deaf = *to_deafen.lock();
                 cluster.turn();
                 thread::sleep(delay);
             }
@@ -55,6 +59,7 @@ impl Standalone {
             projections: serving.recv().expect("the cluster starts"),
             stop,
             starved,
+            are_deaf,
             thread: Some(thread),
         }
     }
@@ -62,6 +67,11 @@ impl Standalone {
     /// Holds back this projection's feed, from before any later write commits, and no other's.
     pub fn starve(&self, projection: Option<ProjectionId>) {
         *self.starved.lock() = projection;
+    }
+
+    /// Holds back all that the log says, from before its verdict on any later write.
+    pub fn deafen(&self, are_deaf: bool) {
+        *self.are_deaf.lock() = are_deaf;
     }
 
     /// The projection with this number, counted from 0.

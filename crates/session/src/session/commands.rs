@@ -13,7 +13,7 @@ use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::table_lock::{LockMode, TableLock};
-use crate::{Call, Column, CopyIn, Outcome, Reply};
+use crate::{Call, Column, Outcome, Reply};
 
 impl Session {
     pub(super) async fn command(&mut self, call: Call, then: Then) -> Result<Reply> {
@@ -82,12 +82,7 @@ impl Session {
             }
             Command::Fetch { name, count, is_move } => self.fetch(name, *count, *is_move).await?,
             Command::Close(name) => self.close(name.as_deref())?,
-            Command::CopyFrom(copy) => {
-                self.check_writable(self.settings().as_of.is_some())?;
-                let limits = self.shared().options.limits;
-                let copy = CopyIn::new(Arc::clone(copy), &self.catalog(false).await?, limits)?;
-                return Ok(Reply::CopyIn(Box::new(copy)));
-            }
+            Command::CopyFrom(copy) => return self.copy_in(copy, call).await,
             Command::CopyTo { sql, options } => {
                 return self.copy_out(sql, options, call, then).await;
             }
@@ -168,7 +163,8 @@ impl Session {
         let has_failed = self.status == TransactionStatus::Failed;
         self.status = TransactionStatus::Idle;
         // Saying ROLLBACK here would tell the client that nothing was written.
-        if let Some(doubt) = self.doubt.take().filter(|_| wanted_commit) {
+        let is_doubt = |doom: &SqlError| doom.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
+        if let Some(doubt) = self.doom.take().filter(|doom| wanted_commit && is_doubt(doom)) {
             return Err(doubt);
         }
         match &mut self.work {

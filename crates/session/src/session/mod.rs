@@ -4,8 +4,10 @@
 //! transaction unless BEGIN and COMMIT say otherwise. After *any* error, from a session or from
 //! the code around it, call [`Session::abort`] before anything else.
 
+mod abort;
 mod browse;
 mod commands;
+mod copy_in;
 mod cursors;
 mod early;
 mod prepare;
@@ -30,7 +32,7 @@ use self::cursors::Cursor;
 pub use self::prepare::Freshness;
 use crate::caller::{Caller, Seat};
 use crate::engine::Shared;
-use crate::errors::is_transient;
+use crate::fate::{Replaces, Untold};
 use crate::job::Job;
 use crate::past_insert::Past;
 use crate::settings::{POSITION, Scopes, Settings};
@@ -65,8 +67,16 @@ pub struct Session {
     work: Option<Work>,
     /// What `now()` gives in the transaction, once something has asked.
     began: Option<Timestamp>,
-    /// The `40003` of a commit that the client's pipeline is about to ask for a second time.
-    doubt: Option<SqlError>,
+    /// The status that it had when its commit began. Only an error leaves this set.
+    ending: Option<TransactionStatus>,
+    /// Why the transaction cannot go on, even from a savepoint. Invariant: if set, `status` is
+    /// `Failed` and there is no `work`.
+    doom: Option<SqlError>,
+    /// The error under way has kept a command about a savepoint from taking effect.
+    has_lost_savepoint: bool,
+    /// The transaction uses up the request id and the reason.
+    has_tried_to_write: bool,
+    untold: Untold,
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
     released: Vec<Outcome>,
@@ -105,7 +115,11 @@ impl Session {
             status: TransactionStatus::Idle,
             work: None,
             began: None,
-            doubt: None,
+            ending: None,
+            doom: None,
+            has_lost_savepoint: false,
+            has_tried_to_write: false,
+            untold: Untold::default(),
             at_fault: None,
             released: Vec::new(),
             is_last_held: false,
@@ -158,7 +172,20 @@ impl Session {
 
     /// Call when the client is told that it may send its next request.
     pub fn rest(&self) {
+        self.note_told(Replaces::Request);
         self.caller().activity.lock().rest(self.status, &self.scopes.current);
+    }
+
+    /// Call when the client has been given this much. [`Session::execute`], [`Session::rest`] and
+    /// [`Session::wait_for_records`] each do so for their part.
+    pub fn note_told(&self, part: Replaces) {
+        self.untold.tell(part);
+    }
+
+    /// The error that a client may be given: `40003` if it replaces the answer to a write that may
+    /// have committed. [`Session::abort`] does this for a statement's error.
+    pub fn qualify(&self, error: SqlError, replaces: Replaces) -> SqlError {
+        self.untold.of(replaces).qualify(error)
     }
 
     /// Gives `report` each parameter that has changed since the last call.
@@ -177,9 +204,9 @@ impl Session {
     }
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
-        self.forget_cancel();
+        self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(&call);
-        self.at_fault = None;
+        self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
@@ -222,6 +249,7 @@ impl Session {
 
     async fn dispatch(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.resume()?;
+        self.caller().check_canceled()?;
         self.has_queried = true;
         let point = self.read_point(&call)?;
         let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
@@ -335,41 +363,14 @@ impl Session {
         self.released.drain(..)
     }
 
-    /// Fails the transaction, and returns the error to show. That may be another: an earlier
-    /// statement can turn out to have failed first.
-    pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
-        self.is_in_script = false;
-        let mut is_in_block = self.status != TransactionStatus::Idle;
-        let (mut refused, context) = (self.at_fault.take(), self.context());
-        let person = self.settings().person.clone();
-        if let Some(work) = &mut self.work {
-            let aborted = Box::pin(work.abort(error, &mut self.released)).await;
-            (error, is_in_block) = (aborted.error, aborted.was_in_block.unwrap_or(is_in_block));
-            if refused.is_none() || !is_transient(&error) {
-                refused = aborted.call.map(Refused::Call).or(refused);
-            }
-            self.take_position();
-        }
-        if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN || !is_in_block {
-            self.end(Scopes::roll_back);
-        }
-        if is_in_block {
-            self.status = TransactionStatus::Failed;
-            if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN {
-                self.doubt = Some(error.clone());
-            }
-        }
-        let error =
-            Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
-        self.renew_wait_limit();
-        error
-    }
-
     async fn commit(&mut self) -> Result<()> {
         // A commit that fails still ends the block.
-        self.status = TransactionStatus::Idle;
+        let status = std::mem::replace(&mut self.status, TransactionStatus::Idle);
         if let Some(work) = &mut self.work {
-            work.commit_with(&self.scopes.current, &mut self.released).await?;
+            self.ending = Some(status);
+            let committed = work.commit_with(&self.scopes.current, &mut self.released).await;
+            self.untold.note(work.fate());
+            committed?;
             self.last_write = work.as_last_write();
         }
         self.end_committed();
@@ -384,15 +385,21 @@ impl Session {
     fn end(&mut self, end_scopes: fn(&mut Scopes)) {
         self.take_position();
         end_scopes(&mut self.scopes);
-        if self.work.take().is_some_and(|work| work.tried_to_write()) {
+        self.drop_work();
+        if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();
         }
-        (self.status, self.began, self.doubt) = (TransactionStatus::Idle, None, None);
-        self.has_queried = false;
+        (self.status, self.began) = (TransactionStatus::Idle, None);
+        (self.ending, self.doom, self.has_queried) = (None, None, false);
         self.close_portals_from(0);
     }
 
-    fn forget_cancel(&self) {
+    fn drop_work(&mut self) {
+        self.has_tried_to_write |= self.work.take().is_some_and(|work| work.tried_to_write());
+    }
+
+    /// Call when a request comes to a session that was idle. Any later cancel is meant for it.
+    pub fn forget_cancel(&self) {
         self.caller().forget_cancel();
     }
 

@@ -39,7 +39,6 @@ impl Session {
         declared: &[Type],
         freshness: Freshness,
     ) -> Result<Statement> {
-        self.forget_cancel();
         let statement = self.statement_of(sql, declared, freshness).await;
         statement.inspect_err(|_| self.at_fault = Some(Refused::text(sql)))
     }
@@ -201,7 +200,6 @@ impl Session {
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
     pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
-        self.forget_cancel();
         self.with_text(script, |shared, script| {
             if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
                 let message = format!("a script may have at most {MAX_STATEMENTS} statements");

@@ -8,6 +8,7 @@ use crate::{Call, Outcome, Reply};
 impl Session {
     /// Runs a script, as a simple query does, and returns each statement's whole result.
     pub async fn query(&mut self, script: &str) -> Result<Vec<Outcome>> {
+        self.forget_cancel();
         let calls = self.parse_script(script).await;
         self.request(calls).await
     }
@@ -23,6 +24,7 @@ impl Session {
         sql: &str,
         arguments: &[Option<&str>],
     ) -> Result<Call> {
+        self.forget_cancel();
         let (statement, context) =
             (self.prepare(sql, &[], Freshness::Local).await?, self.context());
         let (given, needed) = (arguments.len(), statement.parameters().len());

@@ -13,23 +13,13 @@ use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Step, Work};
-use crate::errors::is_transient;
+use crate::Outcome;
+use crate::fate::Fate;
 use crate::request::{self, Fingerprint, Record, StoredEffect};
 use crate::settings::Settings;
-use crate::{Call, Outcome};
 
 /// A speculative run never yields, and others wait for it.
 const MAX_SPECULATIVE_STEPS: usize = 32;
-
-/// An error, once the transaction has been brought in line with it.
-pub struct Aborted {
-    pub error: SqlError,
-    /// If the error stands in for the result of a statement that had been added, whether that
-    /// statement came after BEGIN.
-    pub was_in_block: Option<bool>,
-    /// That statement.
-    pub call: Option<Call>,
-}
 
 impl Work {
     /// Writes the request's record and nothing else. Returns false if the run has gone stale.
@@ -79,6 +69,10 @@ impl Work {
             self.attempts.finish(&run.txn, label).await.map_err(commit_error)
         };
         self.caller.waits.set_left(*self.attempts.wait_left());
+        if finish.as_ref().is_err_and(|error| error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN)
+        {
+            self.fate = Fate::InDoubt;
+        }
         finish
     }
 
@@ -116,7 +110,7 @@ impl Work {
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
-        self.settings = Arc::clone(settings);
+        (self.settings, self.is_ending) = (Arc::clone(settings), true);
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;
             Box::pin(self.settle()).await?;
@@ -127,16 +121,17 @@ impl Work {
         self.name_request(settings)?;
         let position = self.commit().await?;
         self.position = Some(position);
+        let mut finished = Ok(());
         if self.steps.iter().any(has_more) {
             let filled = self.fill_stamps(position).and_then(|()| self.fill_late_row(position));
-            filled.map_err(|cause| {
-                self.steps.truncate(self.seen);
-                unreadable(position, &cause)
-            })?;
-            Box::pin(self.follow_up(position, settings)).await?;
+            filled.map_err(|cause| unreadable(position, &cause))?;
+            finished = Box::pin(self.follow_up(position, settings)).await;
         }
-        self.hand_over(released, true);
-        Ok(())
+        // Without a `COMMIT` to carry the error, it takes the place of the results.
+        if finished.is_ok() || self.steps.last().is_some_and(|last| last.order.is_in_block) {
+            self.hand_over(released, true);
+        }
+        finished
     }
 
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
@@ -208,15 +203,15 @@ impl Work {
             });
             let failed =
                 |error: JoinError| Stopped::Unfinished(SqlError::internal(error.to_string()));
-            position = work.await.map_err(failed).flatten().map_err(|stopped| {
-                // The error must not be taken for one of a statement that can still be undone.
-                self.steps.truncate(self.seen);
-                match stopped {
-                    Stopped::Undone(error) if is_alone => error,
-                    Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
-                    Stopped::Unfinished(cause) => {
-                        unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
-                    }
+            position = work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
+                Stopped::Undone(error) if is_alone => {
+                    self.fate = Fate::Unwritten;
+                    self.steps.truncate(self.seen);
+                    error
+                }
+                Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
+                Stopped::Unfinished(cause) => {
+                    unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
                 }
             })?;
         }
@@ -241,28 +236,6 @@ impl Work {
             }
         }
         Ok(())
-    }
-
-    /// Gives the results that are true and come before `error`, and forgets the rest.
-    pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
-        if !is_transient(&error) && self.failure.is_none() && self.seen < self.steps.len() {
-            error = self.confirm().await.err().unwrap_or(error);
-        }
-        if !is_transient(&error) && self.attempts.is_fresh() {
-            self.hand_over(released, false);
-        }
-        if self.steps.iter().all(|step| !step.order.is_savepoint()) {
-            self.attempts.unlock();
-        }
-        let was_in_block = self.steps.get(self.seen).map(|step| step.order.is_in_block);
-        let call = self.steps.get(self.seen).map(|step| step.order.job.call.clone());
-        if self.failure.take() == Some(self.seen) && !is_transient(&error) {
-            self.seen += 1;
-        } else if self.seen < self.steps.len() {
-            self.run = None;
-        }
-        self.steps.truncate(self.seen);
-        Aborted { error, was_in_block, call }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A transaction's statements and their results, which [`Script`] runs until they are final.
 
+mod abort;
 mod budget;
 mod commit;
 mod deferred;
@@ -22,6 +23,7 @@ pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
 use crate::caller::Caller;
 use crate::errors::is_transient;
+use crate::fate::Fate;
 use crate::job::{Job, Pace};
 use crate::request::Fingerprint;
 use crate::settings::{Scopes, Settings};
@@ -70,6 +72,10 @@ pub struct Work {
     tried_to_write: bool,
     /// The request's record has committed, or another attempt's had.
     is_recorded: bool,
+    /// Its commit has been asked for.
+    is_ending: bool,
+    /// Invariant: once this is not `Unwritten`, no step runs again.
+    fate: Fate,
     transcript_bytes: usize,
     share: Share,
 }
@@ -107,6 +113,8 @@ impl Work {
             request_id: Text::default(),
             tried_to_write: false,
             is_recorded: false,
+            is_ending: false,
+            fate: Fate::Unwritten,
             transcript_bytes: 0,
             share: Share::default(),
         }
@@ -114,6 +122,10 @@ impl Work {
 
     pub fn tried_to_write(&self) -> bool {
         self.tried_to_write
+    }
+
+    pub fn fate(&self) -> Fate {
+        self.fate
     }
 
     /// The position to tell the client, if there is one that it has not been told.
@@ -173,6 +185,17 @@ impl Work {
         }
         let takes_locks = order.job.call.takes_locks();
         self.steps.push(Step { order, result });
+        match self.follow_step(takes_locks).await {
+            Err(error) if is_transient(&error) => {
+                self.take_back_step();
+                Err(error)
+            }
+            followed => followed.map(|()| Added::Held),
+        }
+    }
+
+    /// Waits for what the last step needs: the client's last write, locks, or a final error.
+    async fn follow_step(&mut self, takes_locks: bool) -> Result<()> {
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
@@ -182,7 +205,16 @@ impl Work {
             Box::pin(self.confirm()).await?;
         }
         self.note_catalog();
-        Ok(Added::Held)
+        Ok(())
+    }
+
+    /// Forgets the last step. Whatever it wrote stays in the run, until a savepoint is returned to.
+    fn take_back_step(&mut self) {
+        self.steps.pop();
+        self.failure.take_if(|place| *place == self.steps.len());
+        if let (None, Some(run)) = (self.failure, &mut self.run) {
+            run.txn.keep_locks(run.earlier_locks);
+        }
     }
 
     async fn begin(&mut self, is_fresh: bool) -> Result<Transaction> {

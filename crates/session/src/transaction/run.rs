@@ -87,6 +87,10 @@ impl Order {
     pub fn is_savepoint(&self) -> bool {
         matches!(self.job.call.action(), Action::Command(Command::Savepoint(_)))
     }
+
+    pub fn changes_savepoints(&self) -> bool {
+        matches!(self.job.call.action(), Action::Command(it) if it.savepoint_verb().is_some())
+    }
 }
 
 /// An earlier attempt's record, which this run answers from.
@@ -117,6 +121,8 @@ pub struct Attempt {
     pub today: Option<Arc<Catalog>>,
     pub drawn: Arc<Drawn>,
     pub savepoints: Vec<Mark>,
+    /// How many locks had been asked for before the last statement.
+    pub earlier_locks: usize,
     /// The outer `None` means that the request id has not been looked up yet.
     pub repeat: Option<Option<Box<Repeat>>>,
 }
@@ -125,7 +131,15 @@ impl Attempt {
     pub fn new(shared: &Shared, txn: Transaction, drawn: Arc<Drawn>) -> Result<Self> {
         drawn.rewind();
         let catalog = shared.catalogs.of(txn.snapshot())?;
-        Ok(Self { txn, catalog, today: None, drawn, savepoints: Vec::new(), repeat: None })
+        Ok(Self {
+            txn,
+            catalog,
+            today: None,
+            drawn,
+            savepoints: Vec::new(),
+            earlier_locks: 0,
+            repeat: None,
+        })
     }
 
     pub fn repeat(&self) -> Option<&Repeat> {
@@ -134,6 +148,7 @@ impl Attempt {
 
     /// `None` if the statement is too long for this pace.
     pub fn perform(&mut self, order: &Order, pace: Pace) -> Result<Option<Effect>> {
+        self.earlier_locks = self.txn.lock_count();
         if let Some(fingerprint) = order.fingerprint
             && let Some(effect) = self.answer_from_record(&order.job, fingerprint)?
         {
@@ -213,6 +228,7 @@ impl Attempt {
             today: self.today.clone(),
             drawn: Arc::clone(&self.drawn),
             savepoints: self.savepoints.clone(),
+            earlier_locks: self.earlier_locks,
             // A request with an id streams nothing.
             repeat: None,
         }

@@ -10,6 +10,7 @@ use daybook_write::commit_error;
 use super::run::Attempt;
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
+use crate::fate::Fate;
 use crate::job::Pace;
 use crate::request;
 use crate::stream::Digest;
@@ -71,13 +72,16 @@ impl Script for Work {
             if repeat.record.has_follow_up {
                 Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
             }
+            self.fate = Fate::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));
         }
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
             return Ok(Finish::RunAgain);
         }
+        self.caller.check_canceled()?;
         let finish = self.propose(self.steps.len()).await?;
         if let Finish::Committed(at) = finish {
+            self.fate = Fate::Committed(at);
             self.caller.witness(Event::Commit { at });
             self.witness_speculative_reads(at);
         }
@@ -96,12 +100,15 @@ impl Script for Work {
         let lock = async { attempts.lock(txn).await.map_err(commit_error) };
         let is_current = caller.unless_canceled(lock).await;
         caller.waits.set_left(*attempts.wait_left());
+        // The locks are held now, so this run must not pass for one that was made under them.
+        run.take_if(|_| is_current == Ok(false));
         is_current
     }
 }
 
 impl Work {
     fn next_run(&mut self, txn: Transaction) -> Result<Attempt> {
+        assert_eq!(self.fate, Fate::Unwritten, "what may have committed is never run again");
         self.run = None;
         self.caller.witness(Event::RunAgain);
         Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use daybook_session::{Call, Interrupter, Reply, Session, Then, TransactionStatus};
+use daybook_session::{Call, Interrupter, Replaces, Reply, Session, Then, TransactionStatus};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::AsyncWriteExt;
 
@@ -131,6 +131,10 @@ impl Connection {
             match fault {
                 Fault::Statement(error) => Box::pin(self.recover(error, input)).await,
                 Fault::Fatal(error) => {
+                    // Past a gap, the end of an earlier request may be lost too.
+                    let replaces =
+                        if self.held.is_empty() { Replaces::Request } else { Replaces::Output };
+                    let error = self.session.qualify(error, replaces);
                     self.held.discard(&mut self.out);
                     let error = self.wait_for_records().await.err().unwrap_or(error);
                     // The connection ends whether or not the client hears why.
@@ -154,7 +158,13 @@ impl Connection {
         }
         match input.next_within(MAX_MESSAGE_BYTES)? {
             Some(frame) => self.handle(frame.tag, input.fields(&frame), input).await,
-            None => self.receive(input).await,
+            None => {
+                self.receive(input).await?;
+                if self.is_ready {
+                    self.session.forget_cancel();
+                }
+                Ok(())
+            }
         }
     }
 
@@ -238,12 +248,19 @@ impl Connection {
             (_, tag::TERMINATE) => {
                 return Err(Fault::Disconnected(std::io::ErrorKind::ConnectionAborted.into()));
             }
+            // The rest of a COPY that has already failed.
+            (Mode::Normal, tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL) => return Ok(()),
+            (Mode::Normal, tag::FLUSH) => {
+                self.is_flush_due = true;
+                return Ok(());
+            }
             (Mode::Normal, _) => {}
             (Mode::SkippingToSync, tag::SYNC) => self.mode = Mode::Normal,
             (Mode::SkippingToSync, _) => return Ok(()),
             (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
         }
         self.is_ready = false;
+        self.session.note_told(Replaces::Statement);
         self.attendee.begin_wait();
         self.close_ended_portals();
         // An error at Sync is followed by ReadyForQuery at once, as after a simple query.
@@ -259,9 +276,6 @@ impl Connection {
             tag::PARSE => Box::pin(self.parse(fields, input)).await?,
             tag::DESCRIBE => self.describe(fields, input).await?,
             tag::CLOSE => self.close(fields)?,
-            tag::FLUSH => self.is_flush_due = true,
-            // The rest of a COPY that has already failed.
-            tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
             tag::FUNCTION_CALL => Err(SqlError::unsupported("the function call message"))?,
             _ => return Err(Fault::Fatal(violation(format!("invalid message type {tag}")))),
         }

@@ -20,7 +20,16 @@ impl Connection {
         let sql = fields.text()?;
         fields.end()?;
         self.replace_statement("", None);
-        let calls = self.session.parse_script(sql).await?;
+        let calls = match self.session.parse_script(sql).await {
+            Ok(calls) => calls,
+            Err(error) => {
+                for call in self.session.leading_savepoints(sql) {
+                    let reply = self.session.execute(call, Then::More).await?;
+                    self.deliver(reply, Presentation::SIMPLE, input).await?;
+                }
+                return Err(error.into());
+            }
+        };
         if calls.is_empty() {
             self.out.signal(Signal::EmptyQuery);
         } else {

@@ -2,10 +2,12 @@
 
 mod client;
 mod copy;
+mod endings;
 mod fuzz;
 mod login;
 mod pipelines;
 mod read_log;
+mod savepoints;
 
 use std::net::SocketAddr;
 use std::sync::LazyLock;

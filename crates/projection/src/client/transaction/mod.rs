@@ -140,6 +140,15 @@ impl Transaction {
         self.locks.push(lock);
     }
 
+    pub fn lock_count(&self) -> usize {
+        self.locks.len()
+    }
+
+    /// No longer asks for any but its first `count` locks.
+    pub fn keep_locks(&mut self, count: usize) {
+        self.locks.truncate(count);
+    }
+
     pub fn has_locks(&self) -> bool {
         !self.locks.is_empty()
     }

@@ -1,0 +1,85 @@
+//! Bringing a transaction in line with an error.
+//!
+//! The results before the error are confirmed and given first. If that cannot be done, the error
+//! takes the place of the first of them, and all the rest are forgotten.
+
+use daybook_projection::Script;
+use daybook_value::{Result, SqlError};
+
+use super::Work;
+use crate::errors::{ends_transaction, is_transient};
+use crate::fate::Fate;
+use crate::{Call, Outcome};
+
+pub struct Aborted {
+    pub error: SqlError,
+    /// `None` if every held result has been given.
+    pub replaced: Option<Replaced>,
+}
+
+/// The statement whose result an error stands in for.
+pub struct Replaced {
+    pub call: Call,
+    /// It came after BEGIN.
+    pub is_in_block: bool,
+    /// The error is that statement's outcome, so the later ones were never to run.
+    pub is_at_fault: bool,
+    /// It, or a later one, was a command about a savepoint.
+    pub loses_savepoint: bool,
+}
+
+impl Work {
+    pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
+        let mut are_true = self.failure.is_some() && !is_transient(&error);
+        if self.failure.is_none() && self.may_confirm_before(&error) {
+            match self.confirm_before(&error).await {
+                Ok(()) => are_true = true,
+                Err(earlier) if !is_transient(&earlier) => (error, are_true) = (earlier, true),
+                Err(other) if !is_transient(&error) || ends_transaction(&other) => error = other,
+                Err(_) => {}
+            }
+        }
+        if are_true && self.attempts.is_fresh() {
+            self.hand_over(released, false);
+        }
+        if self.steps.iter().all(|step| !step.order.is_savepoint()) {
+            self.attempts.unlock();
+        }
+        let is_at_fault = self.failure.take() == Some(self.seen) && !is_transient(&error);
+        let replaced = self.steps.get(self.seen).map(|step| Replaced {
+            call: step.order.job.call.clone(),
+            is_in_block: step.order.is_in_block,
+            is_at_fault,
+            loses_savepoint: self.holds_savepoint_command(),
+        });
+        if is_at_fault {
+            self.seen += 1;
+        } else if replaced.is_some() {
+            self.run = None;
+        }
+        self.steps.truncate(self.seen);
+        self.is_ending = false;
+        Aborted { error, replaced }
+    }
+
+    /// A transient error is not kept waiting for results that nothing can come to depend on.
+    fn may_confirm_before(&self, error: &SqlError) -> bool {
+        if self.seen == self.steps.len() || self.fate != Fate::Unwritten {
+            return false;
+        }
+        let is_at_hand = self.attempts.is_fresh() && self.run.is_some();
+        let may_go_on = !self.is_ending && !ends_transaction(error);
+        !is_transient(error) || may_go_on && (is_at_hand || self.holds_savepoint_command())
+    }
+
+    async fn confirm_before(&mut self, error: &SqlError) -> Result<()> {
+        if is_transient(error) && self.run.is_none() {
+            self.run_again().await?;
+        }
+        self.confirm().await
+    }
+
+    fn holds_savepoint_command(&self) -> bool {
+        self.steps[self.seen..].iter().any(|step| step.order.changes_savepoints())
+    }
+}
