@@ -119,6 +119,21 @@ impl Table {
         out.extend_from_slice(rest);
         Ok(())
     }
+
+    /// Whether the stored row that an entry points to has the entry's values. Release 0.3.0 could
+    /// leave *stray* entries in an index, which point to no row or to one with other values.
+    pub fn has_entry(
+        &self,
+        (key, value): (&[u8], &[u8]),
+        index: &Index,
+        entry_key: &[u8],
+    ) -> Result<bool> {
+        let wanted: Vec<_> = (0..self.columns.len()).map(|p| index.columns.contains(&p)).collect();
+        let (mut values, mut own) = (Vec::new(), Vec::new());
+        self.decode(key, value, Some(&wanted), &mut values)?;
+        index.encode_entry(&values, key, &mut own);
+        Ok(own == entry_key)
+    }
 }
 
 impl Index {

@@ -90,6 +90,13 @@ pub struct Index {
     /// Whether the history of its entries leads to every retained version of every row.
     #[serde(default)]
     pub covers_past: bool,
+    /// How many statements have taken up its unfinished build again.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub resumed: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

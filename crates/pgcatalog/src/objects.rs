@@ -69,6 +69,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         constraint: Some(KeyKind::PrimaryKey),
         valid: true,
         covers_past: true,
+        resumed: 0,
     });
     key.map(Cow::Owned).into_iter().chain(table.indexes.iter().map(Cow::Borrowed))
 }

@@ -10,7 +10,7 @@ use daybook_format::{Label, Position, Timestamp};
 use daybook_projection::{Projection, Transaction};
 use daybook_value::{Result, SqlError, SqlState};
 
-use crate::ddl::backfill::Build;
+use crate::ddl::backfill;
 use crate::identity::Reserves;
 use crate::{commit_error, retention, sweep};
 
@@ -30,9 +30,15 @@ pub type SettingCheck = fn(&str, &str) -> Result<()>;
 /// What must happen between a transaction's commit and its acknowledgement.
 #[derive(Clone, Debug, Default)]
 pub struct FollowUp {
-    pub(crate) builds: Vec<Build>,
+    /// It may have left indexes to be filled.
+    pub(crate) builds: bool,
     /// It took something away, so no projection may still answer without it.
     pub(crate) everywhere: bool,
+}
+
+impl FollowUp {
+    /// For a repeat of a request, whose first try may have stopped anywhere after its commit.
+    pub const ALL: Self = Self { builds: true, everywhere: true };
 }
 
 /// Why a [`FollowUp`] was not completed.
@@ -101,8 +107,10 @@ impl Writer {
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
-        for build in work.builds {
-            after.position = build.finish(&after).await?;
+        if work.builds {
+            for build in backfill::begun_at(self, position).map_err(backfill::interrupted)? {
+                after.position = build.finish(&after).await?;
+            }
         }
         Ok(after.position)
     }

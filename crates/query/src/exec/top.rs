@@ -136,10 +136,12 @@ impl Walker<'_> {
         let (plan, mut key) = (&self.walk.plan, Vec::new());
         let Some(index) = &plan.path.index else { return self.keep_if_passing(entry) };
         plan.scan.table.row_key(index, entry.key, entry.value, &mut key)?;
-        self.env
-            .reader
-            .get(&key)?
-            .map_or(Ok(()), |found| self.keep_if_passing(&found.with_key(&key)))
+        match self.env.reader.get(&key)? {
+            Some(found) if plan.scan.table.has_entry((&key, &found.value), index, entry.key)? => {
+                self.keep_if_passing(&found.with_key(&key))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn keep_if_passing(&mut self, version: &VersionRef) -> Flow {

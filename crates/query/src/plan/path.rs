@@ -23,7 +23,8 @@ pub(crate) struct Path {
     pub is_unique: bool,
     /// The conditions, by their place in the list given, that the keys read are sure to pass.
     pub ensured: Vec<usize>,
-    /// For an index of the past, those same conditions. It leads to a row's other versions too.
+    /// For an index, those same conditions. It may have stray entries, and in the past it leads to
+    /// a row's other versions too.
     pub rechecks: Vec<Expr>,
     /// The versions outside it need not be read.
     pub span: Option<Span>,
@@ -128,7 +129,7 @@ impl Path {
         let is_unique = !places.is_empty()
             && equal.len() == places.len()
             && index.is_none_or(|index| index.unique && nulls == 0 && !is_of_past);
-        let rechecks = ensured.iter().filter(|_| is_of_past).map(|&it| conditions[it].clone());
+        let rechecks = ensured.iter().filter(|_| index.is_some()).map(|&it| conditions[it].clone());
         Self {
             index: index.cloned(),
             space: index.map_or(scan.table.space(), |index| index.space),

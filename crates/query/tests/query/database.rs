@@ -121,6 +121,7 @@ impl Database {
             descending: Vec::new(),
             classes: Default::default(),
             unique: create.unique,
+            resumed: 0,
             constraint: None,
             valid: true,
             covers_past: true,

@@ -28,11 +28,37 @@ const BATCH_BYTES: usize = 1 << 20;
 /// An index that is maintained, but not yet valid.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Build {
-    pub table: Space,
+    table: Space,
     /// Where the table's rows are. `TRUNCATE` cannot move them during a build.
-    pub rows: Space,
-    pub index: Space,
-    pub is_unique: bool,
+    rows: Space,
+    index: Space,
+    is_unique: bool,
+}
+
+/// The builds that the entry at `position` began or took up again. The entry itself says which,
+/// so a statement that was rolled back has none, and a repeat of its request finds the same ones.
+pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Vec<Build>> {
+    let latest = writer.projection.view().latest();
+    let definitions = |at| writer.catalogs.definitions(&latest.snapshot_at(at)?);
+    let after = definitions(position.max(latest.horizon()))?;
+    // Once the entry has expired, any build that is as old may be its own.
+    let before =
+        (position > latest.horizon()).then(|| definitions(position.previous())).transpose()?;
+    let mut builds = Vec::new();
+    for table in after.tables() {
+        let earlier = before.as_ref().and_then(|before| before.table_by_id(table.id));
+        let is_begun = |index: &&Index| {
+            let earlier = earlier.and_then(|table| table.index(index.space));
+            !index.valid && earlier.is_none_or(|earlier| earlier.resumed != index.resumed)
+        };
+        builds.extend(table.indexes.iter().filter(is_begun).map(|index| Build {
+            table: table.id,
+            rows: table.space(),
+            index: index.space,
+            is_unique: index.unique,
+        }));
+    }
+    Ok(builds)
 }
 
 /// Fills an index in the statement's own transaction, and says whether it covers the past.
@@ -80,10 +106,9 @@ impl Build {
     /// stops the work, the index stays maintained and unused, and the work can be done again.
     pub async fn finish(self, after: &AfterCommit<'_>) -> Result<Position, Stopped> {
         let writer = after.writer;
-        // The transaction that added the index may have gone on to drop it.
-        let at_commit = writer.projection.view().at(after.position);
-        if at_commit.is_ok_and(|at| writer.catalogs.of(&at).is_ok_and(|c| self.find(&c).is_err())) {
-            return Ok(after.position);
+        let latest = writer.projection.view().latest();
+        if writer.catalogs.of(&latest).is_ok_and(|now| self.find(&now).is_ok_and(|it| it.1.valid)) {
+            return Ok(latest.position());
         }
         let mut left = Some(self.rows.range());
         let mut filled = Ok(());
@@ -183,7 +208,8 @@ fn is_final(error: &SqlError) -> bool {
     matches!(error.code, S::UNIQUE_VIOLATION | S::PROGRAM_LIMIT_EXCEEDED | S::UNDEFINED_OBJECT)
 }
 
-fn interrupted(error: SqlError) -> Stopped {
-    let hint = "The index is unfinished and unused. Run CREATE INDEX again, or drop it.";
+pub(crate) fn interrupted(error: SqlError) -> Stopped {
+    let hint =
+        "The index is unfinished and unused. Run the statement that added it again, or drop it.";
     Stopped::Unfinished(error.with_hint(hint))
 }

@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use daybook_catalog::{Action, Check, Constraint, ForeignKey, Privileges, Table, Timing};
+use daybook_catalog::{Action, Check, Constraint, ForeignKey, Index, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::{identifier, parse_expr};
 use daybook_value::{Result, SqlError, SqlState, Type};
@@ -88,7 +88,18 @@ impl Editor<'_, '_> {
         columns: &[ast::IndexColumn],
     ) -> Result<()> {
         let mut table = self.table(id);
-        let mut wanted = Wanted::over(&table, columns)?;
+        let mut wanted =
+            Wanted { unique: true, constraint: Some(kind), ..Wanted::over(&table, columns)? };
+
+        // The same statement again finishes a build that was interrupted.
+        let is_same = |index: &&Index| {
+            index.constraint == Some(kind)
+                && name.is_none_or(|name| identifier(name) == index.name)
+                && wanted.is_unfinished(index)
+        };
+        if let Some(space) = table.indexes.iter().find(is_same).map(|index| index.space) {
+            return self.resume_build(table, space, &wanted);
+        }
         let is_primary = kind == Constraint::PrimaryKey;
         let (named_after, suffix) =
             if is_primary { (&[][..], "pkey") } else { (&wanted.columns[..], "key") };
@@ -115,7 +126,7 @@ impl Editor<'_, '_> {
             self.catalog.put_relation(table);
             return Ok(());
         }
-        self.add_index(table, name, Wanted { unique: true, constraint: Some(kind), ..wanted })
+        self.add_index(table, name, wanted)
     }
 
     fn add_check(

@@ -9,7 +9,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast;
 
-use super::backfill::{self, Build};
+use super::backfill;
 use super::{Editor, already_exists};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES, MAX_KEY_COLUMNS};
@@ -71,7 +71,7 @@ impl Wanted {
         Ok(Self { columns: names::places(table, columns)?, descending, classes, ..Self::default() })
     }
 
-    fn is_unfinished(&self, index: &Index) -> bool {
+    pub fn is_unfinished(&self, index: &Index) -> bool {
         !index.valid && index.columns == self.columns && index.unique == self.unique
     }
 }
@@ -125,7 +125,7 @@ impl Editor<'_, '_> {
         let is_named = |index: &Index| name.as_ref().is_none_or(|name| *name == index.name);
         if let Some(index) = table.indexes.iter().find(|i| is_named(i) && wanted.is_unfinished(i)) {
             let space = index.space;
-            return self.build(table, space, &wanted);
+            return self.resume_build(table, space, &wanted);
         }
         let name = name.unwrap_or_else(|| {
             names::invent(&table, &wanted.columns, "idx", |name| self.is_taken(name))
@@ -155,8 +155,21 @@ impl Editor<'_, '_> {
             constraint: wanted.constraint,
             valid: false,
             covers_past: false,
+            resumed: 0,
         });
         self.build(table, space, &wanted)
+    }
+
+    pub(super) fn resume_build(
+        &mut self,
+        mut table: Table,
+        space: Space,
+        wanted: &Wanted,
+    ) -> Result<()> {
+        for index in table.indexes.iter_mut().filter(|index| index.space == space) {
+            index.resumed = index.resumed.wrapping_add(1);
+        }
+        self.build(table, space, wanted)
     }
 
     /// Fills an index now, or leaves it for after the commit, and puts its table in the catalog.
@@ -170,13 +183,7 @@ impl Editor<'_, '_> {
                 (index.valid, index.covers_past) = (true, covers_past);
             }
         } else {
-            let build = Build {
-                table: table.id,
-                rows: table.space(),
-                index: space,
-                is_unique: wanted.unique,
-            };
-            self.follow_up().builds.push(build);
+            self.follow_up().builds = true;
         }
         self.catalog.put_relation(table);
         Ok(())

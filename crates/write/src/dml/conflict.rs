@@ -11,6 +11,7 @@ use sqlparser::ast;
 
 use super::assignments::{Assignments, Fill};
 use super::foreign::key_over;
+use super::holders::holder;
 use super::rules::Rules;
 use super::staging::Staging;
 use super::{Scope, columns_of, is_brief};
@@ -99,7 +100,7 @@ impl OnConflict {
                 let twice = || SqlError::new(SqlState::CARDINALITY_VIOLATION, message);
                 return if self.update.is_some() { Err(twice()) } else { Ok(true) };
             }
-            let Some(found) = run.txn.get(&key)? else { continue };
+            let Some(found) = holder(run.txn, table, &key)? else { continue };
             let Some(update) = &self.update else { return Ok(true) };
             let (key, found) = row_behind(run, table, key, found)?;
             // An updated row has given this key up, or it would be claimed.

@@ -1,21 +1,21 @@
 //! Foreign keys. A new child reads its parent's key, and a parent that goes reads the range that
 //! its children would be in, so of two that race, one runs again and sees the other.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daybook_catalog::{Action, Catalog, ForeignKey, Table, encode_key};
-use daybook_format::{DecodeError, KeyRange, Space};
+use daybook_format::{KeyRange, Space};
 use daybook_store::Reader;
-use daybook_value::{Cast, Coercion, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
+use super::holders::{holder, is_held};
 use super::rules::{Referrer, Rules, with_key};
-use super::staging::{Staging, differ};
+use super::staging::differ;
 use crate::Execution;
 
 /// Parent keys that went, each with the values that took its place, or `None` for a delete.
-type Departures = BTreeMap<Vec<u8>, Option<Vec<Value>>>;
+pub(super) type Departures = BTreeMap<Vec<u8>, Option<Vec<Value>>>;
 
 /// What staged rows mean for foreign keys.
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub(super) struct References {
     /// Parent keys that must exist, by place in [`Table::foreign_keys`].
     required: BTreeSet<(usize, Vec<u8>)>,
     /// By place in [`Rules::referrers`].
-    departed: BTreeMap<usize, Departures>,
+    pub departed: BTreeMap<usize, Departures>,
 }
 
 impl References {
@@ -45,12 +45,7 @@ impl References {
         }
         let Some(old) = old else { return };
         for (number, referrer) in rules.referrers.iter().enumerate() {
-            let places = referrer.referred(&rules.table);
-            if new.is_none_or(|new| differ(places, old, new))
-                && let Some(key) = key_over(referrer.foreign.parent_key, places, old)
-            {
-                let values =
-                    new.map(|new| places.iter().map(|&place| new[place].clone()).collect());
+            if let Some((key, values)) = referrer.departure(&rules.table, old, new) {
                 self.departed.entry(number).or_default().insert(key, values);
             }
         }
@@ -82,7 +77,7 @@ pub(super) fn require_parents_of_children(
 ) -> Result<()> {
     let mut missing = Departures::new();
     for key in keys {
-        if !run.txn.exists(&key)? {
+        if !is_held(run.txn, parent_of(catalog, foreign), &key)? {
             missing.insert(key, None);
         }
     }
@@ -108,128 +103,111 @@ pub(crate) fn no_parent(
     with_key(error, (run, catalog), (child, &foreign.columns), key, &predicate)
 }
 
-/// Carries out every cascade that follows from written rows, then tests what is left.
-pub(super) fn settle(
-    run: &mut Execution<'_>,
+fn parent_of<'c>(catalog: &'c Catalog, foreign: &ForeignKey) -> &'c Table {
+    catalog.table_by_id(foreign.parent).expect("a foreign key has a parent")
+}
+
+/// Tests the references of a statement's own rows, and of those that its cascades changed.
+pub(super) fn test(
+    run: &Execution<'_>,
     catalog: &Catalog,
-    rules: &Rules,
-    references: References,
+    (rules, own): (&Rules, References),
+    followed: Vec<(Rules, References)>,
 ) -> Result<()> {
-    let (mut required, mut departed) = (Vec::new(), VecDeque::new());
-    let mut enqueue = |rules: &Rules, references: References, departed: &mut VecDeque<_>| {
-        required.push((Arc::clone(&rules.table), references.required));
-        let by_referrer = references.departed.into_iter();
-        departed.extend(by_referrer.map(|(n, keys)| (rules.referrers[n].clone(), keys)));
-    };
-    enqueue(rules, references, &mut departed);
-    let (mut unclaimed, mut rules_by_table) = (Vec::new(), BTreeMap::new());
-    while let Some((referrer, mut keys)) = departed.pop_front() {
-        run.env().check()?;
-        let follows = |_: &_, new: &mut Option<_>| {
-            matches!(referrer.action(new), Action::Cascade | Action::SetNull)
-        };
-        let followed: Departures = keys.extract_if(.., follows).collect();
-        if !followed.is_empty() {
-            let rules = match rules_by_table.entry(referrer.child.id) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => {
-                    new.insert(Rules::new(catalog, run.extensions, &referrer.child)?)
-                }
-            };
-            enqueue(rules, cascade(run, catalog, rules, &referrer, &followed)?, &mut departed);
+    let is_changed_again = followed.iter().any(|(other, _)| other.table.id == rules.table.id);
+    let followed = followed.iter().map(|(rules, references)| (rules, references, false));
+    let all = Vec::from_iter([(rules, &own, is_changed_again)].into_iter().chain(followed));
+    for (rules, references, _) in &all {
+        for (&number, keys) in &references.departed {
+            require_no_children(run, catalog, &rules.referrers[number], keys)?;
         }
-        unclaimed.push((referrer, keys));
     }
-    for (referrer, keys) in unclaimed {
-        require_no_children(run, catalog, &referrer, keys)?;
-    }
-    for (child, keys) in required {
-        for (number, key) in keys {
-            let foreign = &child.foreign_keys[number];
-            if !run.txn.exists(&key)? && !run.drawn.deferred.accepts(&child, foreign, &key) {
-                return Err(no_parent(run, catalog, &child, foreign, &key));
+    for (Rules { table: child, .. }, references, is_changed_again) in all {
+        let mut doubted = BTreeMap::<usize, Vec<Vec<u8>>>::new();
+        for (number, key) in &references.required {
+            let foreign = &child.foreign_keys[*number];
+            if is_held(run.txn, parent_of(catalog, foreign), key)?
+                || run.drawn.deferred.accepts(child, foreign, key)
+            {
+                continue;
             }
+            if !is_changed_again {
+                return Err(no_parent(run, catalog, child, foreign, key));
+            }
+            doubted.entry(*number).or_default().push(key.clone());
+        }
+        // A cascade may have completed a reference that the statement changed only part of.
+        for (number, keys) in doubted {
+            let foreign = &child.foreign_keys[number];
+            require_parents_of_children(run, catalog, child, foreign, keys.into_iter())?;
         }
     }
     Ok(())
 }
 
-/// Deletes or updates the children of departed keys. As in PostgreSQL, it needs no privilege.
-fn cascade(
-    run: &mut Execution<'_>,
-    catalog: &Catalog,
-    rules: &Rules,
-    referrer: &Referrer,
-    keys: &Departures,
-) -> Result<References> {
-    let mut staging = Staging::new(catalog, rules, None);
-    let env = run.env();
-    referrer.for_each_child(run, keys, |key, old, parent| {
-        let mut new = old.to_vec();
-        let places = &referrer.foreign.columns;
-        match (referrer.action(&keys[parent]), &keys[parent]) {
-            (Action::SetNull, _) => places.iter().for_each(|&place| new[place] = Value::Null),
-            (_, None) => return staging.delete(key, old),
-            (_, Some(values)) => {
-                for (&place, value) in places.iter().zip(values) {
-                    // The child's column may be narrower than the parent's.
-                    let ty = referrer.child.columns[place].ty;
-                    let from = if ty.is_integer() { Type::Int8 } else { ty.base() };
-                    let cast = Cast::resolve(from, ty, Coercion::Assignment)?;
-                    new[place] = cast.apply(value.clone(), run.context.settings)?;
-                }
-            }
-        }
-        staging.test(run, &env, &new)?;
-        staging.update(key, old, &new)
-    })?;
-    drop(env);
-    staging.write_own(run)
-}
-
+/// `NO ACTION`, which is content if another row has the key now.
 fn require_no_children(
     run: &Execution<'_>,
     catalog: &Catalog,
     referrer: &Referrer,
-    keys: Departures,
+    keys: &Departures,
 ) -> Result<()> {
-    let mut gone = Departures::new();
+    let (parent, mut gone) = (parent_of(catalog, &referrer.foreign), Departures::new());
     for (key, new) in keys {
-        // NO ACTION, unlike RESTRICT, is content if another row has the key now.
-        if referrer.action(&new) == Action::Restrict || run.txn.get(&key)?.is_none() {
-            gone.insert(key, new);
+        if referrer.action(new) == Action::NoAction && holder(run.txn, parent, key)?.is_none() {
+            gone.insert(key.clone(), None);
         }
     }
-    let parent = catalog.table_by_id(referrer.foreign.parent).expect("a foreign key has a parent");
     referrer.for_each_child(run, &gone, |_, _, key| {
-        let is_restricted = referrer.action(&gone[key]) == Action::Restrict;
-        if !is_restricted && run.drawn.deferred.accepts(&referrer.child, &referrer.foreign, key) {
+        if run.drawn.deferred.accepts(&referrer.child, &referrer.foreign, key) {
             return Ok(());
         }
-        let (name, child) = (&referrer.foreign.name, &referrer.child.name);
+        Err(referrer.still_referenced(run, catalog, SqlState::FOREIGN_KEY_VIOLATION, key))
+    })
+}
+
+impl Referrer {
+    /// The key that a parent row gives up, if any, and what takes its place.
+    pub fn departure(
+        &self,
+        parent: &Table,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Option<(Vec<u8>, Option<Vec<Value>>)> {
+        let places = self.referred(parent);
+        if new.is_some_and(|new| !differ(places, old, new)) {
+            return None;
+        }
+        let values = new.map(|new| places.iter().map(|&place| new[place].clone()).collect());
+        Some((key_over(self.foreign.parent_key, places, old)?, values))
+    }
+
+    pub fn still_referenced(
+        &self,
+        run: &Execution<'_>,
+        catalog: &Catalog,
+        code: SqlState,
+        key: &[u8],
+    ) -> SqlError {
+        let (name, child) = (&self.foreign.name, &self.child.name);
+        let parent = parent_of(catalog, &self.foreign);
         let message = format!(
             "update or delete on table \"{}\" violates foreign key constraint \"{name}\" on table \
              \"{child}\"",
             parent.name
         );
-        let code = match is_restricted {
-            true => SqlState::RESTRICT_VIOLATION,
-            false => SqlState::FOREIGN_KEY_VIOLATION,
-        };
         let error = SqlError::new(code, message).with_table(child).with_constraint(name);
         let predicate = format!("is still referenced from table \"{child}\"");
-        Err(with_key(error, (run, catalog), (parent, referrer.referred(parent)), key, &predicate))
-    })
-}
+        with_key(error, (run, catalog), (parent, self.referred(parent)), key, &predicate)
+    }
 
-impl Referrer {
-    fn action(&self, new: &Option<Vec<Value>>) -> Action {
+    pub fn action(&self, new: &Option<Vec<Value>>) -> Action {
         if new.is_some() { self.foreign.on_update } else { self.foreign.on_delete }
     }
 
     /// Visits the key and values of each row that points at one of `parents`, with that parent.
     /// Without a key or an index that starts with the referring columns, it reads the whole table.
-    fn for_each_child(
+    pub fn for_each_child(
         &self,
         run: &Execution<'_>,
         parents: &Departures,
@@ -252,7 +230,10 @@ impl Referrer {
                 let (mut key, mut row) = (Vec::new(), Vec::new());
                 if let Some(index) = index {
                     child.row_key(index, entry.key, entry.value, &mut key)?;
-                    let stored = run.txn.get(&key)?.ok_or(DecodeError::Invalid("index entry"))?;
+                    let Some(stored) = run.txn.get(&key)? else { continue };
+                    if !child.has_entry((&key, &stored.value), index, entry.key)? {
+                        continue;
+                    }
                     child.decode(&key, &stored.value, None, &mut row)?;
                 } else {
                     key.extend_from_slice(entry.key);

@@ -1,14 +1,17 @@
 //! `INSERT`, `UPDATE`, `DELETE` and `COPY`.
 //!
-//! A statement first works out all its changes against the state before it (`staging`), then
-//! writes them, then follows foreign keys (`foreign`). So it never meets its own rows, and a
-//! uniqueness or reference that holds at its end is enough.
+//! A statement first works out all its changes against the state before it (`staging`), and all
+//! that foreign keys make of them (`cascade`). Then it writes them, and tests the references
+//! (`foreign`). So it never meets its own rows, and a uniqueness or reference that holds at its end
+//! is enough.
 
 mod assignments;
+mod cascade;
 mod conflict;
 mod deferred;
 mod delete;
 mod foreign;
+mod holders;
 mod insert;
 mod late;
 mod loader;

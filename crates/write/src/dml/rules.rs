@@ -100,14 +100,10 @@ fn check_stands_alone(binder: Binder<'_>, expr: &Expr, what: &str) -> Result<()>
 impl Rules {
     pub fn new(catalog: &Catalog, extensions: &dyn Extensions, table: &Arc<Table>) -> Result<Self> {
         let checks = table.checks.iter().map(|check| bind_check(catalog, extensions, table, check));
-        let referrers = catalog.references_to(table.id).map(|(child, foreign)| Referrer {
-            child: Arc::clone(child),
-            foreign: foreign.clone(),
-        });
         Ok(Self {
             table: Arc::clone(table),
             checks: checks.collect::<Result<_>>()?,
-            referrers: referrers.collect(),
+            referrers: Referrer::all(catalog, table),
         })
     }
 
@@ -149,6 +145,14 @@ impl Rules {
 }
 
 impl Referrer {
+    /// The foreign keys that point at a table.
+    pub fn all(catalog: &Catalog, parent: &Table) -> Vec<Self> {
+        let references = catalog.references_to(parent.id);
+        references
+            .map(|(child, foreign)| Self { child: Arc::clone(child), foreign: foreign.clone() })
+            .collect()
+    }
+
     /// The parent's places that it points at.
     pub fn referred<'t>(&self, parent: &'t Table) -> &'t [usize] {
         parent.places_of(self.foreign.parent_key).expect("a foreign key outlives no key")

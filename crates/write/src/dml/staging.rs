@@ -11,7 +11,9 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
+use super::cascade::{Cascades, OwnRows};
 use super::foreign::{self, References};
+use super::holders::is_stray;
 use super::late::LateRow;
 use super::new_keys::NewKeys;
 use super::returning::Returning;
@@ -37,6 +39,8 @@ pub(super) struct Staging<'s> {
     /// Of `writes`. It stops a statement that no entry could hold.
     bytes: usize,
     references: References,
+    /// Kept only if a cascade could come back to this table.
+    own_rows: Option<OwnRows>,
     count: u64,
     returned: Vec<Vec<Value>>,
     returned_bytes: usize,
@@ -63,6 +67,7 @@ enum Kind {
 impl<'s> Staging<'s> {
     #[inline]
     pub fn new(catalog: &'s Catalog, rules: &'s Rules, returning: Option<&'s Returning>) -> Self {
+        let may_be_reached = !(rules.referrers.is_empty() || rules.table.foreign_keys.is_empty());
         Self {
             catalog,
             rules,
@@ -71,6 +76,7 @@ impl<'s> Staging<'s> {
             writes: SmallVec::new(),
             bytes: 0,
             references: References::default(),
+            own_rows: may_be_reached.then(OwnRows::new),
             count: 0,
             returned: Vec::new(),
             returned_bytes: 0,
@@ -97,7 +103,7 @@ impl<'s> Staging<'s> {
             kind = Kind::Add;
         }
         self.references.note(self.rules, None, Some(row));
-        self.add(kind, key, row)
+        self.add(kind, key, row, self.image(row)?)
     }
 
     /// Stages the change of a whole row, which may change its key.
@@ -107,7 +113,9 @@ impl<'s> Staging<'s> {
         }
         self.references.note(self.rules, Some(old), Some(new));
         self.remove(key, old)?;
-        self.add(Kind::AddUnique, self.key(new), new)
+        let (new_key, image) = (self.key(new), self.image(new)?);
+        self.note_own(key, Some((&new_key, &image)));
+        self.add(Kind::AddUnique, new_key, new, image)
     }
 
     /// Stages a new image for a key. `old` and `new` need only the places of the indexes and
@@ -126,12 +134,21 @@ impl<'s> Staging<'s> {
             self.remove_entry(index, old, &key)?;
             self.add_entry(index, new, &key)?;
         }
+        self.note_own(&key, Some((&key, &image)));
         self.push(Kind::Replace(rebase), key, image)
     }
 
     pub fn delete(&mut self, key: &[u8], old: &[Value]) -> Result<()> {
         self.references.note(self.rules, Some(old), None);
+        self.note_own(key, None);
         self.remove(key, old)
+    }
+
+    #[inline]
+    fn note_own(&mut self, key: &[u8], new: Option<(&[u8], &[u8])>) {
+        if let Some(rows) = &mut self.own_rows {
+            rows.insert(key.to_vec(), new.map(|(key, image)| (key.to_vec(), image.to_vec())));
+        }
     }
 
     /// Counts a row as affected, and evaluates `RETURNING` on its slots.
@@ -159,10 +176,10 @@ impl<'s> Staging<'s> {
         (self.count, self.returned)
     }
 
-    fn add(&mut self, kind: Kind, key: Vec<u8>, row: &[Value]) -> Result<()> {
+    fn add(&mut self, kind: Kind, key: Vec<u8>, row: &[Value], image: Vec<u8>) -> Result<()> {
         let first = self.writes.len();
         self.table().indexes.iter().try_for_each(|index| self.add_entry(index, row, &key))?;
-        self.push(kind, key, self.image(row)?)?;
+        self.push(kind, key, image)?;
         // A duplicate of both the key and an index is reported as the key's.
         self.writes[first..].rotate_right(1);
         Ok(())
@@ -213,14 +230,17 @@ impl<'s> Staging<'s> {
     /// Writes the changes, with all that foreign keys make of them.
     #[inline]
     pub fn write(&mut self, run: &mut Execution<'_>) -> Result<()> {
-        let references = self.write_own(run)?;
-        if references.is_empty() {
-            return Ok(());
+        if self.references.is_empty() {
+            return self.write_own(run).map(drop);
         }
-        foreign::settle(run, self.catalog, self.rules, references)
+        let own_rows = self.own_rows.take().unwrap_or_default();
+        let cascades = Cascades::plan(run, self.catalog, self.rules, &self.references, own_rows)?;
+        let own = self.write_own(run)?;
+        let followed = cascades.write(run)?;
+        foreign::test(run, self.catalog, (self.rules, own), followed)
     }
 
-    /// Writes this table's changes, and returns what foreign keys have yet to make of them.
+    /// Writes this table's changes, and returns what is left to test of foreign keys.
     pub fn write_own(&mut self, run: &mut Execution<'_>) -> Result<References> {
         self.write_keys(run)?;
         self.counters.save(run.txn)?;
@@ -242,9 +262,7 @@ impl<'s> Staging<'s> {
         for Staged { kind, key, value } in std::mem::take(&mut self.writes) {
             match kind {
                 Kind::Remove | Kind::RemoveUnbuilt => Ok(()),
-                Kind::AddUnique if run.txn.get(&key)?.is_some() => {
-                    return Err(self.duplicate(run, &key));
-                }
+                Kind::AddUnique if self.replaces_stray(run, &key)? => run.txn.update(key, value),
                 Kind::Add | Kind::AddUnique => run.txn.insert(key, value),
                 Kind::Replace(Some(steps)) => run.txn.update_rebasable(key, value, steps),
                 Kind::Replace(None) => run.txn.update(key, value),
@@ -272,11 +290,23 @@ impl<'s> Staging<'s> {
     /// tree, for one comparison a level and no cache miss.
     pub fn write_new_keys(&self, run: &mut Execution<'_>, pieces: Vec<NewKeys>) -> Result<()> {
         NewKeys::descending(pieces, |key, value, is_unique| {
-            if is_unique && run.txn.get(key)?.is_some() {
-                return Err(self.duplicate(run, key));
+            match is_unique && self.replaces_stray(run, key)? {
+                true => run.txn.update(key.to_vec(), value),
+                false => run.txn.insert(key.to_vec(), value),
             }
-            run.txn.insert(key.to_vec(), value).map_err(too_large)
+            .map_err(too_large)
         })
+    }
+
+    /// Refuses a unique key that a row has, and says whether a stray entry is in its place.
+    #[inline]
+    fn replaces_stray(&self, run: &Execution<'_>, key: &[u8]) -> Result<bool> {
+        match run.txn.get(key)? {
+            Some(found) if !is_stray(run.txn, self.table(), key, &found)? => {
+                Err(self.duplicate(run, key))
+            }
+            found => Ok(found.is_some()),
+        }
     }
 
     #[cold]

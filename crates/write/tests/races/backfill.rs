@@ -3,7 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
+use daybook_format::Position;
 use daybook_value::SqlState;
+use daybook_write::FollowUp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,12 +21,13 @@ fn full_table() -> Cluster {
 }
 
 /// Leaves the index maintained but not built.
-fn interrupt(cluster: &Cluster, sql: &str) {
+fn interrupt(cluster: &Cluster, sql: &str) -> Position {
     let mut open = cluster.begin();
     open.run(sql).unwrap();
     let position = open.try_commit().unwrap();
     let stopped = cluster.nodes[1].follow_up(open.follow_up.unwrap(), position, true);
     assert_eq!(stopped.unwrap_err().code, SqlState::QUERY_CANCELED);
+    position
 }
 
 /// Keeps `u` unique among the rows, by moving it to values that are this writer's own.
@@ -91,4 +94,55 @@ fn deleting_one_of_two_duplicates_during_a_build_keeps_the_other_s_entry() {
     assert_eq!(cluster.refusal("INSERT INTO t VALUES (-1, 0, 9000)"), SqlState::UNIQUE_VIOLATION);
     cluster.ok("CREATE UNIQUE INDEX ON t (u)");
     assert_eq!(cluster.checked_indexes("t"), [true]);
+}
+
+/// Two rows have the id 1, and the key on it is unfinished.
+fn unfinished_key() -> Cluster {
+    let cluster = Cluster::with(&format!(
+        "CREATE TABLE t (id INT NOT NULL, n INT);
+         INSERT INTO t SELECT n, 0 FROM generate_series(1, {ROWS}) n; INSERT INTO t VALUES (1, 1)"
+    ));
+    interrupt(&cluster, "ALTER TABLE t ADD PRIMARY KEY (id)");
+    cluster
+}
+
+#[test]
+fn an_unfinished_key_decides_no_answer_and_skips_no_row() {
+    let cluster = unfinished_key();
+    assert_eq!(cluster.refusal("SELECT id, n FROM t GROUP BY id"), SqlState::GROUPING_ERROR);
+    assert_eq!(cluster.ok("INSERT INTO t VALUES (0, 0) ON CONFLICT DO NOTHING"), "1");
+    let again = cluster.refusal("INSERT INTO t VALUES (0, 1) ON CONFLICT DO NOTHING");
+    assert_eq!(again, SqlState::UNIQUE_VIOLATION);
+}
+
+#[test]
+fn an_unfinished_key_is_the_only_one_and_the_same_statement_finishes_it() {
+    let cluster = unfinished_key();
+    for sql in
+        ["ADD PRIMARY KEY (id, n)", "ADD CONSTRAINT k PRIMARY KEY (id)", "ALTER id DROP NOT NULL"]
+    {
+        let refusal = cluster.refusal(&format!("ALTER TABLE t {sql}"));
+        assert_eq!(refusal, SqlState::INVALID_TABLE_DEFINITION, "{sql}");
+    }
+    cluster.ok("DELETE FROM t WHERE n = 1");
+    interrupt(&cluster, "ALTER TABLE t ADD CONSTRAINT u UNIQUE (id, n)");
+    cluster.ok("ALTER TABLE t ADD PRIMARY KEY (id)");
+    assert_eq!(cluster.checked_indexes("t"), [true, false]);
+    cluster.ok("ALTER TABLE t ADD CONSTRAINT u UNIQUE (id, n)");
+    assert_eq!(cluster.checked_indexes("t"), [true, true]);
+}
+
+#[test]
+fn a_repeat_finishes_its_own_build_or_says_that_it_failed() {
+    let cluster = full_table();
+    let repeat = |position| cluster.nodes[0].follow_up(FollowUp::ALL, position, false);
+    interrupt(&cluster, "CREATE INDEX ON t (hits)");
+    interrupt(&cluster, "CREATE INDEX ON t (a)");
+    let resumed = interrupt(&cluster, "CREATE INDEX ON t (a)");
+    let doomed = interrupt(&cluster, "CREATE UNIQUE INDEX ON t (a)");
+    for _ in 0..2 {
+        repeat(resumed).unwrap();
+        repeat(doomed).unwrap_err();
+        assert_eq!(cluster.checked_indexes("t"), [false, true]);
+    }
 }
