@@ -30,6 +30,8 @@ pub struct Job {
     pub now: Timestamp,
     /// No other job of the session has it.
     pub number: u64,
+    /// What `pg_stat_activity` had when the statement first read it. It may run again.
+    pub activity: std::sync::OnceLock<Arc<[Vec<Value>]>>,
 }
 
 /// Where a job is running.

@@ -173,7 +173,12 @@ impl Planner<'_> {
             conditions.extend(relation.last.iter().cloned());
             let (mut inner, method) = self.inner_side(relation, access, &slots, numbered)?;
             if identities[member] == [ordinal] {
-                inner = inner.then(cost::ROW, |input| Op::Mark { input, slot: ordinal });
+                // Marks depend on the cuts into parts, so those of two runs cannot be compared.
+                let runs_once = outer.is_none() || matches!(method, Method::Hash { .. });
+                inner = inner.then(cost::ROW, |input| match runs_once {
+                    true => Op::Mark { input, slot: ordinal },
+                    false => Op::Number { input, slot: ordinal, carried: carried.clone() },
+                });
                 carried.push(ordinal);
             }
             if let (None, Op::Scan(plan), false) = (&outer, &mut inner.op, all_later.is_empty()) {

@@ -103,7 +103,8 @@ pub(crate) enum Op {
         slot: Slot,
         carried: Vec<Slot>,
     },
-    /// Gives the rows rising numbers with gaps, which threads can do independently.
+    /// Gives the rows rising numbers with gaps, which threads can do independently. Another run
+    /// may give other numbers.
     Mark {
         input: Box<Step>,
         slot: Slot,
@@ -223,6 +224,7 @@ impl Step {
             | Op::Compute { input, .. }
             | Op::Decode { input, .. }
             | Op::Mark { input, .. }
+            | Op::Number { input, .. }
             | Op::Group { input, .. }
             | Op::Window { input, .. }
             | Op::Sort { input, .. }

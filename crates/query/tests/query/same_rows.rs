@@ -85,6 +85,33 @@ fn sorts_groups_and_hash_tables_too_large_for_one_bucket_keep_their_order() {
     assert!(sorted.len() == 50_000 && sorted.iter().map(|k| k.parse::<i32>().unwrap()).is_sorted());
 }
 
+/// The planner expects one row of `rule`, and so runs the subquery before it once for each.
+#[test]
+fn a_subquery_that_a_reordered_join_runs_several_times_keeps_its_order() {
+    let database = Database::new(
+        "CREATE TABLE big (id INT, k INT, PRIMARY KEY (id));
+         CREATE TABLE rule (id INT, a INT, b INT, c INT, PRIMARY KEY (id));
+         CREATE TABLE owner (id INT, PRIMARY KEY (id));
+         INSERT INTO big SELECT id, id * 7919 % 20011 FROM generate_series(1, 24000) id;
+         INSERT INTO rule SELECT id, 1, 1, 1 FROM generate_series(1, 5) id;
+         INSERT INTO owner SELECT generate_series(1, 20)",
+    );
+    let rules = "JOIN rule r ON r.id < t.k + 9 WHERE r.a = 1 AND r.b = 1 AND r.c = 1";
+    let queries = [
+        format!("SELECT t.k, r.id FROM (SELECT k FROM big GROUP BY k) t {rules} ORDER BY t.k"),
+        format!("SELECT t.k, r.id FROM (SELECT k FROM big ORDER BY k DESC) t {rules}"),
+        "SELECT t.id, r.id FROM owner o
+         CROSS JOIN LATERAL (SELECT id, k / 5000 AS n FROM big WHERE k % 20 + 1 = o.id) t
+         JOIN rule r ON r.a = o.id WHERE r.b = 1 AND r.c = 1 ORDER BY t.n DESC LIMIT 9"
+            .to_owned(),
+        "SELECT t.id, r.id FROM owner o
+         CROSS JOIN LATERAL (SELECT id, k + 1 FROM big WHERE k = o.id * 7919 OR o.id = 1) t
+         JOIN rule r ON r.a = o.id WHERE r.b = 1 AND r.c = 1"
+            .to_owned(),
+    ];
+    assert!(compare(&database, queries.into_iter(), 12).contains("Number Rows"));
+}
+
 #[test]
 fn a_join_gives_its_rows_as_nested_loops_over_the_tables_as_written() {
     let database = Database::new(TABLES);

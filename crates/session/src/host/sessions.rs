@@ -30,9 +30,12 @@ pub(super) const ACTIVITY: SessionTable = SessionTable {
         ("projection", Type::Text),
     ],
     rows: |host, _, _, emit| {
-        let callers = host.job.shared().callers.all();
-        for caller in callers.iter().filter(|caller| governs(host, caller)) {
-            if !emit(&row(caller))? {
+        let rows = host.job.activity.get_or_init(|| {
+            let callers = host.job.shared().callers.all();
+            callers.iter().filter(|it| governs(host, it)).map(|it| row(it).into()).collect()
+        });
+        for row in rows.iter() {
+            if !emit(row)? {
                 break;
             }
         }

@@ -416,7 +416,14 @@ impl Session {
     fn job(&mut self, call: Call) -> Job {
         self.jobs += 1;
         let (now, settings) = (self.now(), self.scopes.current.clone());
-        Job { caller: Arc::clone(&self.seat.0), call, settings, now, number: self.jobs }
+        Job {
+            caller: Arc::clone(&self.seat.0),
+            call,
+            settings,
+            now,
+            number: self.jobs,
+            activity: <_>::default(),
+        }
     }
 
     fn now(&mut self) -> Timestamp {

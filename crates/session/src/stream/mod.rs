@@ -2,6 +2,7 @@
 
 mod digest;
 mod producer;
+mod progress;
 
 use std::mem;
 use std::ops::Deref;
@@ -76,7 +77,8 @@ pub(crate) async fn start(
     let permit = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
     let (caller, deadline) = (Arc::clone(&job.caller), job.deadline());
-    Producer { caller, channel, deadline, batched: 0, batched_bytes: 0 }.start(source, permit);
+    Producer { caller, channel, deadline, batched: <_>::default(), batched_bytes: 0 }
+        .start(source, permit);
     let mut rest = Rest { receiver, seen: Seen::default() };
     let (mut rows, is_last) = rest.next().await?;
     if is_last && !is_packed {

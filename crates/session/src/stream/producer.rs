@@ -3,6 +3,7 @@
 //! A query waits for its client for about as long as it has itself run. Then it reads ahead, stops
 //! and gives up its thread. When the client comes back for more, it runs again on the same snapshot
 //! and skips what has been sent, since one statement at one position always gives the same rows.
+//! If it does not, it fails.
 
 use std::mem;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use super::progress::Progress;
 use super::{Batch, Digest, Parcel, Returns};
 use crate::caller::Caller;
 use crate::holdings::Claim;
@@ -42,8 +44,8 @@ pub(super) struct Producer {
     pub caller: Arc<Caller>,
     pub channel: mpsc::Sender<Batch>,
     pub deadline: Instant,
-    /// How much is in batches already: bytes if it is packed, or else rows.
-    pub batched: usize,
+    /// What is in batches already.
+    pub batched: Progress,
     /// The memory that those batches took.
     pub batched_bytes: usize,
 }
@@ -54,7 +56,6 @@ struct Pass<'a> {
     digest: &'a mut Option<Digest>,
     is_packed: bool,
     is_repeatable: bool,
-    to_skip: usize,
     rows: Rows,
     returns: Arc<Returns>,
     /// When it began, moved on by the time spent waiting for the client.
@@ -71,8 +72,8 @@ impl Producer {
     }
 
     fn run(mut self, mut source: Source, permit: Permit) {
+        let is_resumed = self.batched.restart();
         let mut pass = Pass {
-            to_skip: self.batched,
             producer: &mut self,
             digest: &mut source.digest,
             is_packed: source.is_packed,
@@ -84,13 +85,14 @@ impl Producer {
             ahead_bytes: 0,
             has_stopped: false,
         };
-        let result = (source.query)(pass.to_skip > 0, &mut |row| pass.push(row));
+        let result = (source.query)(is_resumed, &mut |row| pass.push(row));
         let Pass { rows, mut ahead, has_stopped, .. } = pass;
         drop(permit);
         if has_stopped {
             tokio::spawn(self.deliver(ahead, Some(source)));
             return;
         }
+        let result = result.and_then(|()| self.batched.end());
         let seen = source.digest.as_mut().and_then(|digest| digest.end(&result).ok());
         // First, so that whoever gets the last batch finds that the query has let go.
         drop(source);
@@ -125,21 +127,16 @@ impl Pass<'_> {
         if self.has_stopped {
             return Err(errors::canceled());
         }
-        let size = match row {
-            [Value::Bytes(bytes)] if self.is_packed => bytes.len(),
-            _ => 1,
-        };
-        match (self.to_skip, row) {
-            (0, _) => self.rows.push(row),
-            (skip, [Value::Bytes(bytes)]) if skip < size => {
-                self.rows.push(&[Value::bytes(&bytes[skip..])])
-            }
-            _ => {
-                self.to_skip -= size;
-                return Ok(());
-            }
+        let batched = &mut self.producer.batched;
+        match row {
+            [Value::Bytes(bytes)] if self.is_packed => match batched.pass_bytes(bytes)? {
+                [] => return Ok(()),
+                new if new.len() < bytes.len() => self.rows.push(&[Value::bytes(new)]),
+                _ => self.rows.push(row),
+            },
+            _ if batched.pass_row(row)? => self.rows.push(row),
+            _ => return Ok(()),
         }
-        self.producer.batched += size - mem::take(&mut self.to_skip);
         self.digest.iter_mut().for_each(|digest| digest.push(row));
         if self.rows.memory_bytes() < BATCH_BYTES { Ok(()) } else { self.end_batch() }
     }

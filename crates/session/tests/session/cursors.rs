@@ -85,6 +85,23 @@ async fn a_copy_whose_client_stalls_gives_the_same_bytes() {
 }
 
 #[tokio::test]
+async fn a_paused_cursor_lists_the_sessions_that_there_were_when_it_began() {
+    let (cluster, mut admin) = start(Options::default()).await;
+    let mut others = Vec::new();
+    for _ in 0..30 {
+        others.push(cluster.session(0, "ann").await);
+    }
+    let pids = say(&mut admin, "SELECT pid FROM pg_stat_activity").await;
+    let long = "SELECT pid, repeat('x', 200000 + pid % 2) FROM pg_stat_activity";
+    let mut rows = say(&mut admin, &format!("BEGIN; DECLARE c CURSOR FOR {long}; FETCH c")).await;
+    until_no_thread_runs(&cluster).await;
+    drop(others);
+    rows.extend(say(&mut admin, "FETCH ALL c").await);
+    let found = rows[2..].iter().map(|row| row.rsplit_once(" | ").map_or(&**row, |it| it.0));
+    assert_eq!(Vec::from_iter(found), pids);
+}
+
+#[tokio::test]
 async fn a_cursor_sees_the_writes_before_it_and_none_after() {
     let (cluster, mut admin) = start(Options::default()).await;
     let update = |v| format!("UPDATE big SET v = {v} WHERE k = {ROWS}");
