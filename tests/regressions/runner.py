@@ -1,0 +1,143 @@
+"""Runs the scripts in `scripts/`. Each exits with 1 while its bug shows, and 0 once it does not.
+
+A script in `open.txt` is expected to show its bug, and any other to pass. One in `timed.txt`
+depends on a race or a time, so it cannot fail the default run: it is run and reported while its
+bug is open, and afterwards left for `--all`.
+"""
+
+import argparse
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from enum import Enum
+from pathlib import Path
+
+import releases
+
+HERE = Path(__file__).parent.absolute()
+LIMIT_S = 300
+OLD_RELEASES = {"DAYBOOK_OLD": "0.2.0", "DAYBOOK_FIRST": "0.1.0"}
+
+
+class Outcome(Enum):
+    PASSES = "passes"
+    SHOWS = "shows"
+    BROKE = "broke"
+
+
+@dataclass(frozen=True)
+class Script:
+    name: str
+    text: str
+    is_open: bool
+    is_timed: bool
+    #: It may take gigabytes of memory.
+    runs_alone: bool
+
+
+def listed(file: str) -> dict[str, list[str]]:
+    """The first word of each line, with the others."""
+    lines = [line.partition("#")[0].split() for line in (HERE / file).read_text().splitlines()]
+    return {words[0]: words[1:] for words in lines if words}
+
+
+def all_scripts() -> list[Script]:
+    still_open, timed = listed("open.txt"), listed("timed.txt")
+    paths = {f"{path.parent.name}/{path.stem}": path for path in HERE.glob("scripts/*/*.py")}
+    if unknown := (still_open | timed).keys() - paths.keys():
+        sys.exit(f"listed, but not in scripts/: {sorted(unknown)}")
+    return [
+        Script(
+            name,
+            path.read_text(),
+            name in still_open,
+            name in timed,
+            "alone" in timed.get(name, []),
+        )
+        for name, path in sorted(paths.items())
+    ]
+
+
+def execute(script: Script, env: dict[str, str]) -> tuple[Outcome, str]:
+    command = [sys.executable, "-B", str(HERE / "scripts" / f"{script.name}.py")]
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile() as output:
+        # A script may run a program as another user.
+        os.chmod(scratch, 0o755)
+        env = env | {"TMPDIR": scratch}
+        process = subprocess.Popen(command, env=env, stdout=output, stderr=output, process_group=0)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(LIMIT_S)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        code = process.wait()
+        output.seek(0)
+        text = output.read().decode(errors="replace")
+    if code == 0:
+        return Outcome.PASSES, text
+    has_verdict = code == 1 and re.search(r"^\d+ wrong", text, re.MULTILINE)
+    return (Outcome.SHOWS if has_verdict else Outcome.BROKE), text
+
+
+def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool) -> bool:
+    started = time.monotonic()
+    outcome, text = execute(script, env)
+    expected = Outcome.SHOWS if script.is_open and "CONTROL" not in env else Outcome.PASSES
+    is_judged = judges_timed or not script.is_timed
+    mark = "ok" if outcome == expected else "FAILED" if is_judged else "note"
+    line = f"{mark:6} {outcome.value:6} {time.monotonic() - started:4.0f} s  {script.name}\n"
+    print(line if outcome == expected else line + text[-2000:], end="", flush=True)
+    return mark != "FAILED"
+
+
+def environment(scripts: list[Script]) -> dict[str, str]:
+    env = os.environ | {"PYTHONPATH": str(HERE)}
+    env.pop("CONTROL", None)
+    for variable, version in OLD_RELEASES.items():
+        is_needed = variable not in env and any(variable in script.text for script in scripts)
+        if is_needed and releases.are_available():
+            env[variable] = str(releases.build(version))
+    return env
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="parts of names, such as history/ or zero_tag")
+    parser.add_argument("--all", action="store_true", help="run and judge the timed scripts too")
+    parser.add_argument("--controls", action="store_true", help="leave each trigger out")
+    parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
+    options = parser.parse_args()
+
+    scripts = all_scripts()
+    if options.names:
+        scripts = [it for it in scripts if any(part in it.name for part in options.names)]
+    elif not options.all:
+        scripts = [it for it in scripts if it.is_open or not it.is_timed]
+    if options.controls:
+        scripts = [it for it in scripts if "CONTROL" in it.text]
+    env = environment(scripts) | ({"CONTROL": "1"} if options.controls else {})
+    for script in [it for it in scripts if "DAYBOOK_OLD" in it.text and "DAYBOOK_OLD" not in env]:
+        print(f"skipped {script.name}: {releases.NO_HISTORY}")
+        scripts.remove(script)
+
+    judges_timed, results = options.all or bool(options.names), list[bool]()
+    for group, jobs in [
+        ([it for it in scripts if not it.is_timed], options.jobs),
+        ([it for it in scripts if it.is_timed and not it.runs_alone], options.jobs),
+        ([it for it in scripts if it.runs_alone], 1),
+    ]:
+        with ThreadPoolExecutor(jobs) as pool:
+            results += pool.map(lambda it: is_as_expected(it, env, judges_timed), group)
+    still_open = sum(script.is_open for script in scripts)
+    print(f"{len(results)} scripts, {still_open} of open bugs; {results.count(False)} failed")
+    return 0 if results and all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,62 @@
+"""On a table that release 0.2.0 stored, history() can have no receipt, and a true receipt of it fails its replay.
+
+Steps: on 0.2.0, fill a table, add a column with a default, move the horizon past that, and get a receipt for the
+versions of one row that had no refills. Upgrade. The plain query still gives that answer.
+Expected: `receipt verify --log` passes the old receipt, and a new one can be had.
+Got: the old one FAILS with "its statement fails on the replayed log: reading the log here is not supported", and
+points at a correction that did not change this answer. A new receipt is refused with the same 0A000.
+
+DAYBOOK_OLD names the binary of 0.2.0. With CONTROL=1 the horizon is not moved.
+"""
+
+import json
+import os
+
+import psycopg
+import rig
+from rig import Cluster, daybook, run
+
+CONTROL = os.environ.get("CONTROL") == "1"
+NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
+QUERY = "SELECT drug, _actor, _op FROM history('rx') WHERE id = 1 AND coalesce(refills, 0) = 0"
+RECEIPT = "SELECT daybook.receipt(%s, NULL, NULL)"
+
+
+def check() -> list[str]:
+    if not OLD:
+        raise RuntimeError("set DAYBOOK_OLD to the binary of 0.2.0")
+    rig.DAYBOOK = OLD
+    with Cluster() as c:
+        receipt, backup, wrong = c.scratch / "receipt.json", c.scratch / "backup", []
+        with c.connect() as db:
+            db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug text)")
+            db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
+            db.execute("ALTER TABLE rx ADD COLUMN refills int DEFAULT 0")
+            if not CONTROL:
+                db.execute(
+                    f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
+                )
+            db.execute("UPDATE rx SET drug = 'apixaban' WHERE id = 1")
+            receipt.write_text(db.execute(RECEIPT, [QUERY]).fetchall()[0][0])
+        c.stop(*c.ports)
+        rig.DAYBOOK = NEW
+        c.start(*c.ports)
+        c.settle()
+
+        db = c.connect()
+        signed = json.loads(receipt.read_text())["answer"]["rows"]
+        assert [list(row) for row in db.execute(QUERY)] == signed, "the receipt is true"
+        daybook("backup", "--config", c.config, "--to", backup).check_returncode()
+        verify = daybook(
+            "receipt", "verify", receipt, "--keys", c.config, "--signers", 1, "--log", backup
+        )
+        if verify.returncode:
+            wrong.append(f"a true receipt is refused: {verify.stderr.split('FAILED')[-1].strip()}")
+        try:
+            db.execute(RECEIPT, [QUERY])
+        except psycopg.Error as error:
+            wrong.append(f"a query that is answered can have no receipt: {error}")
+        return wrong
+
+
+run(check)
