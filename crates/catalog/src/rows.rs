@@ -9,7 +9,7 @@
 
 use daybook_format::row::{self, Cell};
 use daybook_format::{DecodeError, Space};
-use daybook_value::{Cast, Coercion, Context, Result, Value, cell, key};
+use daybook_value::{Result, Value, cell, key};
 
 use crate::{Column, Index, Table};
 
@@ -168,7 +168,7 @@ fn after_space(key: &[u8]) -> Result<&[u8], DecodeError> {
 
 impl Column {
     /// Reads a cell in the type that the column had when a row of this width was written, and
-    /// takes it through each later type. Those casts lose nothing and depend on no setting.
+    /// takes it through each later type. That depends on no setting.
     #[cold]
     fn decode_retyped(&self, cell: Cell<'_>, width: usize) -> Result<Value> {
         let since = self.earlier.iter().filter(|earlier| width <= usize::from(earlier.width));
@@ -176,8 +176,7 @@ impl Column {
         let mut from = types.next().unwrap_or(self.ty);
         let mut value = cell::get(from, cell)?;
         for to in types {
-            value =
-                Cast::resolve(from, to, Coercion::Explicit)?.apply(value, &Context::default())?;
+            value = cell::convert(value, from, to)?;
             from = to;
         }
         Ok(value)

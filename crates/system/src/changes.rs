@@ -14,7 +14,7 @@ use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
 use daybook_store::{Reader, Snapshot, VersionRef};
-use daybook_value::{Function, Json, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Json, Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
 use crate::log::{position_value, role_in, text_or_null};
@@ -279,11 +279,7 @@ fn row_document(system: &System<'_>, table: &Table, key: &[u8], value: &[u8]) ->
     let (mut values, context) = (Vec::new(), &system.context);
     table.decode(key, value, None, &mut values)?;
     let members = table.columns.iter().zip(values).map(|(column, value)| {
-        let json = match Function::resolve("to_jsonb", &[column.ty])?.apply(&[value], context)? {
-            Value::Jsonb(json) => std::sync::Arc::unwrap_or_clone(json),
-            _ => Json::Null,
-        };
-        Ok((column.name.as_str().into(), json))
+        Ok((column.name.as_str().into(), Json::of_stored(&value, context)?))
     });
     Ok(Json::object(members.collect::<Result<_>>()?))
 }

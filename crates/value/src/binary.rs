@@ -8,7 +8,7 @@ use crate::datetime::{DAY, out_of_range};
 use crate::numeric::{MAX_SCALE, Rounding};
 use crate::value::check_size;
 use crate::{
-    Context, Date, Interval, Numeric, Result, SqlError, SqlState, TimeOfDay, Timestamp, Type,
+    Context, Date, Interval, Json, Numeric, Result, SqlError, SqlState, TimeOfDay, Timestamp, Type,
     Value, text,
 };
 
@@ -67,12 +67,40 @@ pub fn parse(ty: Type, bytes: &[u8]) -> Result<Value> {
             months: input.next(i32::from_be_bytes)?,
         }),
         Type::Uuid => input.next(Value::Uuid)?,
-        Type::Array(element) => parse_array(&mut input, element.get())?.into(),
+        Type::Array(element) => {
+            let mut size = 0;
+            let items = parse_array(&mut input, element.get(), |element, bytes| {
+                let item = bytes.map_or(Ok(Value::Null), |bytes| parse(element, bytes))?;
+                size += size_of::<Value>() + item.heap_bytes();
+                check_size(size).map(|()| item)
+            });
+            items?.into()
+        }
     };
     if input.0.is_empty() {
         apply_modifier(value, ty, Coercion::Assignment)
     } else {
         Err(malformed(ty))
+    }
+}
+
+/// Reads what [`write`] has saved, which no limit on input may keep from being read.
+pub(crate) fn parse_stored(ty: Type, bytes: &[u8]) -> Result<Value> {
+    match ty {
+        Type::Json => Ok(Value::Json(text::utf8(bytes)?.into())),
+        Type::Jsonb => {
+            let text = bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(ty))?;
+            Ok(Json::parse_stored(text::utf8(text)?)?.into())
+        }
+        Type::Array(element) => {
+            let mut input = Input(Decoder(bytes), ty);
+            let items = parse_array(&mut input, element.get(), |element, bytes| {
+                daybook_memory::check()?;
+                bytes.map_or(Ok(Value::Null), |bytes| parse_stored(element, bytes))
+            })?;
+            if input.0.is_empty() { Ok(items.into()) } else { Err(malformed(ty)) }
+        }
+        _ => parse(ty, bytes),
     }
 }
 
@@ -102,7 +130,11 @@ fn parse_numeric(input: &mut Input<'_>) -> Result<Numeric> {
         .round(scale, Rounding::TowardZero)
 }
 
-fn parse_array(input: &mut Input<'_>, element: Type) -> Result<Vec<Value>> {
+fn parse_array(
+    input: &mut Input<'_>,
+    element: Type,
+    mut read: impl FnMut(Type, Option<&[u8]>) -> Result<Value>,
+) -> Result<Vec<Value>> {
     let dimensions = input.next(i32::from_be_bytes)?;
     let _has_nulls = input.next(i32::from_be_bytes)?;
     let oid = input.next(u32::from_be_bytes)?;
@@ -118,16 +150,11 @@ fn parse_array(input: &mut Input<'_>, element: Type) -> Result<Vec<Value>> {
     if first_index != 1 && count > 0 {
         return Err(SqlError::unsupported("an array that does not start at 1"));
     }
-    let mut bytes = 0;
-    let item = |_| {
-        let item = match input.next(i32::from_be_bytes)? {
-            -1 => Value::Null,
-            length => {
-                parse(element, input.0.take(length as usize).map_err(|_| malformed(input.1))?)?
-            }
-        };
-        bytes += size_of::<Value>() + item.heap_bytes();
-        check_size(bytes).map(|()| item)
+    let item = |_| match input.next(i32::from_be_bytes)? {
+        -1 => read(element, None),
+        length => {
+            read(element, Some(input.0.take(length as usize).map_err(|_| malformed(input.1))?))
+        }
     };
     (0..count).map(item).collect()
 }

@@ -6,7 +6,8 @@ use daybook_format::row::{self, Cell};
 
 use crate::numeric::small_power;
 use crate::{
-    Date, Json, Numeric, Precision, Result, SqlError, SqlState, Timestamp, Type, Value, binary,
+    Cast, Coercion, Context, Date, Json, Numeric, Precision, Result, SqlState, Timestamp, Type,
+    Value, binary, text,
 };
 
 /// A `NUMERIC` of up to this many digits is stored as a scaled integer.
@@ -73,7 +74,7 @@ fn decimal(bytes: &[u8]) -> Result<Numeric> {
 
 /// A statement that runs out of memory here has not found damage.
 fn json(text: &str) -> Result<Json> {
-    text.parse().map_err(|error: SqlError| match error.code {
+    Json::parse_stored(text).map_err(|error| match error.code {
         SqlState::PROGRAM_LIMIT_EXCEEDED => error,
         _ => DecodeError::Invalid("jsonb").into(),
     })
@@ -109,7 +110,7 @@ pub fn get(ty: Type, cell: Cell<'_>) -> Result<Value> {
         Type::Uuid => Value::Uuid(bytes.try_into().map_err(|_| DecodeError::Invalid("uuid"))?),
         Type::Bytea => Value::bytes(bytes),
         Type::Jsonb => json(text()?)?.into(),
-        _ => binary::parse(ty, bytes)?,
+        _ => binary::parse_stored(ty, bytes)?,
     })
 }
 
@@ -128,6 +129,20 @@ pub fn get_into(ty: Type, bytes: &[u8], place: &mut Value) -> Result<()> {
         _ => *place = get(ty, Some(bytes))?,
     }
     Ok(())
+}
+
+/// Takes a saved value to the type that its column was given later. Up to 0.3.0 such a change
+/// tested no row, so a date may be later than every timestamp. It then reads as `infinity`.
+pub fn convert(value: Value, from: Type, to: Type) -> Result<Value> {
+    let context = &Context::default();
+    match value {
+        Value::Date(date) if matches!(to, Type::Timestamp(_)) => {
+            Ok(Value::Timestamp(date.midnight().unwrap_or(Timestamp::INFINITY)))
+        }
+        // Its text may be longer than a cast would allow.
+        Value::Array(_) if to.is_string() => Ok(text::to_string(from, &value, context).into()),
+        _ => Cast::resolve(from, to, Coercion::Explicit)?.apply(value, context),
+    }
 }
 
 /// Whether every cell and key of type `from` is, unchanged, the same value of type `to`.

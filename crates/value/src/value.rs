@@ -129,6 +129,20 @@ impl Value {
         }
     }
 
+    /// Refuses a value that functions have built, and that would be refused as input.
+    #[inline]
+    pub fn check_limits(&self) -> Result<()> {
+        match self {
+            Self::Json(text) => text.parse::<Json>().map(drop),
+            Self::Jsonb(json) => json.check_limits(),
+            Self::Array(items) => {
+                check_size(array_bytes(items))?;
+                items.iter().try_for_each(Self::check_limits)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Equal and written the same: unlike `==`, this tells `1.0` from `1.00`.
     pub fn is_identical(&self, other: &Self) -> bool {
         self == other && self.cmp_spelling(other).is_eq()

@@ -236,6 +236,20 @@ fn strip_nulls(json: &Json) -> Json {
     }
 }
 
+impl Json {
+    /// What `to_jsonb` gives for a value that has been saved, whatever its size.
+    pub fn of_stored(value: &Value, context: &Context) -> Result<Self> {
+        match value {
+            Value::Json(text) => Self::parse_stored(text),
+            Value::Array(items) => {
+                let items = items.iter().map(|item| Self::of_stored(item, context));
+                items.collect::<Result<_>>().map(Self::Array)
+            }
+            other => to_jsonb(other, context),
+        }
+    }
+}
+
 pub(crate) fn to_jsonb(value: &Value, context: &Context) -> Result<Json> {
     let written = || text::untyped(value, &context.zone);
     let timestamp =

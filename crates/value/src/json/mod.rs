@@ -5,6 +5,7 @@ mod parse;
 use std::cmp::Ordering;
 use std::fmt::{self, Write};
 
+use crate::value::check_size;
 use crate::{Numeric, Result, SqlError, Text, Value};
 
 /// The deepest nesting of arrays and objects.
@@ -84,11 +85,27 @@ impl Json {
 
     /// A document that a function built, if it is within the limits.
     pub(crate) fn into_checked(self) -> Result<Value> {
+        self.check_limits().map(|()| self.into())
+    }
+
+    /// Refuses what its text, as input, would be refused for.
+    pub(crate) fn check_limits(&self) -> Result<()> {
         if self.depth() > MAX_DEPTH {
             return Err(too_deep());
         }
-        crate::value::check_size(self.heap_bytes())?;
-        Ok(self.into())
+        let (tree, text) = self.sizes();
+        check_size(tree.max(text))
+    }
+
+    /// The bytes of its nodes and numbers, as the parser counts them, and those of its strings.
+    fn sizes(&self) -> (usize, usize) {
+        let own = match self {
+            Self::Number(_) => (self.heap_bytes(), 0),
+            Self::String(text) => (size_of::<Self>(), text.len()),
+            Self::Object(members) => (size_of::<Self>(), members.iter().map(|m| m.0.len()).sum()),
+            _ => (size_of::<Self>(), 0),
+        };
+        self.children().map(Self::sizes).fold(own, |all, one| (all.0 + one.0, all.1 + one.1))
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {

@@ -10,19 +10,33 @@ impl FromStr for Json {
     type Err = SqlError;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut parser = Parser { rest: text, bytes: 0 };
-        let json = parser.value(0)?;
-        if parser.peek().is_some() { Err(parser.unexpected()) } else { Ok(json) }
+        Parser { rest: text, bytes: 0, is_stored: false }.document()
     }
 }
+
+impl Json {
+    /// Reads what has been saved, which no limit on input may keep from being read.
+    pub(crate) fn parse_stored(text: &str) -> Result<Self> {
+        Parser { rest: text, bytes: 0, is_stored: true }.document()
+    }
+}
+
+/// Functions that build `json` could put two levels around the deepest input.
+const MAX_STORED_DEPTH: usize = MAX_DEPTH + 50;
 
 struct Parser<'a> {
     rest: &'a str,
     /// Counts what short input can inflate: the tree's nodes, and numbers such as `1e100000`.
     bytes: usize,
+    is_stored: bool,
 }
 
 impl Parser<'_> {
+    fn document(mut self) -> Result<Json> {
+        let json = self.value(0)?;
+        if self.peek().is_some() { Err(self.unexpected()) } else { Ok(json) }
+    }
+
     fn unexpected(&self) -> SqlError {
         let detail = match self.rest.chars().take(20).collect::<String>() {
             start if start.is_empty() => "The input string ended unexpectedly.".to_owned(),
@@ -53,9 +67,10 @@ impl Parser<'_> {
 
     fn value(&mut self, depth: usize) -> Result<Json> {
         self.bytes += size_of::<Json>();
-        check_size(self.bytes)?;
+        check_size(if self.is_stored { 0 } else { self.bytes })?;
+        let deepest = if self.is_stored { MAX_STORED_DEPTH } else { MAX_DEPTH };
         match self.peek() {
-            Some(b'[' | b'{') if depth == MAX_DEPTH => Err(too_deep()),
+            Some(b'[' | b'{') if depth == deepest => Err(too_deep()),
             Some(b'[') => self.list("]", |parser| parser.value(depth + 1)).map(Json::Array),
             Some(b'{') => self.list("}", |parser| parser.member(depth + 1)).map(Json::object),
             Some(b'"') => self.string().map(Json::String),

@@ -1,22 +1,18 @@
-//! Adding a column, and changing its default, identity, nullability and type.
+//! Adding a column, and changing its default, identity and nullability.
 //!
-//! No change rewrites a committed row: old rows are read through [`Column::missing`] and
-//! [`Column::earlier`], so they keep their position, time and actor.
+//! No change rewrites a committed row: old rows are read through [`Column::missing`], so they
+//! keep their position, time and actor.
 
-use std::fmt::Display;
-
-use daybook_catalog::{Check, Column, EarlierType, Identity, Table};
+use daybook_catalog::{Column, Identity, Table};
 use daybook_format::{Space, row};
 use daybook_query::{Expr, identifier, parse_expr, type_from};
 use daybook_store::Reader;
-use daybook_value::{
-    Precision, Result, SqlError, SqlState, Type, Value, cell, key, quote_identifier,
-};
+use daybook_value::{Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::validate::{self, Rule};
 use super::{Editor, sequences, stored_text};
-use crate::dml::{bind_check, bind_default};
+use crate::dml::bind_default;
 use crate::errors::{refuse_if, too_large};
 use crate::limits::{self, MAX_COLUMNS};
 use crate::{identity, names};
@@ -119,6 +115,7 @@ impl Editor<'_, '_> {
         if value.is_null() && column.not_null && !is_empty()? {
             return Err(contains_nulls(table, &column.name));
         }
+        value.check_limits()?;
         let mut stored = Vec::new();
         cell::put(&mut stored, column.ty, &value)?;
         column.missing = row::cells(&stored).next().transpose()?.flatten().map(<[u8]>::to_vec);
@@ -225,59 +222,6 @@ impl Editor<'_, '_> {
         identity::create(self.run.txn, counter)?;
         Ok(counter)
     }
-
-    /// Only live rows must fit a shorter `varchar`. Earlier versions read as they were written.
-    fn require_length(&self, table: &Table, column: &str, most: impl Display) -> Result<()> {
-        let expression = format!("char_length({}) <= {most}", quote_identifier(column));
-        let check = Check { name: String::new(), expression, zone: self.zone(), not_valid: false };
-        let bound = bind_check(&self.catalog, self.run.extensions, table, &check)?;
-        validate::all_rows(self.run, table, Rule::Check(bound.test, bound.places), |_| {
-            let message = format!("value too long for type character varying({most})");
-            SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message)
-        })
-    }
-
-    fn change_type(&mut self, mut table: Table, place: usize, to: Type) -> Result<()> {
-        let (from, id) = (table.columns[place].ty, table.id);
-        let name = table.columns[place].name.clone();
-        let change = format!("changing column \"{name}\" from {from} to {to}");
-        let mut in_place = from == to || cell::widens_in_place(from, to);
-        if let (false, Type::Text | Type::Varchar(_), Type::Varchar(Some(most))) =
-            (in_place, from, to)
-        {
-            self.require_length(&table, &name, most)?;
-            in_place = true;
-        }
-        if !in_place && !loses_nothing(from, to) {
-            return Err(SqlError::unsupported(change)
-                .with_detail("Every past version must stay readable, so a type can only widen.")
-                .with_hint("Add a new column, fill it with UPDATE, and drop the old one."));
-        }
-        let same_keys = in_place || from.base() == to.base();
-        let in_key = table.key.contains(&place);
-        let is_compared = table.indexes.iter().any(|index| index.columns.contains(&place))
-            || table.foreign_keys.iter().any(|foreign| foreign.columns.contains(&place));
-        if (in_key && !(in_place && key::round_trips(from) == key::round_trips(to)))
-            || (is_compared && !same_keys)
-        {
-            return Err(SqlError::unsupported(change)
-                .with_detail("It is in the table's key, an index or a foreign key."));
-        }
-        refuse_if(table.columns[place].identity.is_some() && !to.is_integer(), &change)?;
-        if !in_place {
-            check_room(&table)?;
-            // An unused cell makes every later row longer than every earlier one.
-            table.columns[place].earlier.push(EarlierType { width: table.width, ty: from });
-            table.width += 1;
-        }
-        table.columns[place].ty = to;
-        bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
-        for check in self.checks_reading(&table, place)? {
-            self.validate_check(&table, &check, !in_place)?;
-        }
-        self.catalog.put_relation(table);
-        self.mend_views(id, &format!("alter the type of column {name}"), false, |_| false)
-    }
 }
 
 /// Whether a `USING` clause only spells out the cast, as migration tools do.
@@ -296,23 +240,6 @@ fn is_plain_cast(using: &ast::Expr, column: &ast::Ident, to: &ast::DataType) -> 
         && matches!(&**expr, ast::Expr::Identifier(name) if identifier(name) == identifier(column))
 }
 
-/// Whether a cast that changes the stored bytes keeps every value, whatever the settings.
-fn loses_nothing(from: Type, to: Type) -> bool {
-    let whole_digits = |Precision { digits, scale }| i32::from(digits) - i32::from(scale);
-    match (from, to) {
-        (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
-            from.scale <= to.scale && whole_digits(from) <= whole_digits(to)
-        }
-        (Type::Numeric(_), Type::Numeric(None)) | (Type::Date, Type::Timestamp(_)) => true,
-        (_, Type::Numeric(to)) => from.integer_range().is_some_and(|(_, greatest)| {
-            to.is_none_or(|to| whole_digits(to) > greatest.ilog10() as i32)
-        }),
-        (Type::Float4, Type::Float8) | (Type::Time(_), Type::Time(None)) => true,
-        _ if matches!(from.element().unwrap_or(from), Type::TimestampTz(_)) => false,
-        (_, to) => to == Type::Text || to == Type::VARCHAR,
-    }
-}
-
 pub(super) fn check_column_name(table: &Table, name: &str) -> Result<()> {
     names::check_new(name)?;
     let message = if RESERVED.contains(&name) {
@@ -325,7 +252,7 @@ pub(super) fn check_column_name(table: &Table, name: &str) -> Result<()> {
     Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message))
 }
 
-fn check_room(table: &Table) -> Result<()> {
+pub(super) fn check_room(table: &Table) -> Result<()> {
     limits::check(usize::from(table.width) + 1, MAX_COLUMNS, "a table", "columns")
 }
 

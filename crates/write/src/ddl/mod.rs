@@ -15,6 +15,7 @@ mod grants;
 mod identities;
 mod indexes;
 mod past_entries;
+mod retype;
 mod roles;
 mod sequences;
 mod truncate;

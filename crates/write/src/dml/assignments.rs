@@ -45,7 +45,10 @@ impl Fill {
     ) -> Result<Value> {
         match self {
             Self::Null => Ok(Value::Null),
-            Self::Expr(expr) => expr.eval(row, env),
+            Self::Expr(expr) => {
+                let value = expr.eval(row, env)?;
+                value.check_limits().map(|()| value)
+            }
             Self::Identity(identity) => {
                 let column = &staging.table().columns[place];
                 staging.counters.draw(run, staging.catalog, column, *identity)

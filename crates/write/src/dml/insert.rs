@@ -229,6 +229,7 @@ impl Insert {
             Source::Query(plan) => {
                 let mut sink = |values: &[Value]| {
                     for (value, &place) in values.iter().zip(&self.layout.given) {
+                        value.check_limits()?;
                         slots[columns.start + place] = value.clone();
                     }
                     add(&mut slots, staging)

@@ -18,10 +18,10 @@ use super::late::LateRow;
 use super::new_keys::NewKeys;
 use super::returning::Returning;
 use super::rules::{Rules, with_key};
-use crate::Execution;
 use crate::errors::{too_large, write_error};
 use crate::identity::OwnCounters;
 use crate::limits::{self, MAX_KEY_BYTES, MAX_ROW_BYTES};
+use crate::{Execution, keys};
 
 /// Most keys and cells fit, so that a key or a row is allocated once.
 pub(super) const KEY_CAPACITY: usize = 48;
@@ -55,6 +55,8 @@ struct Staged {
 
 enum Kind {
     Remove,
+    /// A row that a change of type has made too large to log. Its stored bytes stand for it.
+    RemoveAsStored,
     /// The entry of an index that is being built, which may not be there yet.
     RemoveUnbuilt,
     /// A key that no other row can have.
@@ -187,7 +189,10 @@ impl<'s> Staging<'s> {
 
     fn remove(&mut self, key: &[u8], old: &[Value]) -> Result<()> {
         self.table().indexes.iter().try_for_each(|index| self.remove_entry(index, old, key))?;
-        self.push(Kind::Remove, key.to_vec(), self.image(old)?)
+        match self.image(old)? {
+            image if image.len() <= MAX_ROW_BYTES => self.push(Kind::Remove, key.to_vec(), image),
+            _ => self.push(Kind::RemoveAsStored, key.to_vec(), Vec::new()),
+        }
     }
 
     fn add_entry(&mut self, index: &Index, row: &[Value], row_key: &[u8]) -> Result<()> {
@@ -255,13 +260,14 @@ impl<'s> Staging<'s> {
                     let (key, value) = (std::mem::take(key), std::mem::take(value));
                     run.txn.delete(key, value).map_err(write_error)?;
                 }
+                Kind::RemoveAsStored => drop(keys::set(run.txn, std::mem::take(key), None)?),
                 Kind::RemoveUnbuilt => remove_unbuilt(run, key, value)?,
                 _ => {}
             }
         }
         for Staged { kind, key, value } in std::mem::take(&mut self.writes) {
             match kind {
-                Kind::Remove | Kind::RemoveUnbuilt => Ok(()),
+                Kind::Remove | Kind::RemoveAsStored | Kind::RemoveUnbuilt => Ok(()),
                 Kind::AddUnique if self.replaces_stray(run, &key)? => run.txn.update(key, value),
                 Kind::Add | Kind::AddUnique => run.txn.insert(key, value),
                 Kind::Replace(Some(steps)) => run.txn.update_rebasable(key, value, steps),

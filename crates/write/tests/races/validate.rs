@@ -56,3 +56,17 @@ fn a_table_of_several_parts_is_tested_whole_and_its_first_bad_row_is_named() {
     cluster.ok("INSERT INTO rx VALUES (80000)");
     cluster.ok(FOREIGN);
 }
+
+#[test]
+fn a_type_does_not_change_while_any_retained_version_lacks_a_value_in_it() {
+    let cluster = Cluster::with(
+        "CREATE TABLE v (id INT PRIMARY KEY, day DATE);
+         INSERT INTO v SELECT n, '2027-01-05' FROM generate_series(1, 2000) n",
+    );
+    let alter = "ALTER TABLE v ALTER day TYPE TIMESTAMP";
+    assert!(!survives(&cluster, alter, "UPDATE v SET day = '302027-01-05' WHERE id = 7"));
+    for later in ["SELECT 1", "UPDATE v SET day = NULL WHERE id = 7", "TRUNCATE v"] {
+        cluster.ok(later);
+        assert_eq!(cluster.refusal(alter).to_string(), "22008", "after {later}");
+    }
+}
