@@ -30,9 +30,18 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let target = args.target.target()?;
     let sql = args.sql.map_or_else(read_input, Ok)?;
+    ensure!(
+        !daybook_session::has_copy(&sql),
+        "`daybook sql` cannot run COPY, so nothing was sent; use `daybook import` or `daybook export`"
+    );
     let (results, position) = block_on(async {
         let client = target.connect().await.context("cannot connect")?;
-        let results = daybook_client::run(&client, &sql).await?;
+        let results = match daybook_client::run(&client, &sql).await {
+            Err(error) if error.code().is_none_or(|code| code.starts_with("08")) => {
+                return Err(error).context("the statements may or may not have committed");
+            }
+            results => results?,
+        };
         // The statements have succeeded, whatever becomes of this one.
         Ok((results, daybook_client::position(&client).await.ok().flatten()))
     })?;

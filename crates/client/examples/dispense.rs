@@ -8,7 +8,10 @@ use daybook_client::{Client, ClientError, Target};
 use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::types::Type;
 
-const RETRY: [&str; 5] = ["40001", "40003", "YD003", "57P01", "57P03"];
+/// Class 08 is a lost connection, and so is an error without a code.
+fn is_retried(code: &str) -> bool {
+    code.starts_with("08") || ["40001", "40003", "57P01", "57P03", "YD003"].contains(&code)
+}
 
 async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64, ClientError> {
     loop {
@@ -28,8 +31,7 @@ async fn dispense(target: &Target, request_id: &str, rx_id: &str) -> Result<i64,
         }
         .await;
         match attempt {
-            // An error without a code is a lost connection.
-            Err(error) if error.code().is_none_or(|code| RETRY.contains(&code)) => {
+            Err(error) if error.code().is_none_or(is_retried) => {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
             outcome => return outcome,

@@ -5,7 +5,7 @@ import time
 
 import psycopg
 
-RETRY = (None, "40001", "40003", "YD003", "57P01")  # None is a lost connection
+RETRY = ("08", "40001", "40003", "57P01", "57P03", "YD003")  # Class 08 is a lost connection
 
 
 def dispense(url: str, request_id: str, rx_id: str) -> int:
@@ -17,7 +17,7 @@ def dispense(url: str, request_id: str, rx_id: str) -> int:
                 db.commit()
                 return int(db.info.parameter_status("daybook.position") or "")
         except psycopg.DatabaseError as error:
-            if error.sqlstate not in RETRY:
+            if error.sqlstate and not error.sqlstate.startswith(RETRY):
                 raise
             time.sleep(0.1)
 

@@ -7,7 +7,7 @@ from sqlalchemy import Engine, create_engine, func, select, update
 from sqlalchemy.exc import DBAPIError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
-RETRY = (None, "40001", "40003", "YD003", "57P01")  # None is a lost connection
+RETRY = ("08", "40001", "40003", "57P01", "57P03", "YD003")  # Class 08 is a lost connection
 
 
 class Base(DeclarativeBase):
@@ -29,7 +29,8 @@ def dispense(engine: Engine, request_id: str, rx_id: str) -> int:
                 db.commit()
                 return int(db.connection.pgconn.parameter_status(b"daybook.position"))
         except DBAPIError as error:
-            if getattr(error.orig, "sqlstate", None) not in RETRY:
+            code = getattr(error.orig, "sqlstate", None)
+            if code and not code.startswith(RETRY):
                 raise
             time.sleep(0.1)
 
