@@ -9,7 +9,7 @@ use std::time::Instant;
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{Body, ClusterId, Label, Position, Time, Tip};
+use daybook_format::{ClusterId, Position, Time, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
@@ -94,8 +94,7 @@ impl Restore {
         let logs: Vec<_> = folders(true).collect();
         let stores: Vec<_> = folders(false).take(replayed.max(1)).collect();
         let reason = &format!("restored from cluster {from} at position {}", self.position);
-        let mut body = Vec::new();
-        Body::encode(Label { reason, ..Label::default() }, [], &mut body);
+        let body = daybook_catalog::genesis_after(self.position, reason);
 
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
             let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });

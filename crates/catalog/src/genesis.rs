@@ -1,8 +1,8 @@
-//! The first entry's writes.
+//! The writes of a cluster's first entry.
 
-use daybook_format::{Body, ClusterVersion, Label, Op, Write, key};
+use daybook_format::{Body, ClusterVersion, Label, Op, Position, Write, key};
 
-use crate::{Catalog, ClusterKey, Role, RoleId, Verifier};
+use crate::{Catalog, ClusterKey, Role, RoleId, Verifier, spaces};
 
 /// The encoded [`Body`] that gives a new cluster its version and its administrator.
 pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8> {
@@ -26,5 +26,14 @@ pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8>
     writes.sort_by_key(|write| write.key);
     let mut body = Vec::new();
     Body::encode(Label::default(), writes, &mut body);
+    body
+}
+
+/// The same for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
+/// pauses retention: the restore may have undone a hold, or be for the very history that is due.
+pub fn genesis_after(last: Position, reason: &str) -> Vec<u8> {
+    let key = [&spaces::RETENTION.prefix()[..], &last.get().to_be_bytes()].concat();
+    let (pause, mut body) = (Write { op: Op::Insert, key: &key, value: &[] }, Vec::new());
+    Body::encode(Label { reason, ..Label::default() }, [pause], &mut body);
     body
 }

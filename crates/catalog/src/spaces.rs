@@ -17,7 +17,7 @@ pub const REQUESTS: Space = Space(3);
 pub const READ_LOG: Space = Space(4);
 /// The last value reserved for each identity column.
 pub const IDENTITIES: Space = Space(5);
-/// The retention period.
+/// The retention period, and a key for each restore.
 pub const RETENTION: Space = Space(6);
 /// Holds no keys. Names `daybook.log` in grants.
 pub const LOG: Space = Space(7);

@@ -65,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
         })?;
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
+    say!("No history expires until a superuser calls daybook.set_retention again.");
     if !is_local {
         return hand_out(&home, &config);
     }

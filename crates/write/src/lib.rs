@@ -6,7 +6,7 @@
 //!
 //! - `dml` runs `INSERT`, `UPDATE`, `DELETE` and `COPY`, with constraints and index upkeep.
 //! - `ddl` edits the catalog: tables, indexes, views, roles and grants.
-//! - `retention` moves the horizon and keeps legal holds; `sweep` lets dropped tables expire.
+//! - `retention` moves the horizon and keeps legal holds, by the `period`; `sweep` lets dropped tables expire.
 //! - `identity` hands out identity values outside the transactions that use them.
 //!
 //! `docs/schema.md` and `docs/roles.md` say what users see.
@@ -18,6 +18,7 @@ mod identity;
 mod keys;
 pub mod limits;
 mod names;
+mod period;
 mod plan;
 mod retention;
 mod run;

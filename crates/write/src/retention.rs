@@ -11,15 +11,15 @@ use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Interval, Result, SqlError, SqlState, TimeZone, Type, Value};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
+use crate::period::{cutoff, expiry, is_paused, period, set_period};
 use crate::{Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error};
 
 /// The periodic step moves the horizon about a hundred times a period, within these bounds.
 const PACE_MICROS: (i64, i64) = (1_000_000, 60_000_000);
 const MAX_HOLD_NAME_BYTES: usize = 1024;
-const PERIOD_VERSION: u8 = 1;
 
 /// A bound `CALL`.
 pub(crate) struct Procedure {
@@ -142,6 +142,9 @@ fn place_hold(run: &mut Execution<'_>, name: &str, at: i64) -> Result<()> {
 pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     let mut latest = writer.projection.view().latest();
     let Some(period) = period(&latest)? else { return Ok(()) };
+    if is_paused(&latest)? {
+        return Ok(());
+    }
     let pace = ((expiry(wall, period)?.0 - wall.0) / 100).clamp(PACE_MICROS.0, PACE_MICROS.1);
     let recently = Timestamp(wall.0 - pace);
     // It waits until an entry is overdue by a whole step. Every projection runs this, and the
@@ -159,7 +162,8 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     let label = Label { reason: "retention", ..Label::default() };
     let moving = writer.transact(latest.position(), label, OWN_WAIT_LIMIT, |txn| {
         let is_unmoved = horizon(txn)? == found;
-        match expired(txn, txn.snapshot(), txn.snapshot().view().time())? {
+        // An entry that was dated in the future must not take history with it.
+        match expired(txn, txn.snapshot(), txn.snapshot().view().time().min(wall))? {
             Some(to) if is_unmoved => set_horizon(txn, to),
             _ => Ok(()),
         }
@@ -170,11 +174,8 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
 /// Where the period and the holds let the horizon be at `now`, if that is further on.
 fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Option<Position>> {
     let Some(period) = period(reader)? else { return Ok(None) };
-    let Ok(cutoff) = daybook_value::Timestamp::from(now).minus_in(period, &TimeZone::default())
-    else {
-        return Ok(None);
-    };
-    let (horizon, cutoff) = (horizon(reader)?, Timestamp::from(cutoff));
+    let Some(cutoff) = cutoff(now, period) else { return Ok(None) };
+    let horizon = horizon(reader)?;
     if horizon >= latest.position() || latest.stamp(horizon.next())?.time > cutoff {
         return Ok(None);
     }
@@ -197,11 +198,6 @@ async fn clock_after(
     }
 }
 
-/// When something written at `time` leaves the period. Months and days are those of UTC.
-fn expiry(time: Timestamp, period: Interval) -> Result<Timestamp> {
-    Ok(daybook_value::Timestamp::from(time).plus_in(period, &TimeZone::default())?.into())
-}
-
 fn horizon(reader: &dyn Reader) -> Result<Position> {
     let Some(found) = reader.get(key::HORIZON)? else { return Ok(Position::ORIGIN) };
     Ok(key::horizon_from(&found.value).ok_or(DecodeError::Invalid("horizon"))?)
@@ -209,35 +205,6 @@ fn horizon(reader: &dyn Reader) -> Result<Position> {
 
 fn set_horizon(txn: &mut Transaction, to: Position) -> Result<()> {
     keys::set(txn, key::HORIZON.to_vec(), Some(key::horizon_value(to).to_vec())).map(drop)
-}
-
-fn period(reader: &dyn Reader) -> Result<Option<Interval>> {
-    let Some(found) = reader.get(&spaces::RETENTION.prefix())? else { return Ok(None) };
-    let mut input = daybook_format::codec::Decoder(&found.value);
-    match input.byte()? {
-        PERIOD_VERSION if input.is_empty() => Ok(None),
-        PERIOD_VERSION => Ok(Some(Interval {
-            months: i32::from_be_bytes(input.array()?),
-            days: i32::from_be_bytes(input.array()?),
-            micros: i64::from_be_bytes(input.array()?),
-        })),
-        version => Err(DecodeError::UnknownVersion(version).into()),
-    }
-}
-
-fn set_period(txn: &mut Transaction, period: Option<Interval>) -> Result<()> {
-    let mut value = vec![PERIOD_VERSION];
-    if let Some(period @ Interval { months, days, micros }) = period {
-        if months < 0 || days < 0 || micros < 0 || period == Interval::default() {
-            return Err(SqlError::invalid_parameter("a retention period must be positive")
-                .with_hint("NULL keeps history for ever."));
-        }
-        expiry(txn.snapshot().view().time(), period)?;
-        value.extend(
-            [&months.to_be_bytes()[..], &days.to_be_bytes(), &micros.to_be_bytes()].concat(),
-        );
-    }
-    keys::set(txn, spaces::RETENTION.prefix().to_vec(), Some(value)).map(drop)
 }
 
 fn hold_key(name: &str) -> Vec<u8> {

@@ -117,8 +117,8 @@ impl Writer {
 
     /// Moves the horizon if the retention period has passed over more history, and works at
     /// what dropped tables have left. Call it about once
-    /// a second. `wall`, this machine's clock, only decides when to look: the log's clock decides
-    /// what expires.
+    /// a second. `wall`, this machine's clock, can only hold expiry back: the log's clock decides
+    /// what may expire.
     pub async fn step_retention(&self, wall: Timestamp) -> Result<()> {
         retention::step(self, wall).await?;
         sweep::step(self, OWN_WAIT_LIMIT).await

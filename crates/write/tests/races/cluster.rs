@@ -35,7 +35,7 @@ pub struct Open<'a> {
     node: &'a Node,
     role: &'a str,
     attempts: Attempts,
-    txn: Transaction,
+    pub txn: Transaction,
     drawn: Drawn,
     pub follow_up: Option<FollowUp>,
 }

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use daybook_catalog::spaces;
-use daybook_format::{KeyRange, Position, Timestamp};
+use daybook_catalog::{genesis_after, spaces};
+use daybook_format::{Body, KeyRange, Position, Timestamp};
 use daybook_store::Reader;
 use pollster::block_on;
 
@@ -99,4 +99,27 @@ fn a_dropped_table_s_keys_are_deleted_without_touching_its_past_or_other_tables(
     assert_eq!(positions[8], positions[9], "the work ends");
     assert_eq!((keys_at(before), keys_at(positions[9])), (40_002, 2));
     assert_eq!(cluster.checked_indexes("kept"), [true]);
+}
+
+#[test]
+fn a_restored_cluster_expires_nothing_until_the_period_is_set_again() {
+    let (cluster, [_, late]) = with_history();
+    let set_period = "CALL daybook.set_retention('1 microsecond')";
+    cluster.ok(set_period);
+    let restore = genesis_after(cluster.latest().position(), "restored");
+    let mut open = cluster.begin();
+    for write in Body::decode(&restore).unwrap().writes() {
+        open.txn.insert(write.key.to_vec(), write.value.to_vec()).unwrap();
+    }
+    open.try_commit().unwrap();
+    cluster.ok("INSERT INTO t VALUES (1)");
+    // A step waits until history is a second overdue.
+    let overdue = || {
+        std::thread::sleep(Duration::from_millis(1100));
+        cluster.ok("INSERT INTO t VALUES (1)");
+        step(&cluster, Duration::ZERO)
+    };
+    assert_eq!(overdue(), Position::ORIGIN);
+    cluster.ok(set_period);
+    assert!(overdue() >= late);
 }
