@@ -17,6 +17,8 @@ impl RoleId {
     pub const PUBLIC: Self = Self(0);
     /// Made by the first entry. It cannot be dropped, or lose its login or its powers.
     pub const ADMINISTRATOR: Self = Self(1);
+    /// Owns a dropped relation that has been revoked from its owner. No role has this id.
+    pub const NOBODY: Self = Self(u32::MAX);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +128,14 @@ pub struct Access {
 impl Access {
     pub fn owned_by(owner: RoleId) -> Self {
         Self { owner, grants: BTreeMap::new(), dropped_as: None, was_replaced: false }
+    }
+
+    /// What a role holds in its own name, as the owner or by a grant.
+    pub fn given_to(&self, role: RoleId) -> Privileges {
+        match role == self.owner {
+            true => Privileges::all(),
+            false => self.grants.get(&role).copied().unwrap_or_default(),
+        }
     }
 }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, RoleId};
-use daybook_query::identifier;
 use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::parser::Parser;
+use daybook_query::{identifier, is_catalog_name};
 use daybook_value::{ObjectNames, Result, SqlError, SqlState, Type, quote_identifier};
 
 use crate::objects::{ARRAY_IN, NAMESPACES, Oid, index_oid, indexes, oid_of, sequences};
 use crate::tables::TABLES;
-use crate::{Schema, is_pg_catalog};
+use crate::{PgCatalog, Schema, is_pg_catalog};
 
 /// Far more than two quoted names and a dot.
 const MAX_NAME_BYTES: usize = 1024;
@@ -83,7 +83,10 @@ impl Schema<'_> {
 
     pub(crate) fn class_named(self, text: &str) -> Option<Oid> {
         let (schema, name) = split(text)?;
-        let is_public = matches!(schema.as_deref(), None | Some("public"));
+        let is_public = match schema.as_deref() {
+            None => !is_catalog_name(&PgCatalog, &name),
+            Some(schema) => schema == "public",
+        };
         if let Some(relation) = self.catalog.relation(&name).filter(|_| is_public) {
             return self.sees(relation.id()).then(|| oid_of(relation.id()));
         }

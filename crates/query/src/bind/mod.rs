@@ -31,6 +31,7 @@ use sqlparser::ast;
 use self::cte::Cte;
 use self::locks::Locked;
 use self::scope::{Clause, Column, Level, Scope};
+pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};
 use crate::tree::{Branch, Join, JoinKind, Member, Node, STAGE_DEPTH, Scan, Versions};

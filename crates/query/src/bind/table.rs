@@ -15,11 +15,19 @@ use super::{Binder, OpenView, Query, RelationUse, qualified_name, refuse};
 use crate::limits::MAX_NESTING;
 use crate::parse::too_deep;
 use crate::tree::{Generator, Node, Scan, Source, Versions};
-use crate::{TableSlots, VirtualTable, identifier, parse_expr, parse_query};
+use crate::{Extensions, TableSlots, VirtualTable, identifier, parse_expr, parse_query};
 
 fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
     let schema = schema.map_or(String::new(), |schema| format!("{schema}."));
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{schema}{name}\" does not exist"))
+}
+
+/// Whether `pg_catalog` has a table or a view of this name.
+pub fn is_catalog_name(extensions: &dyn Extensions, name: &str) -> bool {
+    let schema = Some("pg_catalog");
+    name.starts_with("pg_")
+        && (extensions.view(schema, name).is_some()
+            || extensions.table(schema, name, None).is_some())
 }
 
 impl Binder<'_> {
@@ -60,7 +68,10 @@ impl Binder<'_> {
         {
             return self.derived(query, &name, alias);
         }
-        let query = match self.relation(schema, &name) {
+        // `pg_catalog` comes first. A stored view keeps what its names meant.
+        let is_catalog =
+            schema.is_none() && self.views.is_empty() && is_catalog_name(self.extensions, &name);
+        let query = match if is_catalog { None } else { self.relation(schema, &name) } {
             Some(Relation::Table(table)) => {
                 return self.aliased_scan(&table, &name, Versions::Live, alias);
             }

@@ -60,18 +60,31 @@ impl Editor<'_, '_> {
             _ => {}
         }
         for (relation, name) in self.objects(direction, objects)? {
-            if !self.catalog.owns(self.run.role, relation) {
-                return Err(denied(format!("must be owner of {name}")));
-            }
+            let is_revoke = direction == Direction::Revoke;
             let changed = privileges_on(relation, privileges, direction)?;
+            let dropped =
+                self.catalog.access(relation).filter(|access| access.dropped_as.is_some());
+            if !self.catalog.owns(self.run.role, relation) {
+                let Some(access) = dropped else {
+                    return Err(denied(format!("must be owner of {name}")));
+                };
+                if grantees.iter().any(|&grantee| access.given_to(grantee).intersects(changed)) {
+                    return Err(denied(format!("must be owner of the dropped relation {name}"))
+                        .with_detail("The role would keep its access to that relation's past.")
+                        .with_hint("A superuser can run this REVOKE."));
+                }
+                continue;
+            }
+            let is_live = dropped.is_none();
             let access = self.catalog.access_mut(relation);
             for &grantee in &grantees {
-                let is_revoke = direction == Direction::Revoke;
-                let is_live = access.dropped_as.is_none();
-                refuse_if(
-                    is_revoke && is_live && grantee == access.owner,
-                    "revoking from the owner",
-                )?;
+                if is_revoke && grantee == access.owner {
+                    refuse_if(is_live, "revoking from the owner")?;
+                    // With an heir, a dropped view would read with the heir's privileges.
+                    if changed.contains(Privileges::SELECT) {
+                        access.owner = RoleId::NOBODY;
+                    }
+                }
                 access.grants.entry(grantee).or_default().set(changed, !is_revoke);
             }
             access.grants.retain(|_, held| !held.is_empty());
@@ -95,7 +108,7 @@ impl Editor<'_, '_> {
                 schemas.iter().try_for_each(require_public)?;
                 found.extend(self.catalog.relations().map(|r| (r.id(), r.name().to_owned())));
                 if direction == Direction::Revoke {
-                    found.extend(self.dropped());
+                    found.extend(self.dropped(direction));
                 }
             }
             Some(ast::GrantObjects::Schemas(schemas)) => {
@@ -124,15 +137,17 @@ impl Editor<'_, '_> {
         let mut found =
             Vec::from_iter(self.catalog.relation(&name).map(|r| (r.id(), name.clone())));
         if found.is_empty() || direction == Direction::Revoke {
-            found.extend(self.dropped().filter(|(_, last_name)| *last_name == name));
+            found.extend(self.dropped(direction).filter(|(_, last_name)| *last_name == name));
         }
         if found.is_empty() { Err(names::no_relation(&name)) } else { Ok(found) }
     }
 
-    /// The dropped relations whose grants the current role may change.
-    fn dropped(&self) -> impl Iterator<Item = (Space, String)> {
-        let owned = self.catalog.accesses().filter(|(id, _)| self.catalog.owns(self.run.role, *id));
-        owned.filter_map(|(id, access)| Some((id, access.dropped_as.clone()?)))
+    /// A grant covers those that the current role owns. A revoke covers them all, or fails.
+    fn dropped(&self, direction: Direction) -> impl Iterator<Item = (Space, String)> {
+        let covered = self.catalog.accesses().filter(move |(id, _)| {
+            direction == Direction::Revoke || self.catalog.owns(self.run.role, *id)
+        });
+        covered.filter_map(|(id, access)| Some((id, access.dropped_as.clone()?)))
     }
 
     pub(super) fn grantee(&self, grantee: &ast::Grantee) -> Result<RoleId> {
@@ -149,6 +164,7 @@ impl Editor<'_, '_> {
     }
 
     /// A view reads with its owner's privileges, so a role may only give to a role it inherits.
+    /// `SUPERUSER` is not inherited.
     pub(super) fn change_owner(&mut self, relation: &Relation, owner: &ast::Owner) -> Result<()> {
         let owner = match owner {
             ast::Owner::Ident(name) => self.role(name)?.id,
@@ -156,6 +172,9 @@ impl Editor<'_, '_> {
         };
         if !self.catalog.inherits(self.run.role, owner) {
             self.require_superuser("give a relation to a role that one is not a member of")?;
+        }
+        if relation.as_view().is_some() && self.catalog.is_superuser(owner) {
+            self.require_superuser("give a view to a superuser")?;
         }
         // Whoever reviews the query sees only today's, and AS OF would run the earlier ones too.
         let has_hidden_past = relation.as_view().is_some_and(|view| view.was_replaced);

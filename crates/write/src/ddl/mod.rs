@@ -26,7 +26,7 @@ use std::fmt::Display;
 
 use daybook_catalog::{Catalog, Privileges, Relation, Table, spaces};
 use daybook_format::Space;
-use daybook_query::Carried;
+use daybook_query::{Carried, is_catalog_name};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, Statement};
 
@@ -190,6 +190,10 @@ impl Editor<'_, '_> {
 
     fn check_free(&self, name: &str) -> Result<()> {
         names::check_new(name)?;
+        if is_catalog_name(self.run.extensions, name) {
+            let message = format!("\"{name}\" is the name of a system catalog");
+            return Err(SqlError::new(SqlState::RESERVED_NAME, message));
+        }
         if self.is_taken(name) { Err(already_exists(name)) } else { Ok(()) }
     }
 

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use daybook_catalog::{Catalog, Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{Binder, identifier, parse_query};
+use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -56,7 +56,14 @@ impl Editor<'_, '_> {
             None => self.new_relation(&name)?,
         };
         let sources = read.iter().filter_map(|&id| self.catalog.relation_by_id(id)).map(Source::of);
-        let sources = sources.collect();
+        let sources: Vec<_> = sources.collect();
+        // Within the view, the bare name would mean the source.
+        if let Some(source) =
+            sources.iter().find(|it| is_catalog_name(self.run.extensions, &it.name))
+        {
+            return Err(SqlError::unsupported(format_args!("a view of public.{}", source.name))
+                .with_hint("A system catalog has that name. Rename the relation."));
+        }
         self.catalog.put_relation(View {
             id,
             name: name.clone(),
@@ -92,6 +99,9 @@ impl Editor<'_, '_> {
     ) -> Result<Space> {
         let view = old.as_view().ok_or_else(|| names::wrong_kind(old.name(), "a view"))?;
         self.require_owner(view.id, &view.name)?;
+        if self.catalog.is_superuser(self.catalog.owner(view.id)) {
+            self.require_superuser("replace a view that reads as a superuser")?;
+        }
         if !columns.starts_with(&view.columns) {
             let message = "a replacement must keep the view's columns, and may only add to them";
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
