@@ -3,6 +3,7 @@
 //! The data of `COPY ... FROM` is kept whole until it has all come. One transaction is one entry,
 //! so it is bounded anyway, and it is needed again if the transaction must run again.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,7 +11,7 @@ use daybook_catalog::Catalog;
 use daybook_copy::{CopyEncoder, CopyOptions, Decoder, Format, unpack};
 use daybook_memory::Held;
 use daybook_query::ast::{Ident, ObjectName};
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{Execution, Loader};
 
 use crate::caller::Caller;
@@ -19,6 +20,7 @@ use crate::host::HostNames;
 use crate::job::Job;
 use crate::plans::to_columns;
 use crate::statement::Action;
+use crate::transaction::Binding;
 use crate::{Call, Column, RowStream, Statement};
 
 /// The most data that one `COPY ... FROM` takes.
@@ -38,8 +40,39 @@ pub(crate) struct CopyFrom {
     pub options: CopyOptions,
 }
 
+/// A `COPY ... FROM` that has invited its data.
+#[derive(Debug)]
+pub(crate) struct Invited {
+    statement: Arc<CopyFrom>,
+    /// The columns that the data is for.
+    binding: Binding,
+}
+
+impl Deref for Invited {
+    type Target = CopyFrom;
+
+    fn deref(&self) -> &CopyFrom {
+        &self.statement
+    }
+}
+
+impl Invited {
+    /// Refuses if the data would now go to other columns, or be read as other types.
+    pub fn loader(&self, catalog: &Arc<Catalog>, committed: &Catalog) -> Result<Loader> {
+        let is_kept =
+            |it: &Loader| self.binding.is_kept_by(&Binding::of_rows(it.target(), committed));
+        self.statement.loader(catalog).ok().filter(is_kept).ok_or_else(|| {
+            let table = self.statement.table.join(".");
+            let message =
+                format!("could not serialize access: \"{table}\" was altered during COPY");
+            SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Nothing was written. Run the transaction again.")
+        })
+    }
+}
+
 impl CopyFrom {
-    pub fn loader(&self, catalog: &Arc<Catalog>) -> Result<Loader> {
+    fn loader(&self, catalog: &Arc<Catalog>) -> Result<Loader> {
         let quoted = |names: &[String]| -> Vec<_> {
             names.iter().map(|name| Ident::with_quote('"', name)).collect()
         };
@@ -98,7 +131,7 @@ impl CopyFrom {
 
 /// Names the way round, if a `COPY` has passed a limit.
 pub(crate) fn advise_parts(error: SqlError) -> SqlError {
-    if error.code != daybook_value::SqlState::PROGRAM_LIMIT_EXCEEDED {
+    if error.code != SqlState::PROGRAM_LIMIT_EXCEEDED {
         return error;
     }
     error.with_hint("Nothing was loaded. `daybook import` loads a CSV file or a dump in parts.")
@@ -106,7 +139,7 @@ pub(crate) fn advise_parts(error: SqlError) -> SqlError {
 
 /// A `COPY ... FROM` that waits for its data.
 pub struct CopyIn {
-    copy: Arc<CopyFrom>,
+    copy: Arc<Invited>,
     width: usize,
     data: Vec<u8>,
     /// Covers `data`, within the second figure.
@@ -118,11 +151,16 @@ pub struct CopyIn {
 
 impl CopyIn {
     /// `job` is that of the `COPY` statement.
-    pub(crate) fn new(copy: Arc<CopyFrom>, catalog: &Arc<Catalog>, job: Job) -> Result<Self> {
-        let timeout = job.settings.statement_timeout;
+    pub(crate) fn new(
+        statement: Arc<CopyFrom>,
+        (catalog, committed): (&Arc<Catalog>, &Catalog),
+        job: Job,
+    ) -> Result<Self> {
+        let (timeout, loader) = (job.settings.statement_timeout, statement.loader(catalog)?);
+        let binding = Binding::of_rows(loader.target(), committed);
         Ok(Self {
-            width: copy.loader(catalog)?.columns().len(),
-            copy,
+            width: loader.columns().len(),
+            copy: Arc::new(Invited { statement, binding }),
             data: Vec::new(),
             memory: (Held::default(), job.shared().options.limits.process_memory_bytes),
             caller: job.caller,

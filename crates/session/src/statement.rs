@@ -7,7 +7,7 @@ use daybook_query::ast;
 use daybook_value::{Result, Type, Value};
 
 use crate::Column;
-use crate::copy::CopyFrom;
+use crate::copy::Invited;
 use crate::plans::Source;
 use crate::syntax::Command;
 use crate::witness::Asked;
@@ -29,7 +29,7 @@ pub(crate) enum Action {
     Planned(Arc<Source>),
     /// A `COPY ... FROM`, once all of its data has come.
     Load {
-        copy: Arc<CopyFrom>,
+        copy: Arc<Invited>,
         data: Vec<u8>,
     },
 }

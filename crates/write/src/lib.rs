@@ -27,7 +27,7 @@ mod sweep;
 mod wait_budget;
 mod writer;
 
-pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, check_deferred};
+pub use dml::{Deferred, DeferredModes, LateRow, Loader, Stamp, Target, check_deferred};
 pub use errors::{commit_error, read_error, write_error};
 pub use identity::{Drawn, last_reserved};
 pub use plan::{Plan, is_insert, is_write};

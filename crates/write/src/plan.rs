@@ -108,6 +108,11 @@ impl Plan {
         &self.bound
     }
 
+    /// `None` unless it writes the rows of one table.
+    pub fn target(&self) -> Option<crate::Target<'_>> {
+        if let Work::Rows(dml) = &self.work { Some(dml.target()) } else { None }
+    }
+
     /// The columns of `RETURNING`. Empty if there is none.
     pub fn columns(&self) -> &[OutputColumn] {
         match &self.work {

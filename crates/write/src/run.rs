@@ -38,6 +38,8 @@ pub struct Outcome {
     /// Another way to come by the only one of `rows`.
     pub late: Option<Box<LateRow>>,
     pub notices: Vec<String>,
+    /// The ids of the tables that `TRUNCATE` has emptied.
+    pub emptied: Vec<daybook_format::Space>,
     /// The catalog for the transaction's later statements, if this one changed it.
     pub catalog: Option<Arc<Catalog>>,
     /// For [`Writer::follow_up`], once the transaction has committed.

@@ -6,13 +6,16 @@ use daybook_value::Result;
 
 use super::Session;
 use crate::copy::CopyFrom;
+use crate::transaction::Work;
 use crate::{Call, CopyIn, Reply};
 
 impl Session {
     pub(super) async fn copy_in(&mut self, copy: &Arc<CopyFrom>, call: &Call) -> Result<Reply> {
         self.check_writable(self.settings().as_of.is_some())?;
         let catalog = self.catalog(false).await?;
-        let copy = CopyIn::new(Arc::clone(copy), &catalog, self.job(call.clone()))?;
+        let job = self.job(call.clone());
+        let committed = self.work.as_ref().and_then(Work::committed_catalog).unwrap_or(&catalog);
+        let copy = CopyIn::new(Arc::clone(copy), (&catalog, committed), job)?;
         Ok(Reply::CopyIn(Box::new(copy)))
     }
 }

@@ -1,6 +1,7 @@
 //! A transaction's statements and their results, which [`Script`] runs until they are final.
 
 mod abort;
+mod binding;
 mod budget;
 mod commit;
 mod deferred;
@@ -16,6 +17,7 @@ use daybook_projection::{Attempts, LastWrite, ReadAt, Script, Transaction};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
+pub use self::binding::Binding;
 pub use self::budget::Budget;
 use self::budget::Share;
 use self::run::Attempt;
@@ -65,8 +67,8 @@ pub struct Work {
     last_write: Option<LastWrite>,
     /// The position that the results seen so far are true at, or that the commit took.
     position: Option<Position>,
-    /// The catalog, if this transaction has changed it.
-    own_catalog: Option<Arc<Catalog>>,
+    /// The catalog, if this transaction has changed it, and the one that it began with.
+    own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
     request_id: Text,
     tried_to_write: bool,
@@ -139,7 +141,12 @@ impl Work {
     }
 
     pub fn own_catalog(&self) -> Option<&Arc<Catalog>> {
-        self.own_catalog.as_ref()
+        self.own_catalog.as_ref().map(|(own, _)| own)
+    }
+
+    /// What [`Work::own_catalog`] is without the transaction's changes.
+    pub fn committed_catalog(&self) -> Option<&Arc<Catalog>> {
+        self.own_catalog.as_ref().map(|(_, committed)| committed)
     }
 
     /// The settings as they were at the newest savepoint.
@@ -237,8 +244,9 @@ impl Work {
     }
 
     fn note_catalog(&mut self) {
-        let catalog = &self.current().catalog;
-        self.own_catalog = (catalog.version() == Position::UNCOMMITTED).then(|| catalog.clone());
+        let Attempt { catalog, committed, .. } = self.current();
+        let is_own = catalog.version() == Position::UNCOMMITTED;
+        self.own_catalog = is_own.then(|| (Arc::clone(catalog), Arc::clone(committed)));
     }
 
     /// A request covers the statements from the one after its id was set.

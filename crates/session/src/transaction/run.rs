@@ -10,6 +10,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
+use super::Binding;
 use crate::engine::Shared;
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
@@ -34,6 +35,8 @@ pub struct Effect {
     pub follow_up: Option<Box<FollowUp>>,
     /// Stands for rows that were streamed to the client and not kept.
     pub streamed: Option<Prefix>,
+    /// `None` unless it is a write that really ran, and may be answered before its commit.
+    pub binding: Option<Box<Binding>>,
 }
 
 impl From<Outcome> for Effect {
@@ -59,8 +62,12 @@ impl Effect {
         columns > self.stamps.len()
     }
 
-    pub fn is_identical(&self, other: &Self) -> bool {
-        self.streamed == other.streamed && self.outcome.is_identical(&other.outcome)
+    /// Whether a later run gives and does the same.
+    pub fn is_identical(&self, later: &Self) -> bool {
+        let bindings = self.binding.as_ref().zip(later.binding.as_ref());
+        self.streamed == later.streamed
+            && self.outcome.is_identical(&later.outcome)
+            && bindings.is_none_or(|(was, is)| was.is_kept_by(is))
     }
 }
 
@@ -117,6 +124,8 @@ pub struct Attempt {
     pub txn: Transaction,
     /// With the transaction's own changes.
     pub catalog: Arc<Catalog>,
+    /// The snapshot's.
+    pub committed: Arc<Catalog>,
     /// A newer catalog than the snapshot's, whose privileges then apply.
     pub today: Option<Arc<Catalog>>,
     pub drawn: Arc<Drawn>,
@@ -133,6 +142,7 @@ impl Attempt {
         let catalog = shared.catalogs.of(txn.snapshot())?;
         Ok(Self {
             txn,
+            committed: Arc::clone(&catalog),
             catalog,
             today: None,
             drawn,
@@ -190,7 +200,7 @@ impl Attempt {
             }
             Action::Load { .. } if pace == Pace::Brief => Ok(None),
             Action::Load { copy, data } => {
-                let loader = copy.loader(&self.catalog)?;
+                let loader = copy.loader(&self.catalog, &self.committed)?;
                 let count = job.write(self.target(order), &[], |run| copy.load(data, &loader, run));
                 let count = count.map_err(crate::copy::advise_parts)?;
                 Ok(Some(
@@ -225,6 +235,7 @@ impl Attempt {
         Self {
             txn: self.txn.fork(),
             catalog: Arc::clone(&self.catalog),
+            committed: Arc::clone(&self.committed),
             today: self.today.clone(),
             drawn: Arc::clone(&self.drawn),
             savepoints: self.savepoints.clone(),
@@ -279,6 +290,9 @@ impl Attempt {
         }
         let arguments = job.arguments(planned, &job.context())?;
         let done = job.write(self.target(order), &arguments, |run| plan.execute(run))?;
+        let (catalogs, reads_past) = ((&*self.committed, &*self.catalog), order.past.is_some());
+        let binding = (!order.is_alone)
+            .then(|| Box::new(Binding::of_write(plan, &done, catalogs, reads_past)));
         if let Some(catalog) = done.catalog {
             self.catalog = catalog;
         }
@@ -297,6 +311,7 @@ impl Attempt {
             late: done.late,
             follow_up,
             streamed: None,
+            binding,
         })
     }
 

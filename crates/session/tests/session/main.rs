@@ -12,6 +12,7 @@ mod long_work;
 mod past;
 mod read_log;
 mod readers;
+mod reruns;
 mod retries;
 mod stories;
 mod views;

@@ -37,6 +37,7 @@ impl Editor<'_, '_> {
             table_names.iter().map(|named| Ok(names::table(&self.catalog, &named.name)?.id));
         let named = named.collect::<Result<_>>()?;
         for id in self.with_children(named, *cascade == Some(ast::CascadeOption::Cascade))? {
+            self.outcome.emptied.push(id);
             let mut table = self.table(id);
             self.catalog.check(self.run.role, id, &table.name, Privileges::TRUNCATE)?;
             let is_building = table.indexes.iter().any(|index| !index.valid);

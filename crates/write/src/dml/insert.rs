@@ -19,7 +19,7 @@ const DIRECT_ROWS: usize = 16;
 
 pub(super) struct Insert {
     source: Source,
-    layout: Layout,
+    pub layout: Layout,
     slots: TableSlots,
     on_conflict: Option<OnConflict>,
 }

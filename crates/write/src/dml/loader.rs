@@ -50,6 +50,10 @@ impl Loader {
         &self.columns
     }
 
+    pub fn target(&self) -> super::Target<'_> {
+        super::Target { table: &self.rules.table, given: &self.layout.given }
+    }
+
     /// Inserts one batch, and counts it. Foreign keys must hold at the batch's end. With no rows,
     /// it only checks the privilege.
     pub fn load(

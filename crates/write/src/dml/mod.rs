@@ -59,6 +59,14 @@ enum Verb {
     Delete(Box<delete::Delete>),
 }
 
+/// The table that a statement writes.
+#[derive(Clone, Copy)]
+pub struct Target<'a> {
+    pub table: &'a Table,
+    /// The places of the columns that an insert gives values for, in order.
+    pub given: &'a [usize],
+}
+
 /// What binding any of them needs.
 struct Scope<'s, 'b> {
     catalog: &'s Catalog,
@@ -91,6 +99,11 @@ impl Dml {
 
     pub fn returning(&self) -> &Returning {
         &self.returning
+    }
+
+    pub fn target(&self) -> Target<'_> {
+        let given = if let Verb::Insert(it) = &self.verb { &it.layout.given[..] } else { &[] };
+        Target { table: &self.rules.table, given }
     }
 
     pub fn is_direct(&self) -> bool {

@@ -1,0 +1,137 @@
+//! What a write was bound to. Once it has been answered, a later run must bind it to the same.
+//!
+//! Only objects that had committed are compared by their ids. What the transaction made itself may
+//! get other ids in each run, and is vouched for by the step that made it.
+
+use std::collections::BTreeSet;
+
+use daybook_catalog::{Catalog, Column, Relation, RoleId, Table};
+use daybook_format::Space;
+use daybook_value::Type;
+use daybook_write::Target;
+
+#[derive(Clone, Debug, Default)]
+pub struct Binding {
+    /// The table that it writes, as that had committed.
+    target: Option<Relation>,
+    /// The columns that an insert gives values for, in order.
+    given: Vec<(String, Type)>,
+    /// What it reads besides, as that had committed.
+    sources: Vec<Relation>,
+    changed: BTreeSet<Changed>,
+    /// Also those that the client has chosen not to see.
+    notices: Vec<String>,
+}
+
+/// Something that a schema statement has changed or removed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Changed {
+    Relation(Space),
+    Column { table: Space, cell: u16 },
+    Index(Space),
+    Grants(Space),
+    Role(RoleId),
+}
+
+impl Binding {
+    /// `committed` is the catalog without the transaction's own changes.
+    pub fn of_rows(Target { table, given }: Target<'_>, committed: &Catalog) -> Self {
+        let given = given.iter().map(|&place| &table.columns[place]);
+        Self {
+            target: committed.relation_by_id(table.id).cloned(),
+            given: given.map(|column| (column.name.clone(), column.ty)).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn of_write(
+        plan: &daybook_write::Plan,
+        done: &daybook_write::Outcome,
+        (committed, before): (&Catalog, &Catalog),
+        reads_past: bool,
+    ) -> Self {
+        let is_committed = |id: &&Space| committed.relation_by_id(**id).is_some();
+        let changed = match &done.catalog {
+            // Whether it changes the catalog depends on the number of rows.
+            _ if !done.emptied.is_empty() => {
+                done.emptied.iter().filter(is_committed).map(|&id| Changed::Relation(id)).collect()
+            }
+            Some(after) => changes(committed, before, after),
+            None => BTreeSet::new(),
+        };
+        let used = plan.bound().relations.iter().filter(|_| !reads_past);
+        Self {
+            sources: used.filter_map(|used| committed.relation_by_id(used.id).cloned()).collect(),
+            changed,
+            notices: done.notices.clone(),
+            ..plan.target().map(|target| Self::of_rows(target, committed)).unwrap_or_default()
+        }
+    }
+
+    /// Whether a later run's binding does the same work.
+    pub fn is_kept_by(&self, later: &Self) -> bool {
+        let is_target_kept = match (&self.target, &later.target) {
+            (Some(was), Some(is)) => is_kept(was, is, Loss::Harmless),
+            (was, is) => was.is_none() && is.is_none(),
+        };
+        let mut sources = self.sources.iter().zip(&later.sources);
+        is_target_kept
+            && self.sources.len() == later.sources.len()
+            && sources.all(|(was, is)| is_kept(was, is, Loss::Matters))
+            && (&self.given, &self.changed) == (&later.given, &later.changed)
+            && self.notices == later.notices
+    }
+}
+
+/// What it means if a relation no longer has a column of some name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    /// The statement still binds, so it did not name that column.
+    Harmless,
+    /// It may have been read by its place, as through `*`.
+    Matters,
+}
+
+fn is_kept(was: &Relation, is: &Relation, loss: Loss) -> bool {
+    let has_kept = |table: &Table, old: &Column| {
+        let new = table.columns.iter().find(|new| new.name == old.name);
+        new.map_or(loss == Loss::Harmless, |new| (new.cell, new.ty) == (old.cell, old.ty))
+    };
+    was.id() == is.id()
+        && match (was, is) {
+            (Relation::Table(was), Relation::Table(is)) => {
+                was.columns.iter().all(|column| has_kept(is, column))
+            }
+            (Relation::View(was), Relation::View(is)) => was.sql == is.sql,
+            _ => true,
+        }
+}
+
+/// What had committed, and differs between `before` and `after`.
+fn changes(committed: &Catalog, before: &Catalog, after: &Catalog) -> BTreeSet<Changed> {
+    let mut changed = BTreeSet::new();
+    for original in committed.relations() {
+        let id = original.id();
+        let (old, new) = (before.relation_by_id(id), after.relation_by_id(id));
+        if old.map(std::ptr::from_ref) == new.map(std::ptr::from_ref) || old == new {
+            continue;
+        }
+        changed.insert(Changed::Relation(id));
+        let tables = [Some(original), old, new].map(|it| it.and_then(Relation::as_table));
+        let [Some(original), Some(old), Some(new)] = tables else { continue };
+        for cell in original.columns.iter().map(|column| column.cell) {
+            let [was, is] = [old, new].map(|it| it.columns.iter().find(|c| c.cell == cell));
+            changed.extend((was != is).then_some(Changed::Column { table: id, cell }));
+        }
+        for space in original.indexes.iter().map(|index| index.space) {
+            let [was, is] = [old, new].map(|it| it.indexes.iter().find(|i| i.space == space));
+            let is_same = was.map(|index| &index.name) == is.map(|index| &index.name);
+            changed.extend((!is_same).then_some(Changed::Index(space)));
+        }
+    }
+    let grants = committed.accesses().map(|(id, _)| id);
+    changed.extend(grants.filter(|&id| before.access(id) != after.access(id)).map(Changed::Grants));
+    let roles = committed.roles().map(|role| role.id);
+    changed.extend(roles.filter(|&id| before.role(id) != after.role(id)).map(Changed::Role));
+    changed
+}

@@ -1,0 +1,110 @@
+//! A schema change between any two steps of a write. It commits as it was answered, or not at all.
+
+use daybook_session::{Reply, Session, Then};
+
+use crate::{Cluster, say};
+
+const TABLES: &str = "
+    CREATE TABLE dose (id INT PRIMARY KEY, old INT, am INT, pm INT, note TEXT);
+    CREATE TABLE intake (id INT PRIMARY KEY, old INT, am INT);
+    CREATE TABLE fill (dose INT REFERENCES dose);
+    CREATE VIEW recent AS SELECT id FROM intake;
+    CREATE INDEX by_pm ON dose (pm); CREATE ROLE ann;
+    INSERT INTO intake VALUES (2, 900, 5); INSERT INTO dose VALUES (1, 1, 1, 1)";
+const SWAP: &str = "ALTER TABLE dose RENAME am TO x; ALTER TABLE dose RENAME pm TO am;
+    ALTER TABLE dose RENAME x TO pm";
+const REPLACE_FILL: &str = "DROP TABLE fill; CREATE TABLE fill (dose INT REFERENCES dose)";
+const NEW_TABLE: &str = "CREATE TABLE other (dose INT REFERENCES dose)";
+
+async fn commit_after(write: &str, change: &str) -> Vec<String> {
+    let cluster = Cluster::start();
+    let (a, b) = (&mut cluster.session(0, "admin").await, &mut cluster.session(1, "admin").await);
+    a.query(TABLES).await.unwrap();
+    a.query(&format!("SET client_min_messages = error; BEGIN; {write}; DELETE FROM intake"))
+        .await
+        .unwrap();
+    b.query(change).await.unwrap();
+    say(a, "COMMIT").await
+}
+
+#[tokio::test]
+async fn an_answered_write_never_commits_as_other_work() {
+    for (write, change) in [
+        ("INSERT INTO dose VALUES (2, 900, 5)", "ALTER TABLE dose DROP old"),
+        ("INSERT INTO dose SELECT * FROM intake", "ALTER TABLE dose DROP old"),
+        ("INSERT INTO dose SELECT * FROM intake", "ALTER TABLE intake DROP old, ADD x INT"),
+        ("INSERT INTO dose SELECT * FROM intake", "ALTER TABLE intake ADD x INT"),
+        ("INSERT INTO dose (id, am) VALUES (2, '007')", "ALTER TABLE dose ALTER am TYPE TEXT"),
+        ("INSERT INTO dose (id, am) VALUES (2, 5)", SWAP),
+        ("UPDATE dose SET am = 5", SWAP),
+        ("UPDATE dose SET am = 5", "ALTER TABLE dose DROP am, ADD am INT"),
+        ("INSERT INTO fill VALUES (1)", REPLACE_FILL),
+        (
+            "INSERT INTO dose SELECT id FROM recent",
+            "CREATE OR REPLACE VIEW recent AS SELECT am AS id FROM intake",
+        ),
+        ("DROP TABLE IF EXISTS other", NEW_TABLE),
+        ("CREATE TABLE IF NOT EXISTS other (k INT)", NEW_TABLE),
+        ("TRUNCATE dose CASCADE", NEW_TABLE),
+        ("TRUNCATE fill", REPLACE_FILL),
+        ("DROP TABLE fill", REPLACE_FILL),
+        ("GRANT SELECT ON fill TO ann", REPLACE_FILL),
+        ("ALTER TABLE dose DROP am", SWAP),
+        ("DROP INDEX by_pm", "DROP INDEX by_pm; CREATE UNIQUE INDEX by_pm ON dose (am)"),
+        ("DROP ROLE ann", "DROP ROLE ann; CREATE ROLE ann"),
+    ] {
+        assert_eq!(commit_after(write, change).await, ["error 40001"], "{write}, {change}");
+    }
+}
+
+#[tokio::test]
+async fn a_change_that_leaves_its_work_alone_fails_no_write() {
+    let own = "CREATE TABLE own (k SERIAL, v INT); INSERT INTO own VALUES (1, 1);
+        ALTER TABLE own DROP v; CREATE INDEX ON own (k); GRANT SELECT ON own TO ann; TRUNCATE own";
+    for (write, change) in [
+        ("INSERT INTO dose VALUES (2, 900, 5)", "ALTER TABLE dose ADD x INT"),
+        ("INSERT INTO dose VALUES (2, 900, 5)", "ALTER TABLE dose DROP note"),
+        ("UPDATE dose SET am = 5", "ALTER TABLE dose DROP old"),
+        ("UPDATE dose SET am = 5", "ALTER TABLE dose RENAME note TO remark"),
+        ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake ADD x INT"),
+        ("ALTER TABLE dose ADD y INT; ALTER TABLE dose DROP y", "ALTER TABLE dose ADD x INT"),
+        ("TRUNCATE fill", "INSERT INTO fill SELECT 1 FROM generate_series(1, 2000); DROP ROLE ann"),
+        (own, NEW_TABLE),
+    ] {
+        assert_eq!(commit_after(write, change).await, ["COMMIT"], "{write}, {change}");
+    }
+}
+
+/// Loads one row, with `change` made just before its step `at`.
+async fn copy(a: &mut Session, b: &mut Session, change: &str, at: usize) -> Result<(), String> {
+    let mut reach = async |step| _ = b.query(if step == at { change } else { "" }).await.unwrap();
+    let code = |error: daybook_value::SqlError| error.code.to_string();
+    a.query("BEGIN; CREATE TABLE own (k INT)").await.unwrap();
+    let call = a.parse_script("COPY dose FROM STDIN").await.unwrap().remove(0);
+    let Ok(Reply::CopyIn(mut copy)) = a.execute(call, Then::More).await else { panic!("no COPY") };
+    reach(0).await;
+    copy.push(b"2\t900\t5\t7\t8\n").unwrap();
+    a.execute(copy.finish(), Then::More).await.map_err(code)?;
+    reach(1).await;
+    a.release().await.map_err(code)?;
+    reach(2).await;
+    a.query("COMMIT").await.map(drop).map_err(code)
+}
+
+#[tokio::test]
+async fn a_copy_keeps_the_columns_that_it_invited() {
+    for (change, is_harmless) in [
+        ("ALTER TABLE dose DROP old, ADD x INT", false),
+        ("ALTER TABLE dose ALTER am TYPE TEXT", false),
+        (SWAP, false),
+        (NEW_TABLE, true),
+    ] {
+        for at in 0..3 {
+            let cluster = Cluster::start();
+            let a = &mut cluster.session(0, "admin").await;
+            a.query(TABLES).await.unwrap();
+            let ended = copy(a, &mut cluster.session(1, "admin").await, change, at).await;
+            assert_eq!(ended, if is_harmless { Ok(()) } else { Err("40001".into()) }, "{change}");
+        }
+    }
+}
