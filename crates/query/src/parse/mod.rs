@@ -5,6 +5,7 @@
 //! tree exists that would be too deep to walk or to drop.
 
 mod carried;
+mod nested;
 mod read_clause;
 mod respell;
 mod shape;
@@ -22,6 +23,9 @@ pub use read_clause::{ReadClause, ReadPoint};
 use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_STATEMENT_BYTES};
 
 const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
+
+/// Above anything that `shape` passes, since the parser may report it as a syntax error.
+const MAX_RECURSION: usize = 3 * MAX_NESTING + MAX_CHAIN;
 
 /// The parser cannot be stopped halfway, so this much is booked before it starts.
 const TOKEN_BYTES: usize = 2 * size_of::<TokenWithSpan>();
@@ -84,6 +88,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
 /// Parses one of the statements that [`tokenize`] returned.
 pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     let (mut tokens, at) = read_clause::extract(tokens)?;
+    nested::refuse_by_opening(&tokens)?;
     respell::role_statement(&mut tokens);
     respell::is_null(&mut tokens);
     respell::select_before_conflict(&mut tokens);
@@ -93,6 +98,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     carried::wrap(&mut tokens);
     let sequence_name = carried::take_sequence_name(&mut tokens);
     let mut statement = parse_whole(tokens, Parser::parse_statement)?;
+    nested::check_depth(&statement)?;
     if let Some(name) = sequence_name {
         carried::give_sequence_name(&mut statement, name)?;
     }
@@ -101,7 +107,8 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
 
 /// Parses a stored expression, such as a default or a check.
 pub fn parse_expr(sql: &str) -> Result<ast::Expr> {
-    parse_whole(only_statement(sql)?, Parser::parse_expr)
+    let expr = parse_whole(only_statement(sql)?, Parser::parse_expr)?;
+    nested::check_depth(&expr).map(|()| expr)
 }
 
 /// Parses a stored query, such as a view.
@@ -140,11 +147,12 @@ fn parse_whole<T>(
 ) -> Result<T> {
     shape::check_shape(&tokens)?;
     let _room = daybook_memory::book(tokens.iter().map(tree_bytes).sum())?;
-    // Above anything that passed that check, since the parser may report it as a syntax error.
+    let stack_bytes = nested::stack_bytes(&tokens);
     let mut parser = Parser::new(&DIALECT)
-        .with_recursion_limit(3 * MAX_NESTING + MAX_CHAIN)
+        .with_recursion_limit(MAX_RECURSION)
         .with_tokens_with_locations(tokens);
-    let tree = rule(&mut parser).map_err(|error| match error {
+    let tree = stacker::maybe_grow(stack_bytes, stack_bytes, || rule(&mut parser));
+    let tree = tree.map_err(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),
         ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
             SqlError::syntax(format!("syntax error: {text}"))

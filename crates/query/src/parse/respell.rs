@@ -110,7 +110,7 @@ pub(super) fn select_before_conflict(tokens: &mut Vec<TokenWithSpan>) {
         |pair: &[TokenWithSpan]| is_word(&pair[0], "on") && is_word(&pair[1], "conflict");
     let Some(end) = tokens.windows(2).position(is_conflict) else { return };
     let (mut depth, mut is_in_list) = (0, false);
-    for (before, token) in tokens[..end].iter().zip(&tokens[1..end]) {
+    for (before, token) in tokens.iter().zip(tokens[..end].iter().skip(1)) {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
         if depth == 0 && !is_word(before, "as") {
             let is_from = is_word(token, "from") && !is_word(before, "distinct");

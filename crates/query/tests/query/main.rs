@@ -4,6 +4,7 @@ mod agreement;
 mod database;
 mod distorted;
 mod limits;
+mod nesting;
 mod plans;
 mod postgres;
 mod random;
