@@ -68,6 +68,11 @@ impl Target {
         }
     }
 
+    /// Every condition, those that give a point's key included.
+    pub fn conditions(&self) -> impl Iterator<Item = &Expr> {
+        self.node.nodes().flat_map(Node::exprs)
+    }
+
     /// What a point's row must satisfy besides having the key. Empty for other targets.
     pub fn residual(&self) -> &[Expr] {
         self.point.as_ref().and_then(Step::as_scan).map_or(&[], |scan| &scan.filter)

@@ -200,7 +200,7 @@ impl CopyIn {
     /// The call that loads the data.
     pub fn finish(self) -> Call {
         let action = Action::Load { copy: self.copy, data: self.data };
-        Call::described(Statement::new(action, Vec::new(), Ok(None)), Vec::new())
+        Call::new(Statement::new(action, Vec::new(), Ok(None)), Vec::new())
     }
 }
 

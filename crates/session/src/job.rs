@@ -9,12 +9,15 @@ use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
 use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Timestamp, Value};
+use daybook_value::{Context, Result, SqlError, SqlState, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
 use tokio::time::Instant;
 
+use crate::budget::Budget;
 use crate::caller::Caller;
+use crate::description::stale;
 use crate::engine::Shared;
+use crate::errors::is_transient;
 use crate::host::{HostNames, SessionHost};
 use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
@@ -85,23 +88,52 @@ impl Job {
         catalog: &Arc<Catalog>,
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
-        let planned = match pace {
-            Pace::Brief => source.plan_briefly(catalog)?,
-            Pace::Patient => Some(source.plan(catalog)?),
-        };
-        planned.iter().try_for_each(|planned| self.check_columns(planned)).map(|()| planned)
+        self.plan_by(source, |source| match pace {
+            Pace::Brief => source.plan_briefly(catalog),
+            Pace::Patient => source.plan(catalog).map(Some),
+        })
     }
 
-    pub fn check_columns(&self, planned: &Planned) -> Result<()> {
-        let described = self.call.statement.columns().unwrap_or_default();
-        let actual = planned.columns.as_deref().unwrap_or_default();
-        let same_types =
-            || described.iter().map(|c| c.ty.base()).eq(actual.iter().map(|c| c.ty.base()));
-        if self.call.accepts_any_columns || std::ptr::eq(described, actual) || same_types() {
-            return Ok(());
+    /// The plan of an insert whose query has `AS OF`. It may take long.
+    pub fn plan_from_past(
+        &self,
+        source: &Source,
+        catalog: &Arc<Catalog>,
+        past: &Catalog,
+    ) -> Result<Option<Arc<Planned>>> {
+        self.plan_by(source, |source| source.plan_from_past(catalog, past).map(Some))
+    }
+
+    /// A plan that takes the call's arguments as they are, and gives what its client expects.
+    fn plan_by(
+        &self,
+        source: &Source,
+        plan: impl Fn(&Source) -> Result<Option<Arc<Planned>>>,
+    ) -> Result<Option<Arc<Planned>>> {
+        let Some(mut planned) = plan(source)? else { return Ok(None) };
+        let (arguments, prepared) = (&self.call.arguments, &self.call.statement.0);
+        if let Some(types) = arguments.types_to_declare(&prepared.parameters, &planned.parameters) {
+            let is_misled = prepared.unconfirmed.is_some_and(|seen| seen < planned.made_at);
+            if is_misled && !arguments.are_assigned() {
+                return Err(stale("A binary argument may have been encoded for an earlier type."));
+            }
+            let declared = self.shared().sources.get(&source.sql, &types);
+            planned = match declared.and_then(|declared| plan(&declared)) {
+                Ok(Some(planned)) => planned,
+                Ok(None) => return Ok(None),
+                Err(error) if arguments.are_assigned() || is_transient(&error) => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    let why = &error.message;
+                    return Err(stale(format!(
+                        "The arguments' types do not fit the schema: {why}."
+                    )));
+                }
+            };
         }
-        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-            .with_hint("The table has other columns at the position read. Prepare the statement again, or name its columns."))
+        self.call.expected.check(planned.columns.as_deref().unwrap_or_default())?;
+        Ok(Some(planned))
     }
 
     pub fn layout(&self, planned: &Planned) -> Layout {
@@ -111,48 +143,34 @@ impl Job {
 
     /// The call's arguments, in the types that this plan wants.
     pub fn arguments(&self, planned: &Planned, context: &Context) -> Result<Cow<'_, [Value]>> {
-        let (given, values) = (self.call.statement.parameters(), &self.call.arguments[..]);
-        if given == planned.parameters {
-            return Ok(values.into());
-        }
-        if given.len() < planned.parameters.len() {
-            let message = format!("there is no parameter ${}", given.len() + 1);
-            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
-        }
-        let convert = |((&from, &to), value): ((_, _), &Value)| match from == to {
-            true => Ok(value.clone()),
-            false => Cast::resolve(from, to, Coercion::Assignment)?.apply(value.clone(), context),
-        };
-        given.iter().zip(&planned.parameters).zip(values).map(convert).collect()
+        self.call.arguments.read(&planned.parameters, context)
     }
 
-    /// Gives `work` what the executor needs to know of the session.
+    /// Gives `work` what the executor needs to know of the session, on a thread that may block.
     pub fn within<T>(
         &self,
         snapshot: &Snapshot,
         today: &Catalog,
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.within_catalog(snapshot, today, None, work)
+        self.within_budget(&Budget::new(self, Pace::Patient), (snapshot, today), None, work)
     }
 
-    /// [`Job::within`], for a plan that kept its catalog.
-    fn within_catalog<T>(
+    /// [`Job::within`], at any pace, and for a plan that may have `kept` its catalog.
+    pub fn within_budget<T>(
         &self,
-        snapshot: &Snapshot,
-        today: &Catalog,
+        budget: &Budget<'_>,
+        (snapshot, today): (&Snapshot, &Catalog),
         kept: Option<&Arc<Catalog>>,
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
         let catalog = kept.map_or(today, Arc::as_ref);
-        let timeout = self.settings.statement_timeout;
-        let deadline = (!timeout.is_zero()).then(|| std::time::Instant::now() + timeout);
         work(&daybook_query::Context {
             settings: &self.context_with(kept),
-            limits: self.shared().options.limits,
-            cancel: &self.caller.is_canceled,
-            deadline,
-            host: &SessionHost { job: self, snapshot, today, catalog, deadline, draws: 0.into() },
+            limits: budget.limits,
+            cancel: budget.cancel,
+            deadline: budget.deadline,
+            host: &SessionHost { job: self, snapshot, today, catalog, budget, draws: 0.into() },
         })
     }
 
@@ -173,7 +191,8 @@ impl Job {
         if plan.explain.is_some() {
             plan.bound.check_explain(sight.today, self.caller.role)?;
         }
-        self.within_catalog(sight.snapshot, sight.today, planned.catalog.as_ref(), |context| {
+        let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
+        self.within_budget(budget, (sight.snapshot, sight.today), kept, |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);
             let record = |may_block| match sight.is_recorded_apart {
@@ -185,11 +204,8 @@ impl Job {
             };
             if pace == Pace::Brief {
                 // One that turns out to be long is recorded when it runs again.
-                let account = context.limits.brief_account();
-                let result = account.charge(|| plan.query.try_direct(&env, sink)).transpose();
-                let Some(result) = result.filter(|_| !account.is_past_turnover()) else {
-                    return Ok(false);
-                };
+                let result = budget.attempt(|| plan.query.try_direct(&env, sink));
+                let Some(result) = result.and_then(Result::transpose) else { return Ok(false) };
                 return record(false).and(result).map(|_| true);
             }
             record(true)?;
@@ -217,20 +233,30 @@ impl Job {
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
         check_role(&self.caller, target.catalog)?;
-        let Some(past) = target.past else { return self.write_with(target, params, None, work) };
-        self.within_catalog(&past.snapshot, target.catalog, Some(&past.catalog), |context| {
-            self.write_with(target, params, Some(&Env::new(&past.snapshot, params, context)), work)
-        })
+        let budget = &Budget::new(self, target.pace);
+        let Some(past) = target.past else {
+            return self.write_with(budget, target, params, None, work);
+        };
+        self.within_budget(
+            budget,
+            (&past.snapshot, target.catalog),
+            Some(&past.catalog),
+            |context| {
+                let past = Env::new(&past.snapshot, params, context);
+                self.write_with(budget, target, params, Some(&past), work)
+            },
+        )
     }
 
     fn write_with<T>(
         &self,
+        budget: &Budget<'_>,
         Target { txn, catalog, drawn, is_alone, .. }: Target<'_>,
         params: &[Value],
         past: Option<&Env<'_>>,
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.within(&txn.snapshot().clone(), catalog, |context| {
+        self.within_budget(budget, (&txn.snapshot().clone(), catalog), None, |context| {
             let mut run = Execution {
                 writer: &self.shared().writer,
                 txn,
@@ -261,6 +287,8 @@ pub struct Target<'a> {
     pub drawn: &'a Drawn,
     pub is_alone: bool,
     pub past: Option<&'a Past>,
+    /// Only a plan that waits for nothing may be brief: a write cannot be declined halfway.
+    pub pace: Pace,
 }
 
 /// A session outlives nothing that its login rested on.

@@ -4,7 +4,8 @@
 //! tools call [`Session::query`]; the wire protocol uses the steps beneath it.
 //!
 //! - `syntax` reads session commands, and lifts literals so that `plans` can share their work.
-//! - `job` runs one plan: in place if it is short, or else on a thread of its own.
+//! - `arguments` and `description` keep a prepared statement true under any schema that it meets.
+//! - `job` runs one plan, within a `budget`: in place if it is short, or else on its own thread.
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
 //! - `fate` keeps what became of a commit until its client has been told. Every error consults it.
@@ -14,9 +15,12 @@
 //! `docs/transactions.md` says what clients see.
 
 mod activity;
+mod arguments;
+mod budget;
 mod caller;
 mod copy;
 mod counts;
+mod description;
 mod engine;
 mod errors;
 mod fate;
@@ -42,12 +46,14 @@ mod transaction;
 mod version;
 mod witness;
 
+pub use arguments::Argument;
 pub use caller::{CancelKey, Interrupter};
 pub use copy::{CopyIn, CopyOut, MAX_COPY_BYTES};
 pub use counts::Stats;
 pub use daybook_catalog::Verifier;
 pub use daybook_copy::CopyEncoder;
 pub use daybook_value::{Column, Layout};
+pub use description::{Expected, is_stale};
 pub use engine::{Engine, Options};
 pub use fate::Replaces;
 pub use holdings::Claim;

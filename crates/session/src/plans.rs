@@ -35,6 +35,8 @@ pub struct Source {
     pub is_shared: bool,
     /// A write that may take values from other rows than its target's.
     pub copies_rows: bool,
+    /// It sorts or groups by a bare parameter, where a number would have meant a column.
+    pub has_parameter_as_key: bool,
     declared: Vec<Option<Type>>,
     limits: Limits,
     /// Oldest first.
@@ -63,6 +65,8 @@ impl Drop for Surplus {
 /// A statement bound against one catalog. It depends on no role or setting.
 pub struct Planned {
     definitions_id: u64,
+    /// The version of the catalog that it was first made with.
+    pub made_at: Position,
     /// The catalog's version, if the plan depends on its roles and grants too.
     whole_version: Option<Position>,
     /// That catalog, kept only if the statement asks about it.
@@ -162,6 +166,7 @@ impl Source {
         Ok(Self {
             locks_rows,
             sql: sql.into(),
+            has_parameter_as_key: syntax::has_parameter_as_key(&parsed.statement),
             parsed,
             outline: syntax::Outline::of(sql),
             is_write,
@@ -180,8 +185,12 @@ impl Source {
     /// The parameters' types, as far as they are known without a catalog.
     pub fn declared_types(&self) -> Vec<Type> {
         let count = syntax::count_parameters(&self.sql).max(self.declared.len());
-        let declared = |place| self.declared.get(place).copied().flatten();
-        (0..count).map(|place| declared(place).unwrap_or(Type::Unknown)).collect()
+        (0..count).map(|place| self.declared_type(place)).collect()
+    }
+
+    /// `Unknown` if it is left to be inferred.
+    pub fn declared_type(&self, place: usize) -> Type {
+        self.declared.get(place).copied().flatten().unwrap_or(Type::Unknown)
     }
 
     fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
@@ -266,8 +275,16 @@ impl Source {
         }
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());
-        let definitions_id = catalog.definitions_id();
-        Ok(Planned { definitions_id, whole_version, catalog: kept, plan, parameters, columns })
+        let (definitions_id, made_at) = (catalog.definitions_id(), catalog.version());
+        Ok(Planned {
+            definitions_id,
+            made_at,
+            whole_version,
+            catalog: kept,
+            plan,
+            parameters,
+            columns,
+        })
     }
 }
 

@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
+use daybook_format::Position;
+use daybook_lock::Mutex;
 use daybook_query::ast;
 use daybook_value::{Result, Type, Value};
 
-use crate::Column;
+use crate::arguments::{Arguments, Origin};
 use crate::copy::Invited;
 use crate::plans::Source;
+use crate::settings::Settings;
 use crate::syntax::Command;
 use crate::witness::Asked;
+use crate::{Column, Expected, Freshness};
 
 /// Cloning shares it.
 #[derive(Clone)]
@@ -18,10 +22,35 @@ pub struct Statement(pub(crate) Arc<Prepared>);
 
 pub(crate) struct Prepared {
     pub action: Action,
-    /// The types of a call's arguments. A later plan may want others, and they are then converted.
+    /// What a client is told, and binary arguments are read as. A later plan may want others.
     pub parameters: Vec<Type>,
     /// An error if the statement does not fit today's schema, though it may fit the past's.
     pub description: Result<Option<Arc<[Column]>>>,
+    pub freshness: Freshness,
+    /// The version of the catalog that gave `parameters`, if that may have been out of date.
+    pub unconfirmed: Option<Position>,
+    pub is_about_catalog: bool,
+    pub told: Mutex<Told>,
+}
+
+/// The descriptions of a statement, or of any of its portals, that the client has been sent.
+#[derive(Clone, Default)]
+pub(crate) struct Told {
+    sent: Option<Expected>,
+    /// Another is to come with a result.
+    is_promised: bool,
+}
+
+impl Prepared {
+    pub fn new(
+        action: Action,
+        parameters: Vec<Type>,
+        description: Result<Option<Arc<[Column]>>>,
+    ) -> Self {
+        let (freshness, told) = (Freshness::Local, Mutex::default());
+        let (unconfirmed, is_about_catalog) = (None, false);
+        Self { action, parameters, description, freshness, unconfirmed, is_about_catalog, told }
+    }
 }
 
 pub(crate) enum Action {
@@ -40,20 +69,51 @@ impl Statement {
         parameters: Vec<Type>,
         description: Result<Option<Arc<[Column]>>>,
     ) -> Self {
-        Self(Arc::new(Prepared { action, parameters, description }))
+        Self(Arc::new(Prepared::new(action, parameters, description)))
     }
 
     pub fn parameters(&self) -> &[Type] {
         &self.0.parameters
     }
 
-    /// The columns that it had when it was prepared, or `None` if it returns no rows.
-    pub fn description(&self) -> Result<Option<&[Column]>> {
-        self.0.description.as_ref().map(Option::as_deref).map_err(Clone::clone)
+    /// `Unknown` if it is left to the plan that runs.
+    pub(crate) fn declared_type(&self, place: usize) -> Type {
+        match &self.0.action {
+            Action::Planned(source) => source.declared_type(place),
+            _ => self.0.parameters[place],
+        }
     }
 
-    pub fn columns(&self) -> Option<&[Column]> {
-        self.0.description.as_ref().ok()?.as_deref()
+    /// Call when the client is sent a description of this statement, or of one of its portals.
+    pub fn note_description(&self, columns: Option<&[Column]>) {
+        let (mut told, columns) = (self.0.told.lock(), columns.unwrap_or_default());
+        told.is_promised = false;
+        match (&told.sent, &self.0.description) {
+            (Some(sent), _) if sent.allows(columns) => {}
+            (Some(_), _) => told.sent = Some(Expected::Unsure),
+            (None, Ok(Some(own))) if std::ptr::eq(&**own, columns) => {
+                told.sent = Some(Expected::Columns(Arc::clone(own)));
+            }
+            (None, _) => told.sent = Some(Expected::Columns(columns.into())),
+        }
+    }
+
+    /// Call when a description is left to come with its result.
+    pub fn promise_description(&self) {
+        self.0.told.lock().is_promised = true;
+    }
+
+    pub fn is_description_promised(&self) -> bool {
+        self.0.told.lock().is_promised
+    }
+
+    /// What a result without a description of its own must have. A client that was sent none may
+    /// have had one on another connection of its pooler.
+    pub fn expected(&self) -> Expected {
+        self.0.told.lock().sent.clone().unwrap_or_else(|| match &self.0.action {
+            Action::Planned(_) => Expected::of(self.0.description.clone().ok().flatten()),
+            _ => Expected::Any,
+        })
     }
 
     /// An estimate, counting what it shares with other sessions.
@@ -69,31 +129,35 @@ impl Statement {
 #[derive(Clone)]
 pub struct Call {
     pub(crate) statement: Statement,
-    pub(crate) arguments: Arc<[Value]>,
-    /// Whether the client will read the result by its own description.
-    pub(crate) accepts_any_columns: bool,
+    pub(crate) arguments: Arc<Arguments>,
+    pub(crate) expected: Expected,
+    /// For a query that came by Bind, the settings of that moment.
+    pub(crate) settings: Option<Arc<Settings>>,
     /// Set for the query inside a `COPY ... TO`, whose threads may then encode its rows.
     pub(crate) copy: Option<Arc<CopyOptions>>,
 }
 
 impl Call {
-    /// `arguments` must have the types of [`Statement::parameters`].
-    pub fn new(statement: Statement, arguments: Vec<Value>) -> Self {
-        assert_eq!(arguments.len(), statement.parameters().len(), "wrong number of arguments");
-        Self { statement, arguments: arguments.into(), accepts_any_columns: false, copy: None }
+    /// For a caller that reads each result by its own description. `values` must have the types of
+    /// [`Statement::parameters`].
+    pub fn new(statement: Statement, values: Vec<Value>) -> Self {
+        let types = statement.parameters().to_vec();
+        Self::with(statement, Arguments::new(Origin::Literals, types, values))
     }
 
-    pub(crate) fn described(statement: Statement, arguments: Vec<Value>) -> Self {
-        Self { accepts_any_columns: true, ..Self::new(statement, arguments) }
+    pub(crate) fn with(statement: Statement, arguments: impl Into<Arc<Arguments>>) -> Self {
+        let arguments = arguments.into();
+        Self { statement, arguments, expected: Expected::Any, settings: None, copy: None }
     }
 
-    /// Without this, a call is refused if its columns are no longer those it was prepared with.
-    pub fn accept_any_columns(&mut self) {
-        self.accepts_any_columns = true;
+    /// The call is refused, before it has any effect, if its result would have other columns.
+    pub fn expecting(self, expected: Expected) -> Self {
+        Self { expected, ..self }
     }
 
     pub fn returns_rows(&self) -> bool {
-        !matches!(self.statement.0.description, Ok(None))
+        matches!(self.action(), Action::Command(Command::Fetch { is_move: false, .. }))
+            || !matches!(self.statement.0.description, Ok(None))
     }
 
     pub(crate) fn action(&self) -> &Action {
@@ -101,12 +165,8 @@ impl Call {
     }
 
     pub(crate) fn asking<'a>(&'a self, source: &'a Source) -> Asked<'a> {
-        Asked {
-            sql: &source.sql,
-            types: self.statement.parameters(),
-            arguments: &self.arguments,
-            is_of_own_schema: false,
-        }
+        let (types, arguments) = self.arguments.typed();
+        Asked { sql: &source.sql, types, arguments, is_of_own_schema: false }
     }
 
     /// Whether it reads, and is no command.
@@ -147,8 +207,7 @@ impl Call {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        let values = self.arguments.iter().map(|value| size_of::<Value>() + value.heap_bytes());
-        values.sum::<usize>()
+        self.arguments.heap_bytes()
             + match self.action() {
                 Action::Planned(source) if source.is_shared => source.sql.len(),
                 _ => self.statement.memory_bytes(),

@@ -232,6 +232,8 @@ impl Messages {
             (b't', error.table.as_deref()),
             (b'c', error.column.as_deref()),
             (b'n', error.constraint.as_deref()),
+            // Drivers know by PostgreSQL's routine that they must prepare their statement again.
+            (b'R', daybook_session::is_stale(error).then_some("RevalidateCachedQuery")),
         ];
         self.message(tag, |out| {
             for (kind, text) in fields {

@@ -7,8 +7,6 @@ mod sessions;
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows};
@@ -20,7 +18,7 @@ use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value};
 
 use self::functions::FUNCTIONS;
-use crate::errors;
+use crate::budget::Budget;
 use crate::job::Job;
 
 /// Takes a row, and says whether to go on.
@@ -143,7 +141,7 @@ pub struct SessionHost<'a> {
     pub today: &'a Catalog,
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
-    pub deadline: Option<Instant>,
+    pub budget: &'a Budget<'a>,
     /// How many random values this run of the statement has drawn.
     pub draws: AtomicU64,
 }
@@ -154,6 +152,7 @@ impl SessionHost<'_> {
     }
 
     fn with_log<T>(&self, work: impl FnOnce(&System<'_>) -> Result<T>) -> Result<T> {
+        self.budget.may_block()?;
         let (job, shared) = (self.job, self.job.shared());
         work(&System {
             projection: &shared.projection,
@@ -173,13 +172,7 @@ impl SessionHost<'_> {
 
     /// For loops that may give no row for a long time.
     fn check(&self) -> Result<()> {
-        if self.job.caller.is_canceled.load(Relaxed) {
-            return Err(errors::canceled());
-        }
-        if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-            return Err(errors::timed_out());
-        }
-        Ok(())
+        self.budget.check()
     }
 }
 
@@ -191,7 +184,11 @@ impl Host for SessionHost<'_> {
         if SystemNames::has(id) {
             return self.with_log(|log| log.call(id, args));
         }
-        (FUNCTIONS[id as usize].call)(self, args)
+        let function = &FUNCTIONS[id as usize];
+        if function.may_block {
+            self.budget.may_block()?;
+        }
+        (function.call)(self, args)
     }
 
     fn rows(&self, id: u32, args: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {

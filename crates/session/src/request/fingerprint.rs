@@ -1,5 +1,7 @@
 //! What stands for a statement in a request's record.
 
+use std::borrow::Cow;
+
 use daybook_value::{Context, Type, Value, text};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
@@ -22,8 +24,8 @@ impl Fingerprint {
         let (call, mut hash) = (&job.call, Hasher::new(job));
         match call.action() {
             Action::Planned(source) => {
-                let types = call.statement.parameters();
-                source.outline.fill(types, &call.arguments, |part| hash.0.update(part));
+                let (types, arguments) = call.arguments.given();
+                source.outline.fill(types, arguments, |part| hash.0.update(part));
                 return hash.finish();
             }
             Action::Load { copy, data } => {
@@ -35,14 +37,27 @@ impl Fingerprint {
                 hash.part(command.savepoint_verb().unwrap_or("").as_bytes())
             }
         }
-        hash.finish_with(call.statement.parameters(), &call.arguments)
+        let (types, arguments) = call.arguments.given();
+        hash.finish_with(types, arguments)
+    }
+
+    /// The same, once the arguments have been read as `types`. `None` if they cannot be.
+    pub fn read_as(job: &Job, types: &[Type]) -> Option<Self> {
+        let (Action::Planned(source), mut hash) = (job.call.action(), Hasher::new(job)) else {
+            return None;
+        };
+        let (types, arguments) = read_as(job, types)?;
+        source.outline.fill(&types, &arguments, |part| hash.0.update(part));
+        Some(hash.finish())
     }
 
     /// Whether a record of version 1 could have this for the job. Those hashed a statement's exact
     /// text, with its literals lifted or not.
     pub(super) fn fits_version_1(self, job: &Job) -> bool {
         let Action::Planned(source) = job.call.action() else { return false };
-        let (types, arguments) = (job.call.statement.parameters(), &job.call.arguments);
+        let Some((types, arguments)) = &read_as(job, job.call.statement.parameters()) else {
+            return false;
+        };
         let fits = |sql: &str, types: &[Type], arguments: &[Value]| {
             let mut hash = Hasher::new(job);
             hash.part(sql.as_bytes());
@@ -52,6 +67,18 @@ impl Fingerprint {
             || syntax::lift(&source.sql).is_some_and(|l| fits(&l.sql, &l.types, &l.arguments))
             || unlifted(&source.sql, types, arguments).is_some_and(|sql| fits(&sql, &[], &[]))
     }
+}
+
+/// A value whose type the client chose keeps it.
+fn read_as<'a>(job: &'a Job, types: &[Type]) -> Option<(Vec<Type>, Cow<'a, [Value]>)> {
+    let (call, (given, _)) = (&job.call, job.call.arguments.given());
+    let is_chosen = |place| {
+        call.arguments.are_literals() || call.statement.declared_type(place) != Type::Unknown
+    };
+    let of = |place| if is_chosen(place) { given.get(place) } else { types.get(place) };
+    let types: Vec<_> = (0..given.len()).map(|place| of(place).copied()).collect::<Option<_>>()?;
+    let values = call.arguments.convert(&types, &job.context()).ok()?;
+    Some((types, values))
 }
 
 /// The text that [`syntax::lift`] was given, if its numbers were spelt in the usual way.

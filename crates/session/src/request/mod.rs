@@ -22,8 +22,8 @@ use crate::job::Job;
 use crate::transaction::Effect;
 use crate::{Column, Layout, Outcome, Rows, Table, Tag};
 
-/// Version 1 has the same layout, with other fingerprints.
-const RECORD_VERSION: u8 = 2;
+/// Version 2 lacks the arguments' types. Version 1 also has other fingerprints.
+const RECORD_VERSION: u8 = 3;
 
 pub fn key(role: RoleId, id: &str) -> Vec<u8> {
     [&spaces::REQUESTS.prefix(), &role.0.to_be_bytes(), id.as_bytes()].concat()
@@ -44,6 +44,9 @@ pub struct Record {
     pub steps: Vec<(Fingerprint, Result<StoredEffect>)>,
     /// Its acknowledgement waited for every projection, so a repeat's must too.
     pub has_follow_up: bool,
+    /// For each step, the types that its arguments were read as. It is stored after the rest.
+    #[serde(skip)]
+    pub argument_types: Vec<Vec<Type>>,
     #[serde(skip)]
     pub is_version_1: bool,
 }
@@ -83,6 +86,10 @@ impl StoredEffect {
         Self { tag: effect.outcome.tag.clone(), table }
     }
 
+    pub fn columns(&self) -> &[Column] {
+        self.table.as_ref().map_or(&[], |table| &table.columns)
+    }
+
     pub fn restore(&self, context: Context) -> Result<Effect> {
         let mut effect = Effect::from(Outcome { tag: self.tag.clone(), ..Outcome::default() });
         let Some(stored) = &self.table else { return Ok(effect) };
@@ -101,15 +108,19 @@ impl StoredEffect {
 
 impl Record {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![RECORD_VERSION]).expect("a record always encodes")
+        let whole = (self, &self.argument_types);
+        postcard::to_extend(&whole, vec![RECORD_VERSION]).expect("a record always encodes")
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&version @ (1 | RECORD_VERSION), rest) => match postcard::from_bytes(rest) {
-                Ok(record) => Ok(Self { is_version_1: version == 1, ..record }),
-                Err(_) => Err(DecodeError::Invalid("request record")),
-            },
+            (&version @ 1..=RECORD_VERSION, rest) => {
+                let invalid = |_| DecodeError::Invalid("request record");
+                let (record, tail) = postcard::take_from_bytes(rest).map_err(invalid)?;
+                let types = (version > 2).then(|| postcard::from_bytes(tail));
+                let argument_types = types.transpose().map_err(invalid)?.unwrap_or_default();
+                Ok(Self { is_version_1: version == 1, argument_types, ..record })
+            }
             (&version, _) => Err(DecodeError::UnknownVersion(version)),
         }
     }
@@ -122,7 +133,13 @@ impl Record {
         fingerprint: Fingerprint,
     ) -> Option<&Result<StoredEffect>> {
         let (first, result) = self.steps.get(place)?;
-        (*first == fingerprint || self.is_version_1 && first.fits_version_1(job)).then_some(result)
+        // The first try may have had literals, or be older than recorded types.
+        let prepared = job.call.statement.parameters();
+        let recorded = self.argument_types.get(place).filter(|types| types.len() == prepared.len());
+        let is_same = *first == fingerprint
+            || Fingerprint::read_as(job, recorded.map_or(prepared, |types| types)) == Some(*first)
+            || self.is_version_1 && first.fits_version_1(job);
+        is_same.then_some(result)
     }
 
     /// The error that the first attempt's commit got, if it came at this place.

@@ -43,6 +43,7 @@ impl Session {
         let fate = self.untold.of(Replaces::Statement);
         self.note_told(Replaces::Statement);
         error = fate.qualify(error);
+        self.await_retry(&error);
         if is_in_block {
             self.status = TransactionStatus::Failed;
             if is_doomed || ends_transaction(&error) {

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use daybook_format::Position;
-use daybook_query::{Binder, Env, ReadPoint};
-use daybook_value::{Result, SqlError, SqlState, Type, Value};
+use daybook_query::ReadPoint;
+use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::{Freshness, Session, Then, TransactionStatus};
 use crate::errors::needs_block;
-use crate::host::HostNames;
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::syntax::Command;
@@ -53,8 +52,8 @@ impl Session {
             }
             Command::Lock(lock) => return self.lock_tables(lock, call).await,
             Command::Execute { name, arguments } => {
-                let call = self.bind_by_text(name, arguments).await?;
-                return Box::pin(self.execute(call, then)).await;
+                let inner = self.bind_expressions(name, arguments).await?;
+                return Box::pin(self.execute(inner.expecting(call.expected.clone()), then)).await;
             }
             _ => {}
         }
@@ -80,7 +79,10 @@ impl Session {
             Command::Declare { name, sql, with_hold } => {
                 self.declare(name, sql, *with_hold, call).await?
             }
-            Command::Fetch { name, count, is_move } => self.fetch(name, *count, *is_move).await?,
+            Command::Fetch { name, count, is_move } => {
+                self.columns_of(command)?.iter().try_for_each(|it| call.expected.check(it))?;
+                self.fetch(name, *count, *is_move).await?
+            }
             Command::Close(name) => self.close(name.as_deref())?,
             Command::CopyFrom(copy) => return self.copy_in(copy, call).await,
             Command::CopyTo { sql, options } => {
@@ -184,32 +186,5 @@ impl Session {
         self.close(None)?;
         self.position = None;
         self.reset_all("DISCARD ALL")
-    }
-
-    /// The call that `EXECUTE name (arguments)` stands for.
-    async fn bind_by_text(&mut self, name: &str, arguments: &[String]) -> Result<Call> {
-        let statement = self.statement(name)?;
-        if arguments.len() != statement.parameters().len() {
-            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
-            return Err(SqlError::syntax(message));
-        }
-        let job = self.job(Call::described(statement.clone(), vec![Value::Null; arguments.len()]));
-        let (snapshot, nothing) = (self.shared().projection.view().latest(), Default::default());
-        let evaluate = |(text, &ty): (&String, &Type)| {
-            // With an empty catalog, an argument cannot read a table.
-            let mut binder = Binder::new(&nothing, &HostNames, Vec::new());
-            let expr = binder.expr_as(&daybook_query::parse_expr(text)?, ty)?;
-            if expr.has_subquery() || !binder.finish()?.parameters.is_empty() {
-                return Err(SqlError::unsupported(
-                    "a subquery or parameter as an argument of EXECUTE",
-                ));
-            }
-            job.within(&snapshot, &nothing, |context| {
-                expr.eval(&[], &Env::new(&snapshot, &[], context))
-            })
-        };
-        let values =
-            arguments.iter().zip(statement.parameters()).map(evaluate).collect::<Result<_>>()?;
-        Ok(Call::described(statement, values))
     }
 }

@@ -41,7 +41,7 @@ impl Session {
 
     /// Counts the arguments of a portal, unless they are small. Keep the claim as long as the call.
     pub fn claim_arguments(&self, call: &Call) -> Result<Option<Claim>> {
-        let bytes = call.arguments.iter().map(Value::heap_bytes).sum();
+        let bytes = call.arguments.given().1.iter().map(Value::heap_bytes).sum();
         (bytes > UNCOUNTED_ARGUMENT_BYTES).then(|| Claim::new(self.caller(), bytes)).transpose()
     }
 
@@ -161,10 +161,8 @@ impl Session {
             [] => unprepared(self.shared(), sql)?,
             types => {
                 let action = Action::Planned(self.shared().sources.get(sql, types)?);
-                Call::described(
-                    Statement::new(action, types.to_vec(), Ok(None)),
-                    outer.arguments.to_vec(),
-                )
+                let statement = Statement::new(action, types.to_vec(), Ok(None));
+                Call::with(statement, Arc::clone(&outer.arguments))
             }
         };
         if !call.is_query() {

@@ -5,6 +5,7 @@
 //! the code around it, call [`Session::abort`] before anything else.
 
 mod abort;
+mod bind;
 mod browse;
 mod commands;
 mod copy_in;
@@ -12,6 +13,7 @@ mod cursors;
 mod early;
 mod prepare;
 mod read;
+mod retry;
 mod savepoints;
 mod set_show;
 mod simple;
@@ -104,6 +106,7 @@ pub struct Session {
     has_queried: bool,
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
+    retry: retry::Retry,
 }
 
 impl Session {
@@ -137,6 +140,7 @@ impl Session {
             closed_from: None,
             has_queried: false,
             is_in_script: false,
+            retry: Default::default(),
         }
     }
 
@@ -206,6 +210,7 @@ impl Session {
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(&call);
+        self.notice_retry(&call);
         self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
@@ -415,7 +420,7 @@ impl Session {
 
     fn job(&mut self, call: Call) -> Job {
         self.jobs += 1;
-        let (now, settings) = (self.now(), self.scopes.current.clone());
+        let (now, settings) = (self.now(), self.settings_of(&call));
         Job {
             caller: Arc::clone(&self.seat.0),
             call,

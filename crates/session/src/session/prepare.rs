@@ -9,12 +9,13 @@ use daybook_value::{Result, SqlError, SqlState, Type};
 
 use super::Session;
 use crate::engine::Shared;
+use crate::job::Pace;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
 use crate::request::{self, Record};
-use crate::statement::Action;
+use crate::statement::{Action, Prepared};
 use crate::syntax::{self, Command, Operand, SettingUse};
 use crate::witness::Refused;
-use crate::{Call, Column, Statement};
+use crate::{Call, Column, Expected, Statement};
 
 const MAX_PREPARED_STATEMENTS: usize = 10_000;
 const MAX_PREPARED_BYTES: usize = 1 << 30;
@@ -65,6 +66,14 @@ impl Session {
         let types = declared.to_vec();
         let source =
             self.with_text(sql, move |shared, sql| shared.sources.get(sql, &types)).await?;
+        Ok(Statement(Arc::new(self.prepare_source(source, freshness).await?)))
+    }
+
+    async fn prepare_source(
+        &mut self,
+        source: Arc<Source>,
+        freshness: Freshness,
+    ) -> Result<Prepared> {
         // A statement that names its position may have to work while the log is away.
         let names_position = source.parsed.at.is_some() || self.settings().as_of.is_some();
         let is_local = freshness == Freshness::Local || names_position || !source.is_shared;
@@ -77,39 +86,88 @@ impl Session {
         {
             planned = past;
         }
-        let repeated = match planned {
-            Ok(_) => None,
-            Err(_) => self.repeated_request()?,
+        let is_described = freshness == Freshness::Current;
+        let has_rows = planned.as_ref().is_ok_and(|planned| planned.columns.is_some());
+        let repeated = match planned.is_err() || is_described && has_rows && !names_position {
+            true => self.repeated_request()?,
+            false => None,
         };
-        if let Some(first) = repeated {
-            // The schema has changed since the first try, whose record will answer for this one.
-            for position in [first.previous(), first] {
-                let past = Box::pin(self.plan_at(&source, Some(ReadPoint::AsOf(position))));
-                if let Ok(past) = past.await {
-                    planned = Ok(past);
-                    break;
-                }
+        // The first try's record will answer for this one, with the columns of its day.
+        let mut columns = None;
+        for position in repeated.into_iter().flat_map(|first| [first.previous(), first]) {
+            let past = Box::pin(self.plan_at(&source, Some(ReadPoint::AsOf(position))));
+            if let Ok(past) = past.await {
+                columns.clone_from(&past.columns);
+                planned = planned.or(Ok(past));
+                break;
             }
         }
-        let (parameters, description) = match planned {
-            Err(error) if repeated.is_some() => (source.declared_types(), Err(error)),
-            Ok(planned) => (planned.parameters.clone(), Ok(planned.columns.clone())),
-            // Until the arguments come, it is not known which schema applies.
-            Err(error)
-                if names_position
-                    && (!source.is_write || source.is_insert_with_clause())
-                    && error.code != SqlState::WAIT_LIMIT =>
-            {
-                (source.declared_types(), Err(error))
-            }
-            Err(error) => return Err(error),
+        // Until the arguments come, it is not known which schema applies.
+        let may_fit_later = |error: &SqlError| {
+            names_position
+                && (!source.is_write || source.is_insert_with_clause())
+                && error.code != SqlState::WAIT_LIMIT
         };
-        Ok(Statement::new(Action::Planned(source), parameters, description))
+        match planned {
+            Ok(planned) => {
+                let description = Ok(columns.or_else(|| planned.columns.clone()));
+                Ok(Prepared {
+                    freshness,
+                    unconfirmed: is_local.then_some(planned.made_at),
+                    is_about_catalog: planned.catalog.is_some(),
+                    ..Prepared::new(
+                        Action::Planned(source),
+                        planned.parameters.clone(),
+                        description,
+                    )
+                })
+            }
+            Err(error) if repeated.is_some() || may_fit_later(&error) => {
+                let parameters = source.declared_types();
+                Ok(Prepared {
+                    freshness,
+                    ..Prepared::new(Action::Planned(source), parameters, Err(error))
+                })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The statement as its client may be told of it, if that is not how it was prepared. It must
+    /// then take the other's place.
+    pub async fn refresh(&mut self, statement: &Statement) -> Result<Option<Statement>> {
+        match &statement.0.action {
+            Action::Planned(source) if statement.0.freshness == Freshness::Local => {
+                let prepared = self.prepare_source(Arc::clone(source), Freshness::Current).await?;
+                prepared.told.lock().clone_from(&statement.0.told.lock());
+                Ok(Some(Statement(Arc::new(prepared))))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The columns of a statement that has been refreshed.
+    pub async fn describe_statement(
+        &mut self,
+        statement: &Statement,
+    ) -> Result<Option<Arc<[Column]>>> {
+        match &statement.0.action {
+            Action::Command(Command::Execute { name, .. }) => match &self.statement(name)?.0.action
+            {
+                Action::Planned(source) => {
+                    self.prepare_source(Arc::clone(source), Freshness::Current).await?.description
+                }
+                Action::Command(command) => self.columns_of(command),
+                Action::Load { .. } => Ok(None),
+            },
+            Action::Command(command) => self.columns_of(command),
+            _ => statement.0.description.clone(),
+        }
     }
 
     /// Where the session's request id has been recorded, if it has.
     fn repeated_request(&self) -> Result<Option<Position>> {
-        let (shared, id) = (self.shared(), &self.settings().request_id);
+        let (shared, id) = (self.shared(), self.next_request_id());
         if id.is_empty() {
             return Ok(None);
         }
@@ -214,13 +272,32 @@ impl Session {
 
     /// The columns that a call would give now.
     pub async fn describe(&mut self, call: &Call) -> Result<Option<Arc<[Column]>>> {
-        match call.action() {
-            Action::Planned(source) if call.returns_rows() => {
-                let point = self.read_point(call)?;
-                Ok(self.plan_at(source, point).await?.columns.clone())
+        let source = match call.action() {
+            Action::Planned(source) if call.returns_rows() => Arc::clone(source),
+            _ => return self.describe_statement(&call.statement).await,
+        };
+        let point = self.read_point(call)?;
+        let (job, is_past) = (
+            self.job(call.clone().expecting(Expected::Any)),
+            matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))),
+        );
+        let catalog = match point {
+            Some(_) => self.shared().catalogs.definitions(&self.snapshot(point).await?)?,
+            None => self.catalog(false).await?,
+        };
+        let today = match is_past && source.is_insert_with_clause() {
+            true => Some(self.catalog(false).await?),
+            false if let Some(planned) = job.plan(&source, &catalog, Pace::Brief)? => {
+                return Ok(planned.columns.clone());
             }
-            _ => call.statement.0.description.clone(),
-        }
+            false => None,
+        };
+        let plan = move || match today {
+            Some(today) => job.plan_from_past(&source, &today, &catalog),
+            None => job.plan(&source, &catalog, Pace::Patient),
+        };
+        let planned = self.caller().on_thread(plan).await??;
+        Ok(planned.expect("a patient job always plans").columns.clone())
     }
 
     pub fn statement(&self, name: &str) -> Result<Statement> {
@@ -284,12 +361,13 @@ pub(super) fn unprepared(shared: &Shared, sql: &str) -> Result<Call> {
             }
         }
     };
-    Ok(Call::described(Statement::new(action, types, Ok(None)), arguments))
+    Ok(Call::new(Statement::new(action, types, Ok(None)), arguments))
 }
 
 /// A long query gains little from a shared plan, so it keeps its literals.
 fn shareable(shared: &Shared, lifted: &syntax::Lifted) -> Option<Arc<Source>> {
-    let source = shared.sources.get(&lifted.sql, &lifted.types).ok()?;
+    let source = shared.sources.get(&lifted.sql, &lifted.types).ok();
+    let source = source.filter(|source| !source.has_parameter_as_key)?;
     match &source.plan_briefly(&shared.local_catalog().ok()?).ok()??.plan {
         Plan::Read(plan) if !plan.query.is_direct() => None,
         _ => Some(source),

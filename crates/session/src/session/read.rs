@@ -8,7 +8,7 @@ use daybook_projection::ReadAt;
 use daybook_query::{ReadPoint, Sink};
 use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError};
+use daybook_value::{Context, Result, SqlError};
 
 use super::Session;
 use super::early::{self, Early};
@@ -63,9 +63,12 @@ impl Session {
             Action::Planned(source) => source.parsed.at.as_ref(),
             _ => None,
         };
-        let own =
-            clause.map(|clause| clause.resolve(&call.arguments, &self.context())).transpose()?;
-        let (as_of, floor) = (self.settings().as_of, self.settings().floor);
+        let settings = self.settings_of(call);
+        let mut context = || Context { zone: settings.zone.clone(), ..self.context() };
+        let own = clause
+            .map(|clause| clause.resolve(call.arguments.given().1, &context()))
+            .transpose()?;
+        let (as_of, floor) = (settings.as_of, settings.floor);
         match (own, as_of) {
             (Some(ReadPoint::AtLeast(least)), Some(as_of)) if as_of < least => {
                 Err(SqlError::invalid_parameter(format!(

@@ -106,14 +106,12 @@ impl Session {
     }
 
     fn setting_call(&mut self, each: &SettingCall, call: &Call) -> Result<Value> {
-        let context = self.context();
+        let (context, (types, values)) = (self.context(), call.arguments.given());
         let text_of = |operand: &Operand| match *operand {
             Operand::Constant(ref constant) => Ok(constant.clone()),
-            Operand::Parameter(place) => match call.arguments.get(place) {
+            Operand::Parameter(place) => match values.get(place) {
                 Some(Value::Null) => Ok(None),
-                Some(value) => {
-                    Ok(Some(text::to_string(call.statement.parameters()[place], value, &context)))
-                }
+                Some(value) => Ok(Some(text::to_string(types[place], value, &context))),
                 None => Err(SqlError::new(
                     SqlState::UNDEFINED_PARAMETER,
                     format!("there is no parameter ${}", place + 1),

@@ -1,9 +1,9 @@
 //! Whole requests in one call, for code in the same process.
 
-use daybook_value::{Result, SqlError, Value, text};
+use daybook_value::{Result, SqlError};
 
 use super::{Freshness, Session, Then};
-use crate::{Call, Outcome, Reply};
+use crate::{Argument, Call, Outcome, Reply};
 
 impl Session {
     /// Runs a script, as a simple query does, and returns each statement's whole result.
@@ -19,24 +19,20 @@ impl Session {
         Ok(self.request(call.map(|call| vec![call])).await?.pop().unwrap_or_default())
     }
 
-    pub(super) async fn bind_text(
+    pub(super) async fn bind_text<'a>(
         &mut self,
         sql: &str,
-        arguments: &[Option<&str>],
+        arguments: &[Option<&'a str>],
     ) -> Result<Call> {
         self.forget_cancel();
-        let (statement, context) =
-            (self.prepare(sql, &[], Freshness::Local).await?, self.context());
+        let statement = self.prepare(sql, &[], Freshness::Local).await?;
         let (given, needed) = (arguments.len(), statement.parameters().len());
         if given != needed {
             return Err(SqlError::syntax(format!("{given} arguments for {needed} parameters")));
         }
-        let parse = |(argument, &ty): (&Option<&str>, _)| {
-            argument.map_or(Ok(Value::Null), |text| text::parse(ty, text, &context))
-        };
-        let values =
-            arguments.iter().zip(statement.parameters()).map(parse).collect::<Result<_>>()?;
-        Ok(Call::described(statement, values))
+        let as_sent =
+            |it: &Option<&'a str>| it.map_or(Argument::Null, |it| Argument::Text(it.as_bytes()));
+        self.bind(statement, &arguments.iter().map(as_sent).collect::<Vec<_>>())
     }
 
     async fn request(&mut self, calls: Result<Vec<Call>>) -> Result<Vec<Outcome>> {

@@ -152,6 +152,21 @@ impl Settings {
         Ok(())
     }
 
+    /// These settings, for a query that starts later. Its limits and its request are today's.
+    pub fn continued_under(&self, today: &Self) -> Self {
+        Self {
+            request_id: today.request_id.clone(),
+            reason: today.reason.clone(),
+            wait_limit: today.wait_limit,
+            statement_timeout: today.statement_timeout,
+            ..self.clone()
+        }
+    }
+
+    pub fn has_label(&self) -> bool {
+        !self.request_id.is_empty() || !self.reason.is_empty()
+    }
+
     /// Clears what applies to one write transaction only.
     fn clear_label(&mut self) {
         for name in [REQUEST_ID, REASON] {
@@ -271,8 +286,17 @@ impl Scopes {
 
     /// Uses up the request id and the reason. Call it after the transaction has ended.
     pub fn clear_label(&mut self) {
-        if !self.current.request_id.is_empty() || !self.current.reason.is_empty() {
+        if self.current.has_label() {
             Arc::make_mut(&mut self.current).clear_label();
+        }
+    }
+
+    /// Takes up the request id and the reason of a try that has failed.
+    pub fn restore_label(&mut self, failed: &Settings) {
+        let ends = self.ends.iter_mut().flat_map(|it| [&mut it.committed, &mut it.rolled_back]);
+        for settings in ends.chain([&mut self.current]).map(Arc::make_mut) {
+            settings.request_id.clone_from(&failed.request_id);
+            settings.reason.clone_from(&failed.reason);
         }
     }
 

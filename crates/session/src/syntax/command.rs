@@ -318,6 +318,10 @@ fn setting_calls(words: &mut Words<'_>) -> Result<Vec<SettingCall>, ()> {
         return Err(());
     }
     let calls = words.separated(",", setting_call).map_err(drop)?;
+    if calls.len() > daybook_query::limits::MAX_OUTPUT_COLUMNS {
+        // The binder words the refusal.
+        return Err(());
+    }
     words.end().map(|()| calls).map_err(drop)
 }
 
@@ -359,6 +363,9 @@ fn prepare(words: &mut Words<'_>) -> Result<Command> {
     }
     let name = words.name()?;
     let types = words.bracketed(|words| Ok(Type::parse(words.text_until(&[",", ")"])?)?.base()))?;
+    if types.len() > usize::from(u16::MAX) {
+        return Err(SqlError::limit(format!("a statement may have {} parameters", u16::MAX)));
+    }
     words.expect("as")?;
     Ok(Command::Prepare { name, types, sql: query_text(words)? })
 }

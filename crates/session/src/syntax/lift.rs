@@ -2,10 +2,13 @@
 //!
 //! A literal is lifted only where a parameter of the same type means the same: after a comparison
 //! or a sign, after `POSITION`, and as a whole item of `VALUES` or `IN`. If the lifted statement
-//! does not bind, the original is used, so errors are always about what the client wrote.
+//! does not bind, the original is used, so errors are always about what the client wrote. So it is
+//! if the tree shows that a literal was a column's number.
 
 use std::fmt::Write;
+use std::ops::ControlFlow;
 
+use daybook_query::ast::{self, Visit, Visitor};
 use daybook_value::{Type, Value};
 
 use super::lexer::{Kind, Lexer, Token};
@@ -44,6 +47,44 @@ pub fn lift(sql: &str) -> Option<Lifted> {
     }
     lifted.sql.push_str(&sql[copied..]);
     (copied > 0).then_some(lifted)
+}
+
+/// Whether a parameter is a whole key of `ORDER BY`, `GROUP BY` or `DISTINCT ON`.
+pub fn has_parameter_as_key(statement: &ast::Statement) -> bool {
+    statement.visit(&mut Keys).is_break()
+}
+
+struct Keys;
+
+impl Keys {
+    fn check(key: &ast::Expr) -> ControlFlow<()> {
+        match key {
+            ast::Expr::Nested(inner) => Self::check(inner),
+            ast::Expr::Tuple(keys) => keys.iter().try_for_each(Self::check),
+            ast::Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_)) => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}
+
+impl Visitor for Keys {
+    type Break = ();
+
+    fn pre_visit_order_by_expr(&mut self, key: &ast::OrderByExpr) -> ControlFlow<()> {
+        Self::check(&key.expr)
+    }
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        if let Some(ast::Distinct::On(keys)) = &select.distinct {
+            keys.iter().try_for_each(Self::check)?;
+        }
+        match &select.group_by {
+            ast::GroupByExpr::Expressions(keys, _) => keys.iter().try_for_each(Self::check),
+            ast::GroupByExpr::All(_) => ControlFlow::Continue(()),
+        }
+    }
 }
 
 fn is_liftable_after(previous: &Token<'_>, lists: &Lists) -> bool {

@@ -13,7 +13,7 @@ use daybook_value::SqlError;
 
 pub use command::{Command, Operand, SettingCall, SettingUse};
 pub use lexer::split;
-pub use lift::{Lifted, lift};
+pub use lift::{Lifted, has_parameter_as_key, lift};
 pub use outline::Outline;
 
 /// Whether a statement's meaning is worth keeping for others. The rest are rare, and may hold a

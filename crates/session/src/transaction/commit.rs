@@ -24,6 +24,9 @@ const MAX_SPECULATIVE_STEPS: usize = 32;
 impl Work {
     /// Writes the request's record and nothing else. Returns false if the run has gone stale.
     pub(super) async fn record_failure(&mut self, place: usize) -> Result<bool> {
+        if self.steps[place].result.as_ref().is_err_and(crate::is_stale) {
+            return Ok(true);
+        }
         self.settings = self.steps[place].order.job.settings.clone();
         self.record_only(place + 1).await
     }
@@ -271,11 +274,16 @@ fn unreadable(position: Position, cause: &SqlError) -> SqlError {
 fn record(steps: &[Step]) -> Record {
     let stored = |step: &Step| {
         let result = step.result.as_ref().map(StoredEffect::new).map_err(Clone::clone);
-        Some((step.order.fingerprint?, result))
+        let (job, as_given) = (&step.order.job, step.order.fingerprint?);
+        let types = job.call.arguments.types_to_record();
+        let as_read = (!types.is_empty()).then(|| Fingerprint::read_as(job, &types)).flatten();
+        Some(((as_read.unwrap_or(as_given), result), types))
     };
+    let (stored, argument_types) = steps.iter().filter_map(stored).unzip();
     let has_follow_up = |step: &Step| step.result.as_ref().is_ok_and(|e| e.follow_up.is_some());
     Record {
-        steps: steps.iter().filter_map(stored).collect(),
+        steps: stored,
+        argument_types,
         has_follow_up: steps.iter().any(has_follow_up),
         is_version_1: false,
     }

@@ -184,7 +184,7 @@ impl Attempt {
                                 job.witness_read(asked, (position, today), pace == Pace::Patient)?;
                             }
                         }
-                        self.write(order, &planned, plan).map(Some)
+                        self.write(order, (&planned, plan), pace).map(Some)
                     }
                     Plan::Read(plan) => {
                         let (mut rows, mut locks) = (Rows::default(), Vec::new());
@@ -223,10 +223,7 @@ impl Attempt {
             None => order.job.plan(source, &self.catalog, pace),
             Some(_) if pace == Pace::Brief => Ok(None),
             Some(Err(error)) => Err(error.clone()),
-            Some(Ok(past)) => {
-                let planned = source.plan_from_past(&self.catalog, &past.catalog)?;
-                order.job.check_columns(&planned).map(|()| Some(planned))
-            }
+            Some(Ok(past)) => order.job.plan_from_past(source, &self.catalog, &past.catalog),
         }
     }
 
@@ -275,21 +272,29 @@ impl Attempt {
 
     pub(super) fn target<'a>(&'a mut self, order: &'a Order) -> Target<'a> {
         let Self { txn, catalog, drawn, .. } = self;
-        Target { txn, catalog, drawn, is_alone: order.is_alone, past: order.past() }
+        Target {
+            txn,
+            catalog,
+            drawn,
+            is_alone: order.is_alone,
+            past: order.past(),
+            pace: Pace::Patient,
+        }
     }
 
     fn write(
         &mut self,
         order: &Order,
-        planned: &Planned,
-        plan: &daybook_write::Plan,
+        (planned, plan): (&Planned, &daybook_write::Plan),
+        pace: Pace,
     ) -> Result<Effect> {
         let job = &order.job;
         if order.is_in_block && !plan.stamps().is_empty() {
             return Err(stamp_too_early());
         }
         let arguments = job.arguments(planned, &job.context())?;
-        let done = job.write(self.target(order), &arguments, |run| plan.execute(run))?;
+        let done =
+            job.write(Target { pace, ..self.target(order) }, &arguments, |run| plan.execute(run))?;
         let (catalogs, reads_past) = ((&*self.committed, &*self.catalog), order.past.is_some());
         let binding = (!order.is_alone)
             .then(|| Box::new(Binding::of_write(plan, &done, catalogs, reads_past)));
@@ -372,6 +377,7 @@ impl Attempt {
         let Some(Some(repeat)) = &mut self.repeat else { return Ok(None) };
         match repeat.record.result_of(repeat.answered, job, fingerprint) {
             Some(result) if !repeat.has_strayed => {
+                result.iter().try_for_each(|stored| job.call.expected.check(stored.columns()))?;
                 repeat.answered += 1;
                 result.as_ref().map_err(Clone::clone)?.restore(job.context()).map(Some)
             }

@@ -6,6 +6,7 @@ mod copy;
 mod cursors;
 mod early_reads;
 mod groups;
+mod lifting;
 mod limits;
 mod locks;
 mod long_work;
@@ -14,6 +15,7 @@ mod read_log;
 mod readers;
 mod reruns;
 mod retries;
+mod shared_threads;
 mod stories;
 mod views;
 

@@ -2,80 +2,16 @@
 
 use std::mem;
 
-use daybook_session::{Call, Claim, Freshness, Reply, RowStream, Statement, Tag, Then};
-use daybook_value::{Context, Result, SqlError, SqlState, Text, Type, Value, binary, text};
+use daybook_session::{Argument, Expected, Freshness, Reply, RowStream, Statement, Tag, Then};
+use daybook_value::{Result, SqlError, Text, Type};
 
+use super::portals::{Portal, State};
 use super::results::Presentation;
 use super::{Connection, Flow};
 use crate::Fault;
 use crate::backend::Signal;
 use crate::frontend::{Fields, Format, Formats, Target, tag, violation};
 use crate::input::Input;
-
-const MAX_PORTALS: usize = 1000;
-
-struct Portal {
-    name: Text,
-    /// From [`daybook_session::Session::open_portal`].
-    number: u64,
-    presentation: Presentation,
-    state: State,
-    _arguments: Option<Claim>,
-}
-
-enum State {
-    Bound(Call),
-    Suspended(Box<RowStream>),
-    Done { returned_rows: bool },
-}
-
-/// The open portals. They end with the transaction or savepoint that they were bound in.
-#[derive(Default)]
-pub struct Portals(Vec<Portal>);
-
-impl Portals {
-    pub fn close_from(&mut self, first: u64) {
-        self.0.retain(|portal| portal.number < first);
-    }
-
-    pub fn close(&mut self, name: &str) {
-        self.0.retain(|portal| portal.name != name);
-    }
-
-    /// Takes a query that has been bound and not started.
-    fn take_bound_query(&mut self) -> Option<(Text, Call)> {
-        self.0.iter_mut().find_map(|portal| {
-            let State::Bound(call) = &portal.state else { return None };
-            let call = call.is_query().then(|| call.clone())?;
-            portal.state = State::Done { returned_rows: true };
-            Some((portal.name.clone(), call))
-        })
-    }
-
-    fn get(&mut self, name: &str) -> Result<&mut Portal> {
-        self.0.iter_mut().find(|portal| portal.name == name).ok_or_else(|| {
-            SqlError::new(
-                SqlState::INVALID_CURSOR_NAME,
-                format!("portal \"{name}\" does not exist"),
-            )
-        })
-    }
-
-    fn insert(&mut self, portal: Portal) -> Result<()> {
-        match self.0.iter().position(|open| open.name == portal.name) {
-            Some(place) if portal.name.is_empty() => self.0[place] = portal,
-            Some(_) => {
-                let message = format!("portal \"{}\" already exists", portal.name);
-                return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
-            }
-            None if self.0.len() < MAX_PORTALS => self.0.push(portal),
-            None => {
-                return Err(SqlError::limit(format!("at most {MAX_PORTALS} portals may be open")));
-            }
-        }
-        Ok(())
-    }
-}
 
 /// Whether the client has already asked to end its request.
 pub fn is_sync_next(input: &Input) -> bool {
@@ -119,19 +55,23 @@ impl Connection {
     pub(super) fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let name: Text = fields.text()?.into();
         let statement = self.session.statement(fields.text()?)?;
-        let arguments =
-            read_arguments(&mut fields, statement.parameters(), &self.session.context())?;
+        let arguments = read_arguments(&mut fields, statement.parameters().len())?;
         let formats = fields.formats()?;
         fields.end()?;
-        if let Some(columns) = statement.columns() {
+        if let Expected::Columns(columns) = statement.expected()
+            && !columns.is_empty()
+        {
             formats.check_count(columns.len(), "columns")?;
         }
-        let call = Call::new(statement, arguments);
+        let call = self.session.bind(statement.clone(), &arguments)?;
         self.portals.insert(Portal {
             _arguments: self.session.claim_arguments(&call)?,
             number: self.session.open_portal(&name)?,
             name,
-            presentation: Presentation { flow: Flow::Extended, formats, is_described: false },
+            statement,
+            formats,
+            told: None,
+            is_description_due: false,
             state: State::Bound(call),
         })?;
         self.out.signal(Signal::BindComplete);
@@ -141,13 +81,7 @@ impl Connection {
     pub(super) async fn describe(&mut self, mut fields: Fields<'_>, input: &Input) -> Result<()> {
         let name = match fields.target()? {
             Target::Portal(name) => name,
-            Target::Statement(name) => {
-                let statement = self.session.statement(name)?;
-                let columns = statement.description()?;
-                self.out.parameter_description(statement.parameters());
-                self.out.description(columns, &Formats::TEXT);
-                return Ok(());
-            }
+            Target::Statement(name) => return Box::pin(self.describe_statement(name)).await,
         };
         if let Some(columns) = self.session.cursor_columns(name) {
             self.out.description(Some(columns), &Formats::TEXT);
@@ -156,20 +90,36 @@ impl Connection {
         let portal = self.portals.get(name)?;
         let runs_next =
             next_if(input, tag::EXECUTE).is_some_and(|mut next| next.text() == Ok(name));
-        let formats = &portal.presentation.formats;
-        match &mut portal.state {
+        let columns = match &portal.state {
             // The result itself says best what it is: the schema depends on the position read.
-            State::Bound(call) if runs_next => {
-                call.accept_any_columns();
-                portal.presentation.is_described = true;
+            State::Bound(_) if runs_next => {
+                portal.is_description_due = true;
+                return Ok(());
             }
-            State::Bound(call) => {
-                let columns = Box::pin(self.session.describe(call)).await?;
-                self.out.description(columns.as_deref(), formats);
+            State::Bound(call) => Box::pin(self.session.describe(call)).await?,
+            State::Suspended(rows) => Some(rows.layout().columns.clone()),
+            State::Done { .. } => {
+                self.out.signal(Signal::NoData);
+                return Ok(());
             }
-            State::Suspended(rows) => self.out.description(Some(&rows.layout().columns), formats),
-            State::Done { .. } => self.out.signal(Signal::NoData),
+            State::Failed => return Err(portal.cannot_run()),
+        };
+        self.out.description(columns.as_deref(), &portal.formats);
+        portal.statement.note_description(columns.as_deref());
+        portal.told = Some(Expected::of(columns));
+        Ok(())
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let mut statement = self.session.statement(name)?;
+        if let Some(fresh) = self.session.refresh(&statement).await? {
+            self.replace_statement(name, Some(fresh.clone()));
+            statement = fresh;
         }
+        let columns = self.session.describe_statement(&statement).await?;
+        self.out.parameter_description(statement.parameters());
+        self.out.description(columns.as_deref(), &Formats::TEXT);
+        statement.note_description(columns.as_deref());
         Ok(())
     }
 
@@ -180,35 +130,69 @@ impl Connection {
     ) -> Result<(), Fault> {
         let name = fields.text()?;
         let limit = u64::try_from(fields.i32()?).ok().filter(|&limit| limit > 0);
+        let (presentation, expected) = self.presentation(name).await?;
         let portal = self.portals.get(name)?;
-        let presentation = portal.presentation.clone();
-        let returned_rows = match &portal.state {
-            State::Bound(call) => call.returns_rows(),
-            State::Suspended(_) => true,
-            State::Done { returned_rows } => *returned_rows,
-        };
-        match mem::replace(&mut portal.state, State::Done { returned_rows }) {
+        match &portal.state {
+            State::Bound(call) if !call.is_query() => {}
+            // A refusal here leaves the portal as it is, for after `ROLLBACK TO`.
+            _ => self.session.resume()?,
+        }
+        match mem::replace(&mut portal.state, State::Failed) {
             State::Bound(call) => {
+                let returned_rows = call.returns_rows();
                 let then = if is_sync_next(input) { Then::Sync } else { Then::More };
-                let reply = self.execute_call(call, then).await?;
+                let reply = self.execute_call(call.expecting(expected), then).await?;
                 if returned_rows && limit.is_some() {
                     return Box::pin(self.open_cursor(name, reply, presentation, limit, input))
                         .await;
                 }
-                self.deliver(reply, presentation, input).await
+                self.deliver(reply, presentation, input).await?;
+                self.finish_portal(name, returned_rows);
             }
             State::Suspended(rows) => {
-                self.session.resume()?;
-                Box::pin(self.fetch(name, rows, &presentation.formats, limit)).await
+                expected.check(&rows.layout().columns)?;
+                Box::pin(self.fetch(name, rows, &presentation.formats, limit)).await?;
             }
-            State::Done { returned_rows: true } => {
+            state @ State::Done { returned_rows: true } => {
+                portal.state = state;
                 self.out.command_complete(&Tag::counted("SELECT", 0));
-                Ok(())
             }
-            State::Done { returned_rows: false } => {
-                let code = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
-                Err(SqlError::new(code, format!("portal \"{name}\" cannot be run again")).into())
+            state => {
+                portal.state = state;
+                return Err(portal.cannot_run().into());
             }
+        }
+        Ok(())
+    }
+
+    /// How a portal's next rows are to be shown, and the columns that its client will take them for.
+    async fn presentation(&mut self, name: &str) -> Result<(Presentation, Expected)> {
+        let portal = self.portals.get(name)?;
+        let (statement, is_described) =
+            (portal.statement.clone(), mem::take(&mut portal.is_description_due));
+        let (formats, told) = (portal.formats.clone(), portal.told.clone());
+        let expected = match told {
+            _ if is_described => {
+                statement.promise_description();
+                Expected::Any
+            }
+            Some(told) => told,
+            None => {
+                // The client will go by a description that is still held back with its result.
+                if !self.held.is_empty() && statement.is_description_promised() {
+                    Box::pin(self.session.release()).await?;
+                    self.place_released();
+                }
+                statement.expected()
+            }
+        };
+        let statement = is_described.then_some(statement);
+        Ok((Presentation { flow: Flow::Extended, formats, is_described, statement }, expected))
+    }
+
+    fn finish_portal(&mut self, name: &str, returned_rows: bool) {
+        if let Some(portal) = self.portals.find(name) {
+            portal.state = State::Done { returned_rows };
         }
     }
 
@@ -228,7 +212,11 @@ impl Connection {
         let rows = match reply {
             Reply::Streaming(rows) => rows,
             Reply::Done(outcome) if outcome.table.is_some() => Box::new(RowStream::from(outcome)),
-            reply => return self.deliver(reply, presentation, input).await,
+            reply => {
+                self.deliver(reply, presentation, input).await?;
+                self.finish_portal(name, false);
+                return Ok(());
+            }
         };
         self.place_released();
         presentation.describe(Some(&rows.layout().columns), &mut self.out);
@@ -245,9 +233,11 @@ impl Connection {
         let has_ended = self.stream_rows(&mut rows, formats, limit).await?;
         // A statement that stands alone has committed by now, which has ended its portal.
         self.close_ended_portals();
-        if !has_ended && let Ok(portal) = self.portals.get(name) {
+        if has_ended {
+            self.finish_portal(name, true);
+        } else if let Some(portal) = self.portals.find(name) {
             self.session.set_aside(&mut rows)?;
-            portal.state = State::Suspended(rows);
+            (portal.state, portal.told) = (State::Suspended(rows), Some(Expected::Any));
         }
         Ok(())
     }
@@ -283,27 +273,18 @@ fn declared_type(oid: u32) -> Result<Type> {
     }
 }
 
-fn read_arguments(
-    fields: &mut Fields<'_>,
-    types: &[Type],
-    context: &Context,
-) -> Result<Vec<Value>> {
+fn read_arguments<'a>(fields: &mut Fields<'a>, needed: usize) -> Result<Vec<Argument<'a>>> {
     let (formats, count) = (fields.formats()?, fields.count()?);
-    if count != types.len() {
-        let needed = types.len();
+    if count != needed {
         return Err(violation(format!("bind message has {count} parameters, not {needed}")));
     }
     formats.check_count(count, "parameters")?;
-    let mut arguments = Vec::with_capacity(count);
-    for (place, &ty) in types.iter().enumerate() {
-        let argument = match (fields.sized()?, formats.of(place)) {
-            (None, _) => Ok(Value::Null),
-            (Some(bytes), Format::Binary) => binary::parse(ty, bytes),
-            (Some(bytes), Format::Text) => {
-                text::utf8(bytes).and_then(|text| text::parse(ty, text, context))
-            }
-        };
-        arguments.push(argument.map_err(|e| e.with_context(format!("parameter ${}", place + 1)))?);
-    }
-    Ok(arguments)
+    let read = |place| {
+        Ok(match (fields.sized()?, formats.of(place)) {
+            (None, _) => Argument::Null,
+            (Some(bytes), Format::Binary) => Argument::Binary(bytes),
+            (Some(bytes), Format::Text) => Argument::Text(bytes),
+        })
+    };
+    (0..count).map(read).collect()
 }

@@ -4,6 +4,7 @@ mod copy;
 mod extended;
 mod hangup;
 mod held;
+mod portals;
 mod results;
 mod simple;
 
@@ -17,9 +18,9 @@ use daybook_value::{SqlError, SqlState};
 use tokio::io::AsyncWriteExt;
 
 use self::copy::Copying;
-use self::extended::Portals;
 use self::hangup::{terminated, unless_terminated};
 use self::held::Held;
+use self::portals::Portals;
 use crate::Fault;
 use crate::attendance::Attendee;
 use crate::backend::{Messages, Severity};

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use daybook_session::{Column, Outcome, Reply, RowStream};
+use daybook_session::{Column, Outcome, Reply, RowStream, Statement};
 
 use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
@@ -17,15 +17,18 @@ pub struct Presentation {
     pub formats: Formats,
     /// The result starts with its description.
     pub is_described: bool,
+    /// The prepared statement whose later results may be read by that description.
+    pub statement: Option<Statement>,
 }
 
 impl Presentation {
     pub const SIMPLE: Self =
-        Self { flow: Flow::Simple, formats: Formats::TEXT, is_described: true };
+        Self { flow: Flow::Simple, formats: Formats::TEXT, is_described: true, statement: None };
 
     pub fn describe(&self, columns: Option<&[Column]>, out: &mut Messages) {
         if self.is_described && (columns.is_some() || self.flow == Flow::Extended) {
             out.description(columns, &self.formats);
+            self.statement.iter().for_each(|statement| statement.note_description(columns));
         }
     }
 

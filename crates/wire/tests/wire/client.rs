@@ -94,9 +94,20 @@ impl Client {
 
     /// Binds the unnamed portal, with arguments and results in text.
     pub fn bind(&mut self, statement: &str, arguments: &[&str]) -> &mut Self {
-        let mut body = [texts(&["", statement]), vec![0, 0, 0, arguments.len() as u8]].concat();
+        let arguments: Vec<_> = arguments.iter().map(|text| text.as_bytes()).collect();
+        self.bind_portal(("", statement), false, &arguments)
+    }
+
+    pub fn bind_portal(
+        &mut self,
+        (portal, statement): (&str, &str),
+        is_binary: bool,
+        arguments: &[&[u8]],
+    ) -> &mut Self {
+        let counts = vec![0, 1, 0, is_binary.into(), 0, arguments.len() as u8];
+        let mut body = [texts(&[portal, statement]), counts].concat();
         for argument in arguments {
-            body.extend((argument.len() as u32).to_be_bytes().into_iter().chain(argument.bytes()));
+            body.extend((argument.len() as u32).to_be_bytes().iter().chain(*argument));
         }
         self.raw(b'B', &[body, vec![0, 0]].concat())
     }
@@ -107,7 +118,11 @@ impl Client {
     }
 
     pub fn execute(&mut self, limit: u32) -> &mut Self {
-        self.raw(b'E', &[&[0][..], &limit.to_be_bytes()].concat())
+        self.execute_portal("", limit)
+    }
+
+    pub fn execute_portal(&mut self, portal: &str, limit: u32) -> &mut Self {
+        self.raw(b'E', &[&texts(&[portal])[..], &limit.to_be_bytes()].concat())
     }
 
     pub fn run(&mut self, sql: &str) -> &mut Self {
@@ -176,6 +191,8 @@ impl Client {
             b'C' => parts.next()?.into(),
             b'E' => {
                 let context = parts.clone().find_map(|field| field.strip_prefix('W'));
+                let is_stale = parts.clone().any(|field| field == "RRevalidateCachedQuery");
+                let context = if is_stale { Some("prepare again") } else { context };
                 let code = parts.find_map(|field| field.strip_prefix('C'))?;
                 format!("error {code}{}", context.map_or(String::new(), |at| format!(" ({at})")))
             }

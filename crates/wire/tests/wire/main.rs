@@ -6,8 +6,10 @@ mod endings;
 mod fuzz;
 mod login;
 mod pipelines;
+mod portals;
 mod read_log;
 mod savepoints;
+mod schema_changes;
 
 use std::net::SocketAddr;
 use std::sync::LazyLock;
@@ -40,7 +42,13 @@ impl Cluster {
     }
 
     async fn with(options: Options) -> Self {
-        let running = Standalone::start(&genesis("admin", "secret", &ClusterKey::new(KEY)), 1);
+        Self::with_projections(options, 1).await
+    }
+
+    /// Clients connect to the first.
+    async fn with_projections(options: Options, projections: u16) -> Self {
+        let genesis = genesis("admin", "secret", &ClusterKey::new(KEY));
+        let running = Standalone::start(&genesis, projections);
         let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let certificate = identity.cert.der().clone();
         let tls = Tls::new(vec![certificate.clone()], identity.signing_key.into()).unwrap();

@@ -38,7 +38,8 @@ async fn statements_are_described_bound_and_reported() {
     a.parse("", "SELECT v FROM t WHERE k = $1");
     a.raw(b'B', &[0, 0, 0, 1, 0, 1, 0, 1, 0, 0, 0, 4, 0, 0, 0, 2, 0, 1, 0, 1]).execute(0).sync();
     assert_eq!(a.answer().await, r"[\x00\x00\x00\x05], SELECT 1, ready I");
-    assert_eq!(a.positions.len(), 2);
+    // The write, the error of its bad argument, and the query are each true at one.
+    assert_eq!(a.positions.len(), 3);
 }
 
 #[tokio::test]
@@ -161,7 +162,10 @@ async fn a_bound_position_chooses_the_schema() {
     a.bind("s", &[&past]).describe("P").execute(0).sync();
     assert_eq!(a.answer().await, "2 columns, [1 0], SELECT 1, ready I");
     // A client that relies on the first description must not be given other columns.
-    assert_eq!(a.bind("s", &[&past]).execute(0).sync().answer().await, "error 0A000, ready I");
+    assert_eq!(
+        a.bind("s", &[&past]).execute(0).sync().answer().await,
+        "error 0A000 (prepare again), ready I"
+    );
 
     a.script("DROP TABLE t").answer().await;
     a.parse("", "SELECT v FROM t AS OF POSITION $1 WHERE k = $2").bind("", &[&past, "1"]);

@@ -45,7 +45,7 @@ pub(super) fn bind(delete: &ast::Delete, scope: &mut Scope<'_, '_>) -> Result<Dm
     let mut privileges = Privileges::DELETE;
     privileges.set(Privileges::SELECT, selection.is_some() || !using.is_empty());
     let is_direct =
-        target.is_point() && target.residual().iter().all(is_brief) && rules.referrers.is_empty();
+        target.is_point() && target.conditions().all(is_brief) && rules.referrers.is_empty();
     let verb = Verb::Delete(Box::new(Delete { target, slots }));
     Ok(Dml { rules, returning, privileges, is_direct, verb })
 }

@@ -94,6 +94,7 @@ impl Dml {
             dml.privileges |= Privileges::SELECT;
         }
         dml.is_direct &= dml.returning.exprs().all(is_brief);
+        dml.is_direct &= !dml.rules.checks.iter().any(|check| check.test.is_volatile());
         Ok(dml)
     }
 

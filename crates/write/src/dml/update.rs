@@ -56,7 +56,7 @@ pub(super) fn bind(update: &ast::Update, scope: &mut Scope<'_, '_>) -> Result<Dm
     let mut privileges = Privileges::UPDATE;
     privileges.set(Privileges::SELECT, picks || assignments.exprs().any(|e| reads_table(e, slots)));
     let is_direct = target.is_point()
-        && target.residual().iter().all(is_brief)
+        && target.conditions().all(is_brief)
         && assignments.fills.iter().all(Fill::is_brief)
         && !rules.is_referred_to(&assignments.places);
     let point = Point::plan(&rules, &target, &assignments, &returning);

@@ -1,0 +1,165 @@
+//! A call's arguments, as its client gave them and as the plan that runs reads them.
+//!
+//! The schema that a statement was prepared under may not be the one that it runs under. So text
+//! whose type the client did not declare stays text, as a quoted literal does, until a plan reads
+//! it. Any other value keeps its type, and the plan is made for that type.
+
+use std::borrow::Cow;
+use std::sync::OnceLock;
+
+use daybook_value::{Cast, Coercion, Context, Dependence, Result, SqlError, SqlState, Type, Value};
+
+/// One argument of a Bind message.
+#[derive(Clone, Copy, Debug)]
+pub enum Argument<'a> {
+    Null,
+    Text(&'a [u8]),
+    Binary(&'a [u8]),
+}
+
+/// Where a call's arguments came from.
+pub(crate) enum Origin {
+    /// The statement's own text, or code in this process.
+    Literals,
+    /// Bind, under this time zone and clock.
+    Bind(Context),
+    /// `EXECUTE`. Its expressions are assigned to the types that `PREPARE` found, for as long as
+    /// the plan wants those.
+    Execute(Context),
+}
+
+pub(crate) struct Arguments {
+    origin: Origin,
+    /// `Unknown` stands for text that waits for a plan.
+    given: Reading,
+}
+
+/// The arguments, in one list of types.
+struct Reading {
+    types: Vec<Type>,
+    values: Vec<Value>,
+    /// What a later run has made of them, whose plan wanted other types.
+    next: OnceLock<Box<Reading>>,
+}
+
+impl Reading {
+    fn new(types: Vec<Type>, values: Vec<Value>) -> Self {
+        assert_eq!(types.len(), values.len(), "wrong number of arguments");
+        Self { types, values, next: OnceLock::new() }
+    }
+}
+
+impl Arguments {
+    pub fn new(origin: Origin, types: Vec<Type>, values: Vec<Value>) -> Self {
+        Self { origin, given: Reading::new(types, values) }
+    }
+
+    pub fn given(&self) -> (&[Type], &[Value]) {
+        (&self.given.types, &self.given.values)
+    }
+
+    /// As the latest run has read them, or else as they were given.
+    pub fn typed(&self) -> (&[Type], &[Value]) {
+        let latest = self.latest();
+        (&latest.types, &latest.values)
+    }
+
+    fn latest(&self) -> &Reading {
+        let readings = std::iter::successors(Some(&self.given), |it| it.next.get().map(|it| &**it));
+        readings.last().expect("the given ones come first")
+    }
+
+    /// The types by which a repeat of this call must be read, to give the same values. Text such
+    /// as `now` gives another value each time, so it stays text.
+    pub fn types_to_record(&self) -> Vec<Type> {
+        if self.are_literals() {
+            return Vec::new();
+        }
+        let ((given, values), (read, _)) = (self.given(), self.typed());
+        let recorded = |((&from, &to), value): ((&Type, &Type), &Value)| {
+            let cast = Cast::resolve(from, to, Coercion::Assignment).ok();
+            let reads_clock =
+                cast.is_some_and(|it| it.dependence_for(value) > Dependence::Settings);
+            if from == Type::Unknown && reads_clock { from } else { to }
+        };
+        given.iter().zip(read).zip(values).map(recorded).collect()
+    }
+
+    pub fn are_literals(&self) -> bool {
+        matches!(self.origin, Origin::Literals)
+    }
+
+    pub fn are_assigned(&self) -> bool {
+        matches!(self.origin, Origin::Execute(_))
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.given.values.iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum()
+    }
+
+    /// The types to declare, if a plan that inferred `planned` cannot take these arguments.
+    pub fn types_to_declare(&self, prepared: &[Type], planned: &[Type]) -> Option<Vec<Type>> {
+        let kept = self.given.types.iter().zip(planned).zip(prepared).map(
+            |((&given, &planned), &prepared)| match given {
+                Type::Unknown => Type::Unknown,
+                _ if self.are_assigned() && planned == prepared => planned,
+                _ => given,
+            },
+        );
+        let fits = kept.clone().zip(planned).all(|(kept, &it)| kept == it || kept == Type::Unknown);
+        (!fits).then(|| kept.collect())
+    }
+
+    /// The values for a plan that can take them, and wants `types`.
+    pub fn read(&self, types: &[Type], context: &Context) -> Result<Cow<'_, [Value]>> {
+        let latest = self.latest();
+        let values = match self.convert(types, context)? {
+            // A literal counts as its text, whether or not it was lifted out of its statement.
+            Cow::Owned(values) if !self.are_literals() => values,
+            values => return Ok(values),
+        };
+        let mut reading = Some(Box::new(Reading::new(types.to_vec(), values)));
+        let kept = latest.next.get_or_init(|| reading.take().expect("it is taken once"));
+        Ok(reading.map_or(Cow::Borrowed(&kept.values), |unkept| unkept.values.into()))
+    }
+
+    /// As [`Arguments::read`], but no run goes by it.
+    pub fn convert(&self, types: &[Type], context: &Context) -> Result<Cow<'_, [Value]>> {
+        if let (latest, values) = self.typed()
+            && latest == types
+        {
+            return Ok(values.into());
+        }
+        let (given, values) = self.given();
+        if given.len() < types.len() {
+            let message = format!("there is no parameter ${}", given.len() + 1);
+            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
+        }
+        let (context, are_literals) = match &self.origin {
+            Origin::Literals => (Cow::Borrowed(context), true),
+            Origin::Bind(bound) | Origin::Execute(bound) => {
+                (Cow::Owned(Context { names: context.names.clone(), ..bound.clone() }), false)
+            }
+        };
+        let convert = |(place, &to): (usize, &Type)| {
+            assign(&values[place], (given[place], to), &context)
+                .map_err(|error| if are_literals { error } else { about_parameter(error, place) })
+        };
+        types.iter().enumerate().map(convert).collect::<Result<Vec<_>>>().map(Cow::Owned)
+    }
+}
+
+fn assign(value: &Value, (from, to): (Type, Type), context: &Context) -> Result<Value> {
+    if from == to {
+        return Ok(value.clone());
+    }
+    let cast = Cast::resolve(from, to, Coercion::Assignment).map_err(|_| {
+        let message = format!("a value of type {from} cannot be given for type {to}");
+        SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+    })?;
+    cast.apply(value.clone(), context)
+}
+
+pub(crate) fn about_parameter(error: SqlError, place: usize) -> SqlError {
+    error.with_context(format!("parameter ${}", place + 1))
+}

@@ -1,0 +1,111 @@
+//! From a statement and its arguments to a call: by a Bind message, or by `EXECUTE`.
+
+use std::sync::Arc;
+
+use daybook_query::{Binder, Env, ast};
+use daybook_value::{Result, SqlError, Type, Value, binary, text};
+
+use super::Session;
+use crate::arguments::{Argument, Arguments, Origin, about_parameter};
+use crate::budget::Budget;
+use crate::host::HostNames;
+use crate::job::{Job, Pace};
+use crate::plans::LONG_SQL_BYTES;
+use crate::settings::Settings;
+use crate::{Call, Statement};
+
+impl Session {
+    /// There must be one argument for each of [`Statement::parameters`].
+    pub fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
+        let context = self.context();
+        let read = |(place, &argument)| {
+            let declared = statement.declared_type(place);
+            let (ty, value) = match argument {
+                Argument::Null => (declared, Ok(Value::Null)),
+                Argument::Text(bytes) => {
+                    (declared, text::utf8(bytes).and_then(|it| text::parse(declared, it, &context)))
+                }
+                Argument::Binary(bytes) => {
+                    let ty = statement.parameters()[place];
+                    (ty, binary::parse(ty, bytes))
+                }
+            };
+            Ok((ty, value.map_err(|error| about_parameter(error, place))?))
+        };
+        let (types, values) = arguments.iter().enumerate().map(read).collect::<Result<_>>()?;
+        let mut call = Call::with(statement, Arguments::new(Origin::Bind(context), types, values));
+        call.settings = call.is_query().then(|| Arc::clone(&self.scopes.current));
+        Ok(call)
+    }
+
+    /// A query answers under the settings of its Bind, however much later it starts.
+    pub(super) fn settings_of(&self, call: &Call) -> Arc<Settings> {
+        let current = &self.scopes.current;
+        match &call.settings {
+            Some(bound) if !Arc::ptr_eq(bound, current) => Arc::new(bound.continued_under(current)),
+            _ => Arc::clone(current),
+        }
+    }
+
+    /// The call that `EXECUTE name (arguments)` stands for.
+    pub(super) async fn bind_expressions(&mut self, name: &str, texts: &[String]) -> Result<Call> {
+        let statement = self.statement(name)?;
+        if texts.len() != statement.parameters().len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(SqlError::syntax(message));
+        }
+        let job = self.job(Call::new(statement.clone(), vec![Value::Null; texts.len()]));
+        let is_short = texts.iter().map(String::len).sum::<usize>() <= LONG_SQL_BYTES;
+        let arguments = match is_short.then(|| evaluate(&job, texts, Pace::Brief)).flatten() {
+            Some(arguments) => arguments,
+            None => {
+                let texts = texts.to_vec();
+                let work = self.caller().on_thread(move || evaluate(&job, &texts, Pace::Patient));
+                work.await?.expect("a patient job always runs")
+            }
+        };
+        Ok(Call::with(statement, arguments?))
+    }
+}
+
+/// `None` if the arguments may take too long for this pace.
+fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>> {
+    // With an empty catalog, an argument cannot read a table.
+    let (snapshot, nothing) = (job.shared().projection.view().latest(), Default::default());
+    let bind = |(place, text): (usize, &String)| {
+        let mut binder = Binder::new(&nothing, &HostNames, Vec::new());
+        let tree = daybook_query::parse_expr(text)?;
+        let (ty, expr) = match job.call.statement.declared_type(place) {
+            Type::Unknown if is_untyped(&tree) => (Type::Unknown, binder.expr(&tree)?.expr),
+            Type::Unknown => binder.expr(&tree).map(|typed| (typed.ty.base(), typed.expr))?,
+            declared => (declared, binder.expr_as(&tree, declared)?),
+        };
+        if expr.has_subquery() || !binder.finish()?.parameters.is_empty() {
+            return Err(SqlError::unsupported("a subquery or parameter as an argument of EXECUTE"));
+        }
+        Ok((ty, expr))
+    };
+    let budget = Budget::new(job, pace);
+    budget.attempt(|| {
+        let (types, exprs): (_, Vec<_>) =
+            texts.iter().enumerate().map(bind).collect::<Result<_>>()?;
+        if exprs.iter().any(|expr| expr.may_be_slow() || expr.is_volatile()) {
+            budget.may_block()?;
+        }
+        let values = job.within_budget(&budget, (&snapshot, &nothing), None, |context| {
+            daybook_query::Expr::eval_all(&exprs, &[], &Env::new(&snapshot, &[], context))
+        })?;
+        Ok(Arguments::new(Origin::Execute(job.context()), types, values))
+    })
+}
+
+/// Whether it is a quoted literal or NULL, whose type comes from its use.
+fn is_untyped(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Nested(inner) => is_untyped(inner),
+        ast::Expr::Value(literal) => {
+            !matches!(literal.value, ast::Value::Number(..) | ast::Value::Boolean(_))
+        }
+        _ => false,
+    }
+}

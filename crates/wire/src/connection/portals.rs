@@ -1,0 +1,93 @@
+//! Portals: calls that have been bound, and results that their client takes in parts.
+
+use daybook_session::{Call, Claim, Expected, RowStream, Statement};
+use daybook_value::{Result, SqlError, SqlState, Text};
+
+use crate::frontend::Formats;
+
+const MAX_PORTALS: usize = 1000;
+
+pub struct Portal {
+    pub name: Text,
+    /// From [`daybook_session::Session::open_portal`].
+    pub number: u64,
+    pub statement: Statement,
+    pub formats: Formats,
+    /// What the client has been told of this portal. Otherwise it goes by the statement.
+    pub told: Option<Expected>,
+    /// A Describe waits for the Execute that follows it.
+    pub is_description_due: bool,
+    pub state: State,
+    pub _arguments: Option<Claim>,
+}
+
+pub enum State {
+    Bound(Call),
+    Suspended(Box<RowStream>),
+    /// Its client has had all of the result.
+    Done {
+        returned_rows: bool,
+    },
+    /// A portal is in this state while it runs, so that no error can leave it in another.
+    Failed,
+}
+
+impl Portal {
+    pub fn cannot_run(&self) -> SqlError {
+        let why = if matches!(self.state, State::Failed) { "after its error" } else { "again" };
+        let message = format!("portal \"{}\" cannot be run {why}", self.name);
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+    }
+}
+
+/// The open portals. They end with the transaction or savepoint that they were bound in.
+#[derive(Default)]
+pub struct Portals(Vec<Portal>);
+
+impl Portals {
+    pub fn close_from(&mut self, first: u64) {
+        self.0.retain(|portal| portal.number < first);
+    }
+
+    pub fn close(&mut self, name: &str) {
+        self.0.retain(|portal| portal.name != name);
+    }
+
+    /// Takes a query that has been bound and not started.
+    pub fn take_bound_query(&mut self) -> Option<(Text, Call)> {
+        self.0.iter_mut().find_map(|portal| {
+            let State::Bound(call) = &portal.state else { return None };
+            let call = call.is_query().then(|| call.clone())?;
+            portal.state = State::Failed;
+            Some((portal.name.clone(), call))
+        })
+    }
+
+    pub fn get(&mut self, name: &str) -> Result<&mut Portal> {
+        self.find(name).ok_or_else(|| {
+            SqlError::new(
+                SqlState::INVALID_CURSOR_NAME,
+                format!("portal \"{name}\" does not exist"),
+            )
+        })
+    }
+
+    pub fn find(&mut self, name: &str) -> Option<&mut Portal> {
+        self.0.iter_mut().find(|portal| portal.name == name)
+    }
+
+    pub fn insert(&mut self, portal: Portal) -> Result<()> {
+        match self.0.iter().position(|open| open.name == portal.name) {
+            Some(place) if portal.name.is_empty() => self.0[place] = portal,
+            Some(_) => {
+                let message = format!("portal \"{}\" already exists", portal.name);
+                return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
+            }
+            None if self.0.len() < MAX_PORTALS => self.0.push(portal),
+            None => {
+                return Err(SqlError::limit(format!("at most {MAX_PORTALS} portals may be open")));
+            }
+        }
+        Ok(())
+    }
+}
