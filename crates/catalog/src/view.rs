@@ -37,6 +37,9 @@ pub struct Source {
     pub name: String,
     /// A table's columns, as cell and name. Empty for a view.
     pub columns: Vec<(u16, String)>,
+    /// How many columns a view had, once it has gained more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub width: Option<usize>,
 }
 
 impl Source {
@@ -46,6 +49,7 @@ impl Source {
             id: relation.id(),
             name: relation.name().to_owned(),
             columns: columns.iter().map(|column| (column.cell, column.name.clone())).collect(),
+            width: None,
         }
     }
 
@@ -54,7 +58,11 @@ impl Source {
         let name = self.name.clone();
         match today {
             Relation::Sequence(_) => today.clone(),
-            Relation::View(view) => View { name, ..View::clone(view) }.into(),
+            Relation::View(view) => {
+                let mut view = View { name, ..View::clone(view) };
+                view.columns.truncate(self.width.unwrap_or(usize::MAX));
+                view.into()
+            }
             Relation::Table(table) => {
                 let mut table = Table { name, ..Table::clone(table) };
                 for place in (0..table.columns.len()).rev() {

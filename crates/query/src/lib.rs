@@ -28,7 +28,9 @@ mod statement;
 mod target;
 mod tree;
 
-pub use bind::{Binder, Bound, RelationUse, Typed, is_catalog_name, type_from};
+pub use bind::{
+    Binder, Bound, ColumnUse, RelationUse, Typed, is_catalog_name, is_value_word, type_from,
+};
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, Table};
-use daybook_query::identifier;
+use daybook_query::{identifier, is_value_word};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -97,6 +97,16 @@ pub(crate) fn check_new(name: &str) -> Result<()> {
         return Err(SqlError::syntax("zero-length delimited identifier"));
     }
     crate::limits::check(name.len(), MAX_NAME_BYTES, "a name", "bytes")
+}
+
+/// Refuses a column's name that, written the same way in an expression, would not mean the column.
+pub(crate) fn check_not_value_word(name: &ast::Ident) -> Result<()> {
+    if is_value_word(name) {
+        return Err(SqlError::syntax(format!("syntax error at or near \"{name}\"")).with_hint(
+            "It is a reserved word. Choose another name, or always write it in double quotes.",
+        ));
+    }
+    Ok(())
 }
 
 /// The first free name of the form `table_columns_suffix`, then `table_columns_suffix1`...

@@ -9,6 +9,7 @@ mod files;
 mod harness;
 mod logins;
 mod members;
+mod mended;
 mod monitoring;
 mod questions;
 mod read_log;

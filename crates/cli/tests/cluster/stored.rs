@@ -16,7 +16,7 @@ fn records() -> Vec<PathBuf> {
     records
 }
 
-async fn untar(folder: &Path) -> Cluster {
+pub async fn untar(folder: &Path) -> Cluster {
     let cluster = Cluster::empty();
     let mut tar = Command::new("tar");
     tar.arg("--no-same-owner").arg("-xzf").arg(folder.join("cluster.tar.gz"));

@@ -94,25 +94,24 @@ pub(super) fn is_builtin_schema(schema: Option<&str>) -> bool {
     matches!(schema, None | Some("pg_catalog"))
 }
 
+/// Whether a word stands for a value of its own in an expression, and so cannot name a column there.
+pub fn is_value_word(word: &ast::Ident) -> bool {
+    const WORDS: &str = "current_catalog current_date current_role current_schema current_time \
+        current_timestamp current_user default false localtime localtimestamp null session_user \
+        true user";
+    word.quote_style.is_none() && WORDS.split(' ').any(|it| word.value.eq_ignore_ascii_case(it))
+}
+
 impl Binder<'_> {
     /// A column, or a word such as `current_schema` that the parser takes for one.
     pub(super) fn column_or_keyword(&mut self, name: &ast::Ident) -> Result<Typed> {
-        const WORDS: [&str; 6] = [
-            "current_catalog",
-            "current_role",
-            "current_schema",
-            "current_user",
-            "session_user",
-            "user",
-        ];
-        let is = |word: &str| name.quote_style.is_none() && name.value.eq_ignore_ascii_case(word);
-        if is("default") {
-            return Err(SqlError::syntax("DEFAULT is not allowed in this context"));
+        if !is_value_word(name) {
+            return self.column(std::slice::from_ref(name));
         }
-        if WORDS.into_iter().any(is) {
-            return self.scalar(None, &identifier(name), Vec::new());
+        match identifier(name).as_str() {
+            "default" => Err(SqlError::syntax("DEFAULT is not allowed in this context")),
+            word => self.scalar(None, word, Vec::new()),
         }
-        self.column(std::slice::from_ref(name))
     }
 
     pub(super) fn call(&mut self, call: &ast::Function) -> Result<Typed> {

@@ -128,6 +128,7 @@ impl Binder<'_> {
                 Ok::<_, SqlError>(scope.columns.remove(place).value)
             };
             let (first, second) = (take(&mut left, "left")?, take(&mut right, "right")?);
+            [&first, &second].into_iter().for_each(|value| self.note_use(value));
             let copies = (self.copy(&first)?, self.copy(&second)?);
             on.push(self.compare(Comparison::Eq, copies.0, copies.1)?);
             let ty = shared_type("JOIN/USING", &[first.ty, second.ty])?;
@@ -271,6 +272,7 @@ impl Binder<'_> {
                 {
                     return Ok((node, scope));
                 }
+                alias.iter().for_each(|alias| self.note_renamed(&scope, alias));
                 // A column of USING may be computed, and must be NULL if the whole join is.
                 let query = self.materialize(super::Query { node, columns: scope.columns })?;
                 let merged = Scope::of("", query.columns, alias.as_ref())?;

@@ -21,6 +21,7 @@ mod subquery;
 mod table;
 mod window;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Table, View};
@@ -28,6 +29,7 @@ use daybook_format::Space;
 use daybook_value::{Coercion, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
+pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
 use self::scope::{Clause, Column, Level, Scope};
@@ -55,6 +57,9 @@ pub struct Binder<'a> {
     /// The tables given to [`Binder::add_table`].
     tables: Vec<Scan>,
     relations: Vec<RelationUse>,
+    /// Every table put in scope, in order of slots, with the view that names it.
+    scanned: Vec<(TableSlots, Arc<Table>, Option<Space>)>,
+    columns: BTreeSet<ColumnUse>,
     /// Whether the next query to be bound may have `FOR UPDATE`.
     may_lock: bool,
     locked: Vec<Locked>,
@@ -87,7 +92,9 @@ pub struct Bound {
     pub parameters: Vec<Type>,
     /// The tables and views read, not counting those given to [`Binder::add_table`].
     pub relations: Vec<RelationUse>,
-    /// The views among them, as they were defined at the position read.
+    /// The tables' columns that are named, or taken by `*`, `USING`, `NATURAL` or an alias's list.
+    pub columns: BTreeSet<ColumnUse>,
+    /// The views among the relations, as they were defined at the position read.
     pub views: Vec<Arc<View>>,
     /// The tables of `FOR UPDATE`.
     pub locked: Vec<Locked>,
@@ -102,6 +109,14 @@ pub struct RelationUse {
     pub id: Space,
     pub name: String,
     /// The view that names it, whose owner's privileges count. `None` if the statement does.
+    pub through: Option<Space>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ColumnUse {
+    pub table: Space,
+    pub cell: u16,
+    /// The view that names its table. `None` if the statement does.
     pub through: Option<Space>,
 }
 
@@ -174,6 +189,8 @@ impl<'a> Binder<'a> {
             repeated_uses: 0,
             tables: Vec::new(),
             relations: Vec::new(),
+            scanned: Vec::new(),
+            columns: BTreeSet::new(),
             may_lock: false,
             locked: Vec::new(),
             expanded: Vec::new(),
@@ -284,6 +301,11 @@ impl<'a> Binder<'a> {
         self.names.len()
     }
 
+    /// Each parameter's type, if it has been given one so far.
+    pub fn parameter_types(&self) -> &[Option<Type>] {
+        &self.parameters
+    }
+
     pub fn finish(self) -> Result<Bound> {
         let typed = self.parameters.iter().enumerate().map(|(index, ty)| {
             let message = || format!("could not determine data type of parameter ${}", index + 1);
@@ -293,6 +315,7 @@ impl<'a> Binder<'a> {
         Ok(Bound {
             parameters,
             relations: self.relations,
+            columns: self.columns,
             locked: self.locked,
             views: self.expanded,
             has_fence: self.has_fence,

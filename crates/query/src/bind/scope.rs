@@ -3,7 +3,7 @@
 use daybook_value::{Result, SetFunction, SqlError, SqlState, Type};
 use sqlparser::ast;
 
-use super::{Binder, Typed};
+use super::{Binder, ColumnUse, Typed};
 use crate::tree::{AggregateCall, Window};
 use crate::{Expr, OutputColumn, Slot, TableSlots, identifier};
 
@@ -262,7 +262,23 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Typed> {
+    /// Notes that the statement uses a value in scope, if that is a table's column.
+    pub(super) fn note_use(&mut self, value: &Typed) {
+        let Some(slot) = value.expr.as_slot() else { return };
+        let earlier = self.scanned.partition_point(|(slots, ..)| slots.first <= slot.0);
+        if let Some((slots, table, through)) = self.scanned[..earlier].last()
+            && let Some(place) = slots.place(slot)
+        {
+            let cell = table.columns[place].cell;
+            self.columns.insert(ColumnUse { table: table.id, cell, through: *through });
+        }
+    }
+
+    pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Typed> {
+        self.find_column(parts).inspect(|value| self.note_use(value))
+    }
+
+    fn find_column(&self, parts: &[ast::Ident]) -> Result<Typed> {
         let (name, qualifier) = parts.split_last().ok_or_else(|| SqlError::syntax("empty name"))?;
         let name = identifier(name);
         let missing = |shown| {

@@ -278,6 +278,7 @@ impl Binder<'_> {
                 )));
             }
         }
+        columns.iter().for_each(|column| self.note_use(&column.value));
         Ok(columns)
     }
 }

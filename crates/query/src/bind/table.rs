@@ -81,6 +81,8 @@ impl Binder<'_> {
                 let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
                 let mut query = self.view(open, &view.sql)?;
                 self.has_fence |= super::fence::put_up(&mut query.node, false);
+                // Its query may have gained columns since the view that reads it was written.
+                query.columns.truncate(view.columns.len());
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
                     column.name.clone_from(&declared.name);
                 }
@@ -135,6 +137,7 @@ impl Binder<'_> {
         let name = alias.map_or_else(|| name.to_owned(), |alias| identifier(&alias.name));
         let (scan, mut scope) = self.scan(table, &name, versions)?;
         if let Some(alias) = alias {
+            self.note_renamed(&scope, alias);
             super::scope::rename(&mut scope.columns, alias)?;
             scope
                 .tables
@@ -142,6 +145,11 @@ impl Binder<'_> {
                 .try_for_each(|table| super::scope::rename(&mut table.columns, alias))?;
         }
         Ok((Node::Scan(scan), scope))
+    }
+
+    /// An alias's list goes by place, so it depends on every column that it covers.
+    pub(super) fn note_renamed(&mut self, scope: &Scope, alias: &ast::TableAlias) {
+        scope.visible().take(alias.columns.len()).for_each(|column| self.note_use(&column.value));
     }
 
     pub(super) fn scan(
@@ -156,6 +164,7 @@ impl Binder<'_> {
         {
             self.new_slot([name, ".", column].into_iter().collect::<daybook_value::Text>())?;
         }
+        self.scanned.push((slots, Arc::clone(table), self.open_view()));
         let own = table.columns.iter().enumerate();
         let mut columns: Vec<_> = own
             .map(|(place, column)| Column::in_slot(&column.name, slots.column(place), column.ty))

@@ -46,7 +46,7 @@ impl TimeZone {
     pub fn parse(name: &str) -> Result<Self> {
         let zone = match name.parse::<f64>() {
             Ok(hours) if hours.is_finite() => Self::fixed((hours * 3600.0).round() as i64),
-            _ => Self::named(name),
+            _ => Self::named(name).or_else(|| Self::fixed_named(name)),
         };
         zone.ok_or_else(|| {
             SqlError::invalid_parameter(format!(
@@ -84,6 +84,15 @@ impl TimeZone {
         let offset = Offset::from_seconds(seconds_east.try_into().ok()?).ok()?;
         let west = Offset::from_seconds(-offset.seconds()).ok()?;
         Some(Self::new(format!("<{offset}>{west}"), tz::TimeZone::fixed(offset)))
+    }
+
+    /// Reads the name that [`TimeZone::fixed`] gives, such as `<+05:30>-05:30`.
+    fn fixed_named(name: &str) -> Option<Self> {
+        let (sign, offset) = name.strip_prefix('<')?.split_once('>')?.0.split_at_checked(1)?;
+        let parts = offset.split(':').zip([3600, 60, 1]);
+        let seconds: Option<i64> =
+            parts.map(|(part, unit)| Some(i64::from(part.parse::<u8>().ok()?) * unit)).sum();
+        Self::fixed(if sign == "-" { -seconds? } else { seconds? }).filter(|it| it.name() == name)
     }
 
     fn new(name: String, rules: tz::TimeZone) -> Self {

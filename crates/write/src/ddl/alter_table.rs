@@ -1,17 +1,15 @@
 //! `ALTER TABLE`: its operations, one after another.
 
-use std::ops::ControlFlow;
-
 use daybook_catalog::{Relation, Table};
 use daybook_format::Space;
-use daybook_query::{identifier, parse_expr};
+use daybook_query::identifier;
 use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, AlterTableOperation as Op};
 
 use super::columns::check_column_name;
 use super::constraints::given_name;
 use super::sequences::Change;
-use super::{Editor, stored_text};
+use super::{Editor, checks};
 use crate::errors::refuse_if;
 use crate::names;
 
@@ -103,14 +101,12 @@ impl Editor<'_, '_> {
         let mut table = self.table(id);
         let old = identifier(old);
         let place = names::place(&table, &old)?;
+        names::check_not_value_word(new)?;
         check_column_name(&table, &identifier(new))?;
         table.columns[place].name = identifier(new);
         for check in &mut table.checks {
-            let mut test = parse_expr(&check.expression)?;
-            rename_in(&mut test, &old, new);
-            check.expression = stored_text(&test, parse_expr)?;
+            check.expression = checks::renamed(&check.expression, &old, &identifier(new))?;
         }
-        table.checks.iter().try_for_each(|check| self.validate_check(&table, check, false))?;
         self.catalog.put_relation(table);
         Ok(())
     }
@@ -126,13 +122,14 @@ impl Editor<'_, '_> {
         for index in table.indexes.iter().filter(|index| index.columns.contains(&place)) {
             self.drop_references(|foreign| foreign.parent_key == index.space, &change, cascade)?;
         }
+        self.drop_views(self.views_using(id, cell), &change, cascade)?;
         let mut table = self.table(id);
         let reading = self.checks_reading(&table, place)?;
         table.checks.retain(|check| !reading.contains(check));
         table.remove_column(place);
         self.catalog.put_relation(table);
         self.drop_disowned_sequences();
-        self.mend_views(id, &change, cascade, |view| super::views::may_name(view, id, cell))
+        self.drop_views(self.views_broken(id), &change, cascade)
     }
 
     fn drop_constraint(
@@ -178,16 +175,6 @@ impl Editor<'_, '_> {
         self.catalog.put_relation(table);
         Ok(())
     }
-}
-
-/// A check has no subquery, so every name in it is a column of its table.
-fn rename_in(test: &mut ast::Expr, old: &str, new: &ast::Ident) {
-    let _ = ast::visit_expressions_mut(test, |part| {
-        if matches!(part, ast::Expr::Identifier(name) if identifier(name) == old) {
-            *part = ast::Expr::Identifier(new.clone());
-        }
-        ControlFlow::<()>::Continue(())
-    });
 }
 
 fn key_is_fixed(change: &str) -> SqlError {

@@ -42,6 +42,7 @@ impl Editor<'_, '_> {
     ) -> Result<Vec<TableConstraint>> {
         let mut table = self.table(id);
         let name = identifier(&definition.name);
+        names::check_not_value_word(&definition.name)?;
         check_column_name(&table, &name)?;
         check_room(&table)?;
         let serial = serial_type(&definition.data_type);

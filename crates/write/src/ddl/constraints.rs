@@ -1,17 +1,15 @@
 //! Adding constraints. Unless it is `NOT VALID`, each is tested against the rows already there, in
 //! the same transaction, so it holds for every live row at every position that has it.
 
-use std::ops::ControlFlow;
-
 use daybook_catalog::{Action, Check, Constraint, ForeignKey, Index, Privileges, Table, Timing};
 use daybook_format::Space;
-use daybook_query::{identifier, parse_expr};
+use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, TableConstraint};
 
 use super::indexes::Wanted;
 use super::validate::{self, Rule};
-use super::{Editor, stored_text};
+use super::{Editor, checks};
 use crate::dml::{bind_check, no_parent, parent_key};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES};
@@ -146,10 +144,8 @@ impl Editor<'_, '_> {
         };
         let mut table = self.table(id);
         limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
-        let expression = stored_text(&**test, parse_expr)?;
+        let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
         let mut check = Check { name: String::new(), expression, zone: self.zone(), not_valid };
-        bind_check(&self.catalog, self.run.extensions, &table, &check)?;
-        check.expression = stored_text(&unqualified(test), parse_expr)?;
         let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
         let named_after = if read.len() == 1 { &read[..] } else { &[] };
         check.name = constraint_name(&table, name.as_ref(), named_after, "check")?;
@@ -238,20 +234,6 @@ impl Editor<'_, '_> {
         self.catalog.put_relation(table);
         Ok(())
     }
-}
-
-/// A check without its table's name, which may change.
-fn unqualified(test: &ast::Expr) -> ast::Expr {
-    let mut test = test.clone();
-    let _ = ast::visit_expressions_mut(&mut test, |part| {
-        if let ast::Expr::CompoundIdentifier(parts) = part
-            && let Some(column) = parts.pop()
-        {
-            *part = ast::Expr::Identifier(column);
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    test
 }
 
 /// The parent's key or unique index that has the `referred` columns, and the child's places in

@@ -62,7 +62,7 @@ impl Editor<'_, '_> {
         dropped.iter().for_each(|(id, _)| self.catalog.remove_relation(*id));
         for (id, change) in &dropped {
             self.drop_references(|foreign| foreign.parent == *id, change, cascade)?;
-            self.mend_views(*id, change, cascade, |_| true)?;
+            self.drop_views(self.views_over(*id), change, cascade)?;
         }
         self.drop_disowned_sequences();
         Ok(())
@@ -93,7 +93,8 @@ impl Editor<'_, '_> {
         let mut table = self.table(id);
         table.indexes.retain(|kept| kept.space != index.space);
         self.catalog.put_relation(table);
-        Ok(())
+        // A view may group by a primary key, and show other columns.
+        self.drop_views(self.views_broken(id), &change, cascade)
     }
 
     /// Drops the foreign keys that `change` leaves pointing at nothing.

@@ -6,10 +6,12 @@
 
 mod alter_table;
 pub(crate) mod backfill;
+mod checks;
 mod columns;
 mod comments;
 mod constraints;
 mod create_table;
+mod dependents;
 mod drop;
 mod grants;
 mod identities;
@@ -30,6 +32,7 @@ use daybook_query::{Carried, is_catalog_name};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, Statement};
 
+pub(crate) use self::checks::parse_check;
 pub(crate) use self::constraints::has_constraint;
 use crate::errors::denied;
 use crate::limits::{self, MAX_DEFINITION_BYTES, MAX_RELATIONS};
@@ -69,7 +72,9 @@ pub(crate) fn execute(
     before: &Catalog,
     run: &mut Execution<'_>,
 ) -> Result<Outcome> {
-    with_editor(command, before, run, |editor| editor.edit(statement))
+    with_editor(command, before, run, |editor| {
+        editor.edit(statement).and_then(|()| editor.check_definitions())
+    })
 }
 
 pub(crate) fn set_sequence(

@@ -11,9 +11,9 @@ use daybook_value::{
     Cast, Coercion, Precision, Result, SqlError, SqlState, Type, cell, key, quote_identifier,
 };
 
-use super::Editor;
 use super::columns::check_room;
 use super::validate::{self, Rule};
+use super::{Editor, checks};
 use crate::dml::{bind_check, bind_default};
 use crate::errors::refuse_if;
 
@@ -87,6 +87,14 @@ impl Editor<'_, '_> {
                 .with_detail("Every past version must stay readable, so a type can only widen.")
                 .with_hint(COPY_INSTEAD));
         }
+        let users = self.views_using(id, table.columns[place].cell);
+        if let Some(view) = users.first().filter(|_| from != to) {
+            let message = format!("cannot alter the type of column {name} because a view uses it");
+            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .with_detail(format!("view {} depends on it", view.name))
+                .with_hint("Drop the view, and create it again afterwards."));
+        }
+        let before = table.clone();
         let same_keys = in_place || from.base() == to.base();
         let in_key = table.key.contains(&place);
         let is_compared = table.indexes.iter().any(|index| index.columns.contains(&place))
@@ -109,12 +117,19 @@ impl Editor<'_, '_> {
             table.width += 1;
         }
         table.columns[place].ty = to;
+        if let Some(default) = &mut table.columns[place].default {
+            *default = checks::default_with_type_kept(default, from, to)?;
+        }
         bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
-        for check in self.checks_reading(&table, place)? {
-            self.validate_check(&table, &check, !in_place)?;
+        let reading = self.checks_reading(&before, place)?;
+        for number in (0..table.checks.len()).filter(|&it| reading.contains(&before.checks[it])) {
+            let (stored, tables) = (&before.checks[number].expression, [&before, &table]);
+            table.checks[number].expression =
+                checks::with_types_kept(&self.catalog, self.run.extensions, stored, tables)?;
+            self.validate_check(&table, &table.checks[number], !in_place)?;
         }
         self.catalog.put_relation(table);
-        self.mend_views(id, &format!("alter the type of column {name}"), false, |_| false)
+        Ok(())
     }
 }
 

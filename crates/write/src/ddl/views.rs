@@ -1,9 +1,8 @@
-//! Creating and altering views, and finding those that a change to their sources breaks.
+//! Creating and altering views.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
-use daybook_catalog::{Catalog, Relation, Source, View, ViewColumn};
+use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
 use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
@@ -48,13 +47,17 @@ impl Editor<'_, '_> {
             return self.skip_if(*if_not_exists, already_exists(&name));
         }
         let sql = stored_text(query, parse_query)?;
-        let (mut columns, read) = self.bind_view(&self.catalog, query)?;
+        let (mut columns, read) = self.bind_view(query)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
-        let id = match replaced {
-            Some(old) => self.check_replacement(&old, &columns, &read)?,
+        let id = match &replaced {
+            Some(old) => self.check_replacement(old, &columns, &read)?,
             None => self.new_relation(&name)?,
         };
+        let old = replaced.as_ref().and_then(Relation::as_view);
+        if let Some(old) = old.filter(|old| old.columns.len() < columns.len()) {
+            self.hide_new_columns(old);
+        }
         let sources = read.iter().filter_map(|&id| self.catalog.relation_by_id(id)).map(Source::of);
         let sources: Vec<_> = sources.collect();
         // Within the view, the bare name would mean the source.
@@ -66,23 +69,19 @@ impl Editor<'_, '_> {
         }
         self.catalog.put_relation(View {
             id,
-            name: name.clone(),
+            name,
             sql,
             zone: self.zone(),
             columns,
             sources,
             was_replaced,
         });
-        self.mend_views(id, &format!("replace view {name}"), false, |_| false)
+        Ok(())
     }
 
     /// A query's columns, and the relations that it names itself.
-    fn bind_view(
-        &self,
-        catalog: &Catalog,
-        query: &ast::Query,
-    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
-        let mut binder = Binder::new(catalog, self.run.extensions, Vec::new());
+    fn bind_view(&self, query: &ast::Query) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
+        let mut binder = Binder::new(&self.catalog, self.run.extensions, Vec::new());
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
@@ -135,56 +134,16 @@ impl Editor<'_, '_> {
         }
     }
 
-    /// After `change` to a relation, drops the views over it that no longer give the same
-    /// columns or that `is_doubtful` picks, and the views over those. Without `cascade`, refuses.
-    pub(super) fn mend_views(
-        &mut self,
-        changed: Space,
-        change: &str,
-        cascade: bool,
-        is_doubtful: impl Fn(&View) -> bool,
-    ) -> Result<()> {
-        let over = |catalog: &Catalog, id| {
-            let views = catalog.views().filter(|view| view.sources.iter().any(|s| s.id == id));
-            views.cloned().collect::<Vec<_>>()
-        };
-        let mut broken = over(&self.catalog, changed);
-        broken.retain(|view| is_doubtful(view) || !self.still_binds(view));
-        while let Some(view) = broken.pop() {
-            if self.catalog.relation_by_id(view.id).is_some() {
-                self.cascade_to(&format!("view {}", view.name), change, cascade)?;
-                self.catalog.remove_relation(view.id);
-                broken.extend(over(&self.catalog, view.id));
+    /// Keeps the views over `old` from seeing the columns that its replacement adds.
+    fn hide_new_columns(&mut self, old: &View) {
+        for outer in self.views_over(old.id) {
+            let mut outer = View::clone(&outer);
+            for source in outer.sources.iter_mut().filter(|source| source.id == old.id) {
+                source.width.get_or_insert(old.columns.len());
             }
+            self.catalog.put_relation(outer);
         }
-        Ok(())
     }
-
-    fn still_binds(&self, view: &View) -> bool {
-        let bound = parse_query(&view.sql)
-            .and_then(|query| self.bind_view(&self.catalog.seen_by(view), &query));
-        let types = |columns: &[ViewColumn]| columns.iter().map(|c| c.ty).collect::<Vec<_>>();
-        bound.is_ok_and(|(columns, _)| types(&columns) == types(&view.columns))
-    }
-}
-
-/// Whether a view might use a column in a way that would still bind without it, to something
-/// else: by its bare name, which an outer query may also have, or in a natural join.
-pub(super) fn may_name(view: &View, table: Space, cell: u16) -> bool {
-    let sources = view.sources.iter().filter(|source| source.id == table);
-    let mut columns = sources.flat_map(|source| &source.columns);
-    let (Some((_, name)), Ok(query)) = (columns.find(|(c, _)| *c == cell), parse_query(&view.sql))
-    else {
-        return false;
-    };
-    let found = ast::visit_expressions(&query, |part| match part {
-        ast::Expr::Identifier(bare) if identifier(bare) == *name => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    // `*` may feed a DISTINCT or a set operation whose other columns alone reach the output.
-    found.is_break()
-        || ["NATURAL ", "DISTINCT *", ".*"].iter().any(|text| view.sql.contains(text))
-        || view.sql.contains("SELECT * ") && !view.sql.contains("EXISTS (SELECT * ")
 }
 
 fn rename_columns(columns: &mut [ViewColumn], renames: &[ast::ViewColumnDef]) -> Result<()> {
@@ -192,6 +151,7 @@ fn rename_columns(columns: &mut [ViewColumn], renames: &[ast::ViewColumnDef]) ->
         return Err(SqlError::syntax("CREATE VIEW specifies more column names than columns"));
     }
     for (column, rename) in columns.iter_mut().zip(renames) {
+        names::check_not_value_word(&rename.name)?;
         column.name = identifier(&rename.name);
     }
     let mut seen = BTreeSet::new();

@@ -11,6 +11,7 @@ use daybook_value::{
     Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
 };
 
+use crate::ddl::parse_check;
 use crate::errors::refuse_if;
 use crate::{Execution, names};
 
@@ -54,7 +55,7 @@ pub(crate) fn bind_check(
 ) -> Result<BoundCheck> {
     let mut binder = Binder::new(catalog, extensions, Vec::new());
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
-    let test = in_zone(binder.condition(&parse_expr(&check.expression)?)?, &check.zone)?;
+    let test = in_zone(binder.condition(&parse_check(&check.expression)?)?, &check.zone)?;
     check_stands_alone(binder, &test, "a check constraint")?;
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
