@@ -16,6 +16,7 @@ what it sent, and fails with `XX000` if they differ or the result ends early (`s
 
 **Tests.** `a_subquery_that_a_reordered_join_runs_several_times_keeps_its_order` in `query/tests/query/same_rows.rs`
 varies estimates, cuts and cores. The older tests of that file missed it, since their subqueries were too small to be
-cut. The guard has tests in its own file. The scripts are `join_order_varies` and `join_order_in_export_and_write`.
+cut. `pauses_and_indexes_do_not_change_the_rows_of_a_reordered_join` in `session/tests/session/cursors.rs` adds pauses.
+The guard has tests in its own file. The scripts are `join_order_varies` and `join_order_in_export_and_write`.
 
 **Cost.** Such a subquery's rows pass through one thread. Every row of a query that has a thread of its own is hashed once.

@@ -514,13 +514,78 @@ inBrowser("a record's page says who saw it, with a receipt", async (page) => {
   await sees(page, "td", "Ada");
 });
 
+/**
+ * Looks a record up, and gives what each of its versions says, newest first.
+ * @param {Page} page
+ * @param {string} column
+ * @param {string} key
+ */
+async function versionsOf(page, column, key) {
+  await lookUp(page, column, key);
+  await sees(page, ".state h2", new RegExp(`^${key}$`));
+  await page.locator(".timeline").waitFor();
+  const items = await page.locator(".timeline li:not(.schema)").all();
+  const said = items.map(async (item) => {
+    const verb = await item.locator("b").first().textContent();
+    const fields = await item.locator(":scope > dl").allTextContents();
+    const isCurrent = (await item.getAttribute("aria-current")) === "true";
+    return [verb, ...fields, ...(isCurrent ? ["(in force)"] : [])].join(" ");
+  });
+  return Promise.all(said);
+}
+
+inBrowser("under a key that was added later, a timeline follows the key", async (page) => {
+  write(
+    "CREATE TABLE loaded (rx_id TEXT NOT NULL, drug TEXT, quantity INTEGER)",
+    "INSERT INTO loaded VALUES ('R-1', 'warfarin 50 mg', 30), ('R-2', 'insulin', 1)",
+    "ALTER TABLE loaded ADD PRIMARY KEY (rx_id)",
+    `BEGIN; DELETE FROM loaded WHERE rx_id = 'R-1';
+     INSERT INTO loaded VALUES ('R-1', 'warfarin 5 mg', 30); COMMIT`,
+    "UPDATE loaded SET rx_id = 'R-22', quantity = 2 WHERE rx_id = 'R-2'",
+  );
+  await openTable(page, "loaded");
+  assert.deepEqual(await versionsOf(page, "rx_id", "R-1"), [
+    "Changed drugwarfarin 50 mg → warfarin 5 mg (in force)",
+    "Created",
+  ]);
+  assert.deepEqual(await versionsOf(page, "rx_id", "R-2"), ["Deleted (in force)", "Created"]);
+  assert.deepEqual(await versionsOf(page, "rx_id", "R-22"), ["Created (in force)"]);
+});
+
+inBrowser("before its key was added, a timeline follows the stored row", async (page) => {
+  write(
+    "CREATE TABLE numbered (n INTEGER); INSERT INTO numbered VALUES (10), (20), (30)",
+    "UPDATE numbered SET n = n + 1",
+    "ALTER TABLE numbered ADD id INTEGER",
+    "UPDATE numbered SET id = n / 10",
+    "UPDATE numbered SET id = 7 WHERE id = 2",
+    "BEGIN; DELETE FROM numbered WHERE id = 3; INSERT INTO numbered VALUES (0, 3); COMMIT",
+    "ALTER TABLE numbered ADD PRIMARY KEY (id)",
+    "UPDATE numbered SET n = 12 WHERE id = 1",
+  );
+  await openTable(page, "numbered");
+  assert.deepEqual(await versionsOf(page, "id", "1"), [
+    "Changed n11 → 12 (in force)",
+    "Changed idnull → 1",
+    "Changed n10 → 11",
+    "Created",
+  ]);
+  assert.equal((await versionsOf(page, "id", "2"))[0], "Changed id2 → 7 (in force)");
+  const recreated = await versionsOf(page, "id", "3");
+  assert.deepEqual(recreated.slice(0, 2), ["Created (in force)", "Deleted"]);
+});
+
 inBrowser("a version that the horizon has passed has no link", async (page) => {
   const horizon = write(
     "CREATE TABLE aged (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO aged VALUES (1, 1)",
     "UPDATE aged SET n = 2",
     "INSERT INTO aged VALUES (2, 0) RETURNING _position",
   );
-  write("UPDATE aged SET n = 3", `CALL daybook.advance_horizon(${horizon})`);
+  write(
+    "CREATE INDEX ON aged (n)",
+    "UPDATE aged SET n = 3",
+    `CALL daybook.advance_horizon(${horizon})`,
+  );
   await openTable(page, "aged");
   await lookUp(page, "id", "1");
   await sees(page, ".timeline li:first-child", "n2 → 3");

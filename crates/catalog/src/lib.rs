@@ -6,6 +6,7 @@
 //! bound by the crates above. `docs/schema.md` specifies the bytes.
 
 mod access;
+mod added_key;
 mod cache;
 mod catalog;
 mod genesis;

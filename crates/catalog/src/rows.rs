@@ -128,11 +128,7 @@ impl Table {
         index: &Index,
         entry_key: &[u8],
     ) -> Result<bool> {
-        let wanted: Vec<_> = (0..self.columns.len()).map(|p| index.columns.contains(&p)).collect();
-        let (mut values, mut own) = (Vec::new(), Vec::new());
-        self.decode(key, value, Some(&wanted), &mut values)?;
-        index.encode_entry(&values, key, &mut own);
-        Ok(own == entry_key)
+        Ok(self.entry_key(index, key, value)? == entry_key)
     }
 }
 

@@ -2,7 +2,10 @@
 //!
 //! `history()` has only the columns of the position read. So each version is read under the table's
 //! definition of its own time, and compared with the row as it stood just before.
+//!
+//! Before a key was added, the record is its stored row, which may then have had another key or none.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -21,7 +24,7 @@ use crate::tables::key_columns;
 use crate::{Console, Surroundings};
 
 const PAGE_VERSIONS: usize = 200;
-/// A version's row starts with these, and then the person.
+/// A version's row starts with these, and then the person and the stored row.
 const STAMP: [&str; 5] = ["_position", "_time", "_actor", "_reason", "_op"];
 
 #[derive(Deserialize)]
@@ -91,7 +94,9 @@ pub async fn timeline<S: Surroundings>(
     let (today, lineage) =
         found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
     let (engine, key) = (&console.engine, request.key.into_iter().map(Some).collect());
-    let record = Record { engine, pass, today, lineage, key, now };
+    let (key_since, stored_rows) = (lineage.key_since(&today), Vec::new());
+    let mut record = Record { engine, pass, today, lineage, key, key_since, stored_rows, now };
+    record.stored_rows = record.rows_changed_before_the_key().await?;
     let before = request.before.as_deref().map(parse_position).transpose()?;
     Ok(Json(record.timeline(before.unwrap_or(now.position.next())).await?))
 }
@@ -102,10 +107,35 @@ struct Record<'a> {
     today: Arc<Table>,
     lineage: Lineage,
     key: Row,
+    /// The entry that made the key valid.
+    key_since: Position,
+    /// Those whose versions up to then are the record's, whatever key they show.
+    stored_rows: Vec<String>,
     now: Moment,
 }
 
 impl Record<'_> {
+    async fn rows_changed_before_the_key(&self) -> Result<Vec<String>> {
+        let since = self.key_since;
+        if !shows_stored_rows(&self.today) || since <= self.now.horizon {
+            return Ok(Vec::new());
+        }
+        let sql = format!(
+            "SELECT _stored_row, _position, _until, _op FROM {} LIMIT {PAGE_VERSIONS}",
+            self.history(&self.today)
+        );
+        let page = self.ask(sql, self.key.clone(), self.now.position).await?;
+        let is_early = |position: &Option<String>| {
+            position.as_deref().is_some_and(|it| parse_position(it).is_ok_and(|it| it <= since))
+        };
+        let changed = page.rows.iter().filter(|row| match row[3].as_deref() {
+            Some("insert") => is_early(&row[2]),
+            op => op == Some("update") && is_early(&row[1]),
+        });
+        let rows: BTreeSet<_> = changed.filter_map(|row| row[0].clone()).collect();
+        Ok(rows.into_iter().collect())
+    }
+
     async fn timeline(&self, before: Position) -> Result<Timeline> {
         // One more than is shown, to tell what the last changed.
         let (mut versions, is_cut) = self.versions(before.previous(), self.now.position).await?;
@@ -143,8 +173,11 @@ impl Record<'_> {
     }
 
     fn history(&self, table: &Table) -> String {
-        let name = quote_literal(&quote_identifier(&table.name));
-        format!("history({name}) WHERE {}", self.has_key(table))
+        let (mut tests, since) = (self.has_key(table), self.key_since);
+        for row in &self.stored_rows {
+            tests += &format!(" OR _stored_row = {} AND _position <= {since}", quote_literal(row));
+        }
+        format!("{} WHERE ({tests})", history_of(table))
     }
 
     /// The newest versions up to `last`, as they are read `at` a position, and whether there may be
@@ -152,8 +185,11 @@ impl Record<'_> {
     async fn versions(&self, last: Position, at: Position) -> Result<(Vec<Version>, bool)> {
         let table = self.table_at(at);
         let person = if table.place("_person").is_none() { "_person" } else { "NULL" };
+        let row = if shows_stored_rows(table) { "_stored_row" } else { "NULL" };
+        // Before the key was added, one entry could delete a record and create it again.
         let sql = format!(
-            "SELECT {}, {person}, {} FROM {} AND _position <= {last} ORDER BY _position DESC LIMIT {}",
+            "SELECT {}, {person}, {row}, {} FROM {} AND _position <= {last} \
+             ORDER BY _position DESC, _op = 'delete' LIMIT {}",
             STAMP.join(", "),
             column_list(table),
             self.history(table),
@@ -162,7 +198,7 @@ impl Record<'_> {
         let page = self.ask(sql, self.key.clone(), at).await?;
         let is_cut = page.has_more || page.rows.len() > PAGE_VERSIONS;
         let version = |mut stamp: Row| {
-            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 1) };
+            let state = RowState { table: table.clone(), values: stamp.split_off(STAMP.len() + 2) };
             Ok(Version { position: position_in(&stamp)?, stamp, state })
         };
         Ok((page.rows.into_iter().map(version).collect::<Result<_>>()?, is_cut))
@@ -181,9 +217,10 @@ impl Record<'_> {
             if Arc::ptr_eq(table, &state.table) || !self.can_name(table) {
                 continue;
             }
-            let (then, _) = self.versions(position, position.max(self.now.horizon)).await?;
+            let at = position.max(self.now.horizon);
+            let (then, _) = self.versions(at, at).await?;
             for (version, then) in versions[place..].iter_mut().zip(then) {
-                if version.position == then.position {
+                if version.position == then.position && version.stored_row() == then.stored_row() {
                     version.state = then.state;
                 }
             }
@@ -202,14 +239,23 @@ impl Record<'_> {
         if version.op() != "update" || !is_retained {
             return Ok(None);
         }
+        let row = version.stored_row().filter(|_| version.position <= self.key_since);
+        let earlier = earlier.filter(|it| row.is_none() || it.stored_row() == row);
         if let Some(Version { state, .. }) = earlier
             && (Arc::ptr_eq(&state.table, table) || !self.can_name(table))
         {
             return Ok(Some(state.clone()));
         }
         let (columns, name) = (column_list(table), quote_identifier(&table.name));
-        let sql = format!("SELECT {columns} FROM {name} WHERE {}", self.has_key(table));
-        let values = self.ask(sql, self.key.clone(), at).await?.rows.pop();
+        let (source, parameters) = match row {
+            Some(row) => (
+                format!("{} WHERE _stored_row = $1 AND _until IS NULL", history_of(table)),
+                vec![Some(row.to_owned())],
+            ),
+            None => (format!("{name} WHERE {}", self.has_key(table)), self.key.clone()),
+        };
+        let sql = format!("SELECT {columns} FROM {source}");
+        let values = self.ask(sql, parameters, at).await?.rows.pop();
         Ok(values.map(|values| RowState { table: table.clone(), values }))
     }
 
@@ -246,6 +292,14 @@ impl Record<'_> {
     }
 }
 
+fn history_of(table: &Table) -> String {
+    format!("history({})", quote_literal(&quote_identifier(&table.name)))
+}
+
+fn shows_stored_rows(table: &Table) -> bool {
+    table.key.is_empty() && table.place("_stored_row").is_none()
+}
+
 fn column_list(table: &Table) -> String {
     table.columns.iter().map(|it| quote_identifier(&it.name)).collect::<Vec<_>>().join(", ")
 }
@@ -257,6 +311,10 @@ fn position_in(row: &Row) -> Result<Position> {
 impl Version {
     fn op(&self) -> &str {
         self.stamp[4].as_deref().unwrap_or_default()
+    }
+
+    fn stored_row(&self) -> Option<&str> {
+        self.stamp[STAMP.len() + 1].as_deref()
     }
 
     /// With the fields that differ from `earlier`. A column is known by its cell, not its name.

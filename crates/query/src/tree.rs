@@ -113,7 +113,7 @@ impl TableSlots {
         self.column(self.columns + 5)
     }
 
-    /// The row's stored key, which SQL cannot name.
+    /// The row's stored key. SQL can name only a hidden one, in `history()`.
     pub(crate) fn key(self) -> Slot {
         self.column(self.columns + 6)
     }

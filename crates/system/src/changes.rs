@@ -5,11 +5,14 @@
 //!
 //! A change of schema can change what a name shows without writing a row. The feed then gives the
 //! changes that the two states imply, so that a copy kept from it stays true.
+//!
+//! Under a primary key that was added later, changes go by that key and not by stored row.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, Table};
+use daybook_catalog::{Catalog, Index, Privileges, Table};
 use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
@@ -120,6 +123,23 @@ impl Feed<'_> {
     }
 }
 
+/// What an entry wrote under one key.
+struct Change<'a> {
+    /// The row's own, or that of its entry in an added key's index. Either will do to decode it.
+    key: Cow<'a, [u8]>,
+    /// The stored row that had the key before.
+    replaced: Option<&'a [u8]>,
+    value: Option<&'a [u8]>,
+}
+
+impl<'a> From<&Write<'a>> for Change<'a> {
+    fn from(&Write { op, key, value }: &Write<'a>) -> Self {
+        let (replaced, value) =
+            ((op != Op::Insert).then_some(key), (op != Op::Delete).then_some(value));
+        Self { key: key.into(), replaced, value }
+    }
+}
+
 /// One entry's changes. Its methods say whether the reader wants more.
 struct Step<'a> {
     feed: &'a Feed<'a>,
@@ -135,7 +155,7 @@ impl Step<'_> {
             // All that leave go first, since another table may take a name in the same entry.
             for old in self.before.catalog.tables().filter_map(|it| self.sides(it.id)[0]) {
                 if self.kept(old.id).is_none()
-                    && !self.each_row(&self.before, old, |row| {
+                    && !self.each_row(&self.before, old, old.added_key(), |row| {
                         self.emit(old, Some((old, row)), None, emit)
                     })?
                 {
@@ -151,8 +171,8 @@ impl Step<'_> {
         for new in tables.into_iter().filter_map(|id| self.sides(id)[1]) {
             let own = writes.iter().filter(|write| Space::of(write.key) == Some(new.space()));
             let goes_on = match self.kept(new.id) {
-                Some(old) => self.changed_rows(old, new, own, emit)?,
-                None => self.each_row(&self.after, new, |row| {
+                Some(old) => self.changed_rows(old, new, own.map(Change::from).collect(), emit)?,
+                None => self.each_row(&self.after, new, new.added_key(), |row| {
                     self.emit(new, None, Some((new, row)), emit)
                 })?,
             };
@@ -175,38 +195,84 @@ impl Step<'_> {
         (is_named_alike && old.space() == new.space()).then_some(old)
     }
 
+    /// In the order of an added key and under that key, if one is given.
     fn each_row(
         &self,
         state: &State,
         table: &Table,
+        by: Option<&Index>,
         mut visit: impl FnMut(VersionRef<'_>) -> Result<bool>,
     ) -> Result<bool> {
-        let mut rows = state.snapshot.scan(&table.space().range())?;
-        while let Some(row) = rows.next()? {
+        let mut found = state.snapshot.scan(&by.map_or(table.space(), |it| it.space).range())?;
+        let mut get = state.snapshot.getter();
+        while let Some(next) = found.next()? {
             (self.feed.system.check)()?;
-            if !visit(row)? {
+            let goes_on = if let Some(index) = by {
+                let key = [&table.space().prefix(), next.value].concat();
+                match get(&key)? {
+                    Some(row) if table.has_entry((&key, &row.value), index, next.key)? => {
+                        visit(row.with_key(next.key))?
+                    }
+                    // A stray entry.
+                    _ => true,
+                }
+            } else {
+                visit(next)?
+            };
+            if !goes_on {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
+    /// Changes of stored rows as changes of their keys, in the order and the space of `old`'s index.
+    fn by_key<'w>(
+        &self,
+        stored: Vec<Change<'w>>,
+        [old, new]: [(&Table, &Index); 2],
+    ) -> Result<Vec<Change<'w>>> {
+        let (mut keys, mut get) = (BTreeMap::<_, [_; 2]>::new(), self.before.snapshot.getter());
+        for Change { key, replaced, value } in stored {
+            (self.feed.system.check)()?;
+            if let Some(row) = replaced.map(&mut get).transpose()?.flatten() {
+                keys.entry(old.0.entry_key(old.1, &key, &row.value)?).or_default()[0] = replaced;
+            }
+            if let Some(row) = value {
+                let mut key = new.0.entry_key(new.1, &key, row)?;
+                key[..Space::PREFIX_BYTES].copy_from_slice(&old.1.space.prefix());
+                keys.entry(key).or_default()[1] = value;
+            }
+        }
+        let change = |(key, [replaced, value]): (Vec<u8>, [_; 2])| Change {
+            key: key.into(),
+            replaced,
+            value,
+        };
+        Ok(keys.into_iter().map(change).collect())
+    }
+
     /// The rows that the entry wrote, and those that gained or lost a value with a column.
-    fn changed_rows<'w>(
+    fn changed_rows(
         &self,
         old: &Table,
         new: &Table,
-        writes: impl Iterator<Item = &'w Write<'w>>,
+        mut writes: Vec<Change<'_>>,
         emit: &mut Emit<'_>,
     ) -> Result<bool> {
+        let keys = old.added_key().zip(new.added_key());
+        let keys = keys.filter(|(was, is)| old.keys_alike(&was.columns, new, &is.columns));
+        if let Some((was, is)) = keys {
+            writes = self.by_key(writes, [(old, was), (new, is)])?;
+        }
         let is_in = |table: &Table, cell| table.place_of_cell(cell).is_some();
         let dropped: Vec<_> = old.columns.iter().map(|column| !is_in(new, column.cell)).collect();
         let gains = new.columns.iter().any(|it| it.missing.is_some() && !is_in(old, it.cell));
-        let mut writes = writes.peekable();
+        let mut writes = writes.iter().peekable();
         if gains || dropped.contains(&true) {
-            let goes_on = self.each_row(&self.before, old, |row| {
+            let goes_on = self.each_row(&self.before, old, keys.map(|it| it.0), |row| {
                 let mut is_written = false;
-                while let Some(write) = writes.next_if(|write| write.key <= row.key) {
+                while let Some(write) = writes.next_if(|write| *write.key <= *row.key) {
                     is_written = write.key == row.key;
                     if !self.written_row(old, new, write, emit)? {
                         return Ok(false);
@@ -235,15 +301,15 @@ impl Step<'_> {
         &self,
         old: &Table,
         new: &Table,
-        write: &Write<'_>,
+        Change { key, replaced, value }: &Change<'_>,
         emit: &mut Emit<'_>,
     ) -> Result<bool> {
-        let (Write { op, key, value }, position) = (*write, self.entry.header.position);
-        let row = VersionRef { key, position, op, value };
+        let position = self.entry.header.position;
+        let row = |value| VersionRef { key, position, op: Op::Update, value };
         // The entry's own copy of a deleted row is in the schema that its transaction had by then.
-        let replaced = if op == Op::Insert { None } else { self.before.snapshot.get(key)? };
-        let replaced = replaced.as_ref().map(|it| (old, VersionRef { value: &it.value, ..row }));
-        self.emit(new, replaced, (op != Op::Delete).then_some((new, row)), emit)
+        let replaced = replaced.map(|it| self.before.snapshot.get(it)).transpose()?.flatten();
+        let replaced = replaced.as_ref().map(|it| (old, row(&it.value)));
+        self.emit(new, replaced, value.map(|it| (new, row(it))), emit)
     }
 
     fn emit(

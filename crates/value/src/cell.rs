@@ -141,6 +141,8 @@ pub fn convert(value: Value, from: Type, to: Type) -> Result<Value> {
         }
         // Its text may be longer than a cast would allow.
         Value::Array(_) if to.is_string() => Ok(text::to_string(from, &value, context).into()),
+        // Shortening a `VARCHAR` cuts no earlier version.
+        _ if matches!(to, Type::Varchar(Some(_))) => convert(value, from, Type::VARCHAR),
         _ => Cast::resolve(from, to, Coercion::Explicit)?.apply(value, context),
     }
 }

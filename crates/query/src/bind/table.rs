@@ -166,8 +166,13 @@ impl Binder<'_> {
         }
         self.scanned.push((slots, Arc::clone(table), self.open_view()));
         let own = table.columns.iter().enumerate();
+        let type_shown = |ty| match ty {
+            // An earlier version may be longer than the column now allows.
+            Type::Varchar(_) if versions != Versions::Live => Type::VARCHAR,
+            ty => ty,
+        };
         let mut columns: Vec<_> = own
-            .map(|(place, column)| Column::in_slot(&column.name, slots.column(place), column.ty))
+            .map(|(place, it)| Column::in_slot(&it.name, slots.column(place), type_shown(it.ty)))
             .collect();
         // For each extra column: whether it exists, and whether `*` shows it.
         let (history, changes) = (versions == Versions::History, versions != Versions::Live);
@@ -180,6 +185,7 @@ impl Binder<'_> {
             // It came later, so a table may have a column of its own by that name.
             ("_person", slots.person(), Type::Text, table.place("_person").is_none(), false),
             ("_op", slots.op(), Type::Text, changes, true),
+            ("_stored_row", slots.key(), Type::Bytea, history && table.key.is_empty(), false),
         ];
         for (name, slot, ty, exists, shown) in extras {
             columns.extend(

@@ -221,7 +221,9 @@ impl Decoder {
             }
         }
         if self.key {
-            row[slots.key().0] = Value::bytes(version.key);
+            // A row of the past is the same one whichever space its table is in by now.
+            let start = if scan.versions == Versions::Live { 0 } else { Space::PREFIX_BYTES };
+            row[slots.key().0] = Value::bytes(&version.key[start..]);
         }
         let is_committed = version.position != Position::UNCOMMITTED;
         if self.day {

@@ -18,7 +18,7 @@ pub(super) struct Era {
     /// Its last definition.
     pub table: Arc<Table>,
     /// The entry that moved it on.
-    ended: Option<Position>,
+    pub ended: Option<Position>,
 }
 
 /// The same keys in another space. `range` is within one.
@@ -53,11 +53,8 @@ impl Era {
 
     /// This era's counterpart of an index that `today` has.
     pub fn index_like(&self, today: &Table, index: &Index) -> Option<&Index> {
-        let cells = |table: &Table, index: &Index| {
-            Vec::from_iter(index.columns.iter().map(|&place| table.columns[place].cell))
-        };
-        let wanted = cells(today, index);
-        self.table.valid_indexes().find(|own| own.covers_past && cells(&self.table, own) == wanted)
+        let is_alike = |own: &Index| self.table.keys_alike(&own.columns, today, &index.columns);
+        self.table.valid_indexes().find(|own| own.covers_past && is_alike(own))
     }
 }
 
@@ -65,16 +62,22 @@ impl Era {
 struct Source {
     cursor: Box<dyn Cursor>,
     next: Option<Held>,
+    /// The entry that began the era, unless it is the first.
+    began: Option<Position>,
     ended: Option<Position>,
 }
 
 impl Source {
     /// Its keys are given `space`, so that they compare with other eras'.
     fn advance(&mut self, space: Space) -> daybook_store::Result<()> {
-        match self.cursor.next()? {
-            Some(version) => self.next.get_or_insert(Held::EMPTY).set_in(space, &version),
-            None => self.next = None,
+        while let Some(version) = self.cursor.next()? {
+            // That entry may have put a row back, and deleted it again.
+            if version.op != Op::Delete || Some(version.position) != self.began {
+                self.next.get_or_insert(Held::EMPTY).set_in(space, &version);
+                return Ok(());
+            }
         }
+        self.next = None;
         Ok(())
     }
 
@@ -99,7 +102,10 @@ impl Spliced {
         let mut sources = Vec::new();
         for era in eras {
             let cursor = era.history(&moved(range, era.table.space()), reader)?;
-            sources.push_mut(Source { cursor, next: None, ended: era.ended }).advance(space)?;
+            let began = sources.last().and_then(|earlier: &Source| earlier.ended);
+            sources
+                .push_mut(Source { cursor, next: None, began, ended: era.ended })
+                .advance(space)?;
         }
         Ok(Self { space, era: sources.len(), sources, last: Held::EMPTY })
     }
@@ -117,7 +123,7 @@ impl Cursor for Spliced {
             };
             let is_live = self.last.op != Op::Delete;
             if let Some(next) = source.next_of(self.last.get().key) {
-                // The entry that truncated the table may have written the key again.
+                // Releases before 0.4.0 stored an insert for a key that the truncating entry put back.
                 let op = if is_live && next.op == Op::Insert { Op::Update } else { next.op };
                 self.last.set(&VersionRef { op, ..next });
                 source.advance(self.space)?;

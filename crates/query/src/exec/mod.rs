@@ -6,6 +6,7 @@
 //! and no answer may depend on it.
 
 mod added;
+mod by_key;
 mod decode;
 mod eras;
 mod group;
@@ -14,7 +15,6 @@ mod merge;
 mod parallel;
 mod past;
 mod records;
-mod regroup;
 mod rescan;
 mod row_keys;
 mod scan;

@@ -12,6 +12,7 @@ use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::added::Added;
+use super::by_key::IndexAge;
 use super::eras::{Era, SplicedDiff, moved};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr};
@@ -26,6 +27,7 @@ pub(crate) struct Past {
     pub lineage: Lineage,
     /// The columns that were added with a default. Any other reads as NULL in an earlier row by itself.
     defaulted: Vec<Added>,
+    pub(super) index_age: IndexAge,
     namesakes: OnceLock<Result<Vec<Range<Position>>>>,
 }
 
@@ -45,14 +47,17 @@ impl Past {
         let columns = table.columns.iter().enumerate();
         let defaulted = columns.filter(|(_, column)| column.missing.is_some());
         let defaulted = defaulted.map(|(place, column)| Added::new(place, added(column))).collect();
-        let (table, namesakes) = (Arc::clone(table), OnceLock::new());
-        Ok(&all[all.push(Self { table, lineage, defaulted, namesakes })])
+        let (table, (index_age, namesakes)) = (Arc::clone(table), Default::default());
+        Ok(&all[all.push(Self { table, lineage, defaulted, index_age, namesakes })])
     }
 
-    /// `None` for a table that has always been in one space.
-    pub(super) fn eras(table: &Arc<Table>, env: &Env) -> Result<Option<Vec<Era>>> {
-        let all = |_| Ok(Era::all(&Self::of(table, env)?.lineage, env.reader.position()));
-        table.moved_to.map(all).transpose()
+    /// Those that have begun by `through`, each with a definition that has committed: the reading
+    /// transaction's own indexes lead to no committed version. A table with none has no past to miss.
+    pub(super) fn eras(&self, through: Position) -> Vec<Era> {
+        match self.lineage.definitions() {
+            [] => vec![Era { table: Arc::clone(&self.table), ended: None }],
+            _ => Era::all(&self.lineage, through),
+        }
     }
 
     /// Empties the slots of the columns that did not exist when the row was as `version` shows it.

@@ -44,10 +44,7 @@ impl Rescan {
         if let Versions::Diff(ends) = &plan.scan.versions {
             read.extend(ends.iter());
         }
-        if plan.path.is_indirect()
-            || plan.scan.regrouped_by().is_some()
-            || !slots_of(read).is_empty()
-        {
+        if plan.path.is_indirect() || !slots_of(read).is_empty() {
             return None;
         }
         // A row that is passed over must have had no error to give.
@@ -89,28 +86,23 @@ impl Rescan {
         let decoder = Decoder::new(&plan.scan, &slots_of(&self.own));
         let (mut table, mut room) =
             (Some(Table::new()), env.context.limits.memory_bytes / MEMORY_SHARE);
-        for range in plan.path.ranges(row, env)? {
-            Halt::finish(plan.each_version(&range, row, env, |version, until, row| {
-                row.tick(env)?;
-                decoder.read(&plan.scan, version, until, row, env)?;
-                room = room
-                    .saturating_sub(VERSION_BYTES + 2 * version.key.len() + version.value.len());
-                let (Some(table), Ok(key), 1..) = (&mut table, key_of(&self.own, row, env), room)
-                else {
-                    table = None;
-                    return Err(Halt::Enough);
-                };
-                if let Some(key) = key {
-                    let held = table
-                        .entry(key)
-                        .or_insert_with(|| Vec::with_capacity(1))
-                        .push_mut(Held::EMPTY);
-                    held.set(version);
-                    held.until = until;
-                }
-                Ok(())
-            }))?;
-        }
+        Halt::finish(plan.each_on_path(row, env, &mut |version, until, row| {
+            row.tick(env)?;
+            decoder.read(&plan.scan, version, until, row, env)?;
+            room = room.saturating_sub(VERSION_BYTES + 2 * version.key.len() + version.value.len());
+            let (Some(table), Ok(key), 1..) = (&mut table, key_of(&self.own, row, env), room)
+            else {
+                table = None;
+                return Err(Halt::Enough);
+            };
+            if let Some(key) = key {
+                let held =
+                    table.entry(key).or_insert_with(|| Vec::with_capacity(1)).push_mut(Held::EMPTY);
+                held.set(version);
+                held.until = until;
+            }
+            Ok(())
+        }))?;
         Ok(table)
     }
 }

@@ -48,7 +48,8 @@ impl RowKeys {
             }
             _ => env.reader,
         };
-        let eras = if scan.versions == Versions::Live { None } else { Past::eras(table, env)? };
+        let past = (scan.versions != Versions::Live).then(|| Past::of(table, env)).transpose()?;
+        let eras = past.map(|past| past.eras(env.reader.position()));
         for range in path.ranges(row, env)? {
             let mut add = |index: Option<&Index>, key: &[u8], value: &[u8]| {
                 let start = self.bytes.len();
@@ -78,8 +79,7 @@ impl RowKeys {
                 Ok(())
             };
             match &eras {
-                None if scan.versions == Versions::Live => add_all(index, reader.scan(&range)?)?,
-                None => add_all(index, reader.history(&range)?)?,
+                None => add_all(index, reader.scan(&range)?)?,
                 Some(eras) => eras.iter().try_for_each(|era| {
                     let (index, range) = match index.map(|index| era.index_like(table, index)) {
                         None => (None, moved(&range, era.table.space())),

@@ -4,10 +4,10 @@ use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Version, VersionRef};
 use daybook_value::{Result, Value};
 
+use super::by_key::{ByKey, Visit};
 use super::decode::{Decoder, Held};
 use super::eras::Spliced;
 use super::past::{Ends, Past};
-use super::regroup::Regrouping;
 use super::rescan::Rescan;
 use super::row_keys::RowKeys;
 use super::watch::ScanWatch;
@@ -39,6 +39,7 @@ pub(crate) struct ScanPlan {
     /// The slots that later steps read, whoever decodes them.
     used: Slots,
     wants_until: bool,
+    pub(super) wants_op: bool,
     asked: AskedSpan,
 }
 
@@ -63,7 +64,8 @@ impl ScanPlan {
         }
         stages.push((Decoder::new(&scan, &(wanted - &read)), Vec::new()));
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
-        let wants_until = wanted.union(&read).any(|slot| *slot == scan.slots.until());
+        let [wants_until, wants_op] = [scan.slots.until(), scan.slots.op()]
+            .map(|slot| wanted.contains(&slot) || read.contains(&slot));
         let asked = AskedSpan::of(&scan, &filter);
         let used = wanted.clone();
         Self {
@@ -77,6 +79,7 @@ impl ScanPlan {
             holds: false,
             used,
             wants_until,
+            wants_op,
             asked,
         }
     }
@@ -104,6 +107,7 @@ impl ScanPlan {
             holds: true,
             used: wanted | later,
             wants_until: now.wants_until || later.contains(&self.scan.slots.until()),
+            wants_op: now.wants_op || later.contains(&self.scan.slots.op()),
             ..now
         };
     }
@@ -159,7 +163,7 @@ impl ScanPlan {
     }
 
     #[inline]
-    fn offer(
+    pub(super) fn offer(
         &self,
         version: &VersionRef,
         until: Option<Position>,
@@ -222,36 +226,15 @@ impl ScanPlan {
                 Ok(())
             };
         }
-        if let (Some(places), Versions::Diff(ends)) =
-            (self.scan.regrouped_by(), &self.scan.versions)
-        {
-            return self.run_regrouped(places, ends, row, env, out);
+        if let Some(by_key) = ByKey::of(self, 1, row, env)? {
+            return by_key
+                .run(row, &mut |version, until, row| self.offer(version, until, row, env, out));
         }
         if self.path.is_indirect() {
             let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
             return (0..keys.len()).try_for_each(|at| self.read_key(keys.get(at), row, env, out));
         }
         self.path.ranges(row, env)?.iter().try_for_each(|range| self.read(range, row, env, out))
-    }
-
-    fn run_regrouped(
-        &self,
-        places: &[usize],
-        ends: &[Expr; 2],
-        row: &mut Row,
-        env: &Env,
-        out: &mut Out,
-    ) -> Flow {
-        let ends = Ends::of(&self.scan, ends, row, env)?;
-        let mut regrouping = Regrouping::new(&self.scan.table, places, &ends);
-        let ranges = if self.path.is_indirect() {
-            let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
-            (0..keys.len()).map(|at| KeyRange::single(keys.get(at))).collect()
-        } else {
-            self.path.ranges(row, env)?
-        };
-        ranges.iter().try_for_each(|range| regrouping.add(self.cursor(range, row, env)?, env))?;
-        regrouping.changes().try_for_each(|change| self.offer(&change.get(), None, row, env, out))
     }
 
     /// Cuts the scan into parts. `work` is the cost of all that its rows will pass through.
@@ -273,8 +256,11 @@ impl ScanPlan {
             work += shortcut.full_cost;
         }
         let parts = parts_for(work, env);
-        if parts == 1 || self.path.is_unique || self.scan.regrouped_by().is_some() {
+        if parts == 1 || self.path.is_unique {
             return Ok(Stream::new(1, move |_, row, out| self.run_path(row, env, out)));
+        }
+        if let Some(by_key) = ByKey::of(self, parts, row, env)? {
+            return Ok(by_key.into_stream(parts));
         }
         if self.path.is_indirect() {
             let keys = RowKeys::of(&self.scan, &self.path, row, env)?;
@@ -332,7 +318,8 @@ impl ScanPlan {
                 let watch = || ScanWatch::of(&self.scan, &self.filter, &self.used, env);
                 env.reader.scan_watched(range, &watch)?
             }
-            Versions::History if let Some(eras) = Past::eras(&self.scan.table, env)? => {
+            Versions::History if self.scan.table.moved_to.is_some() => {
+                let eras = Past::of(&self.scan.table, env)?.eras(env.reader.position());
                 Box::new(Spliced::new(&eras, range, env.reader)?)
             }
             Versions::History if let Some(span) = self.path.span => {
@@ -358,9 +345,18 @@ impl ScanPlan {
         })
     }
 
+    /// Visits each version on a path that is not indirect, whether or not it passes the filter.
+    pub(super) fn each_on_path(&self, row: &mut Row, env: &Env, visit: &mut Visit) -> Flow {
+        if let Some(by_key) = ByKey::of(self, 1, row, env)? {
+            return by_key.run(row, visit);
+        }
+        let ranges = self.path.ranges(row, env)?;
+        ranges.iter().try_for_each(|range| self.each_version(range, row, env, &mut *visit))
+    }
+
     /// Visits each version in `range`, with the position of its key's next one if that is wanted.
     #[inline]
-    pub(super) fn each_version(
+    fn each_version(
         &self,
         range: &KeyRange,
         row: &mut Row,

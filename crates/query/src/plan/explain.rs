@@ -180,6 +180,7 @@ impl Printer<'_> {
             ),
             Tail::OneOf(array) => parts.push(part(path.equal.len(), "= ANY", array)),
             Tail::Like(pattern) => parts.push(part(path.equal.len(), "LIKE", pattern)),
+            Tail::StoredRow(key) => parts.push(format!("_stored_row = {}", key.show(self.names))),
             Tail::Either(arms) => return arms.iter().map(|arm| self.key(table, arm)).join(" OR "),
         }
         parts.join(" AND ")

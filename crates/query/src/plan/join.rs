@@ -239,7 +239,7 @@ impl Planner<'_> {
 /// The slots that put a member's rows in their order.
 fn identity(relation: &Relation) -> Vec<Slot> {
     let scan = match &relation.node {
-        Node::Scan(scan) if scan.regrouped_by().is_none() => scan,
+        Node::Scan(scan) if scan.added_key().is_none() => scan,
         _ => return vec![relation.ordinal],
     };
     let mut slots: Vec<_> = scan.table.key.iter().map(|&place| scan.slots.column(place)).collect();

@@ -39,6 +39,8 @@ pub(crate) enum Tail {
     OneOf(Expr),
     /// What a LIKE pattern starts with.
     Like(Expr),
+    /// The versions of the row that has this hidden key.
+    StoredRow(Expr),
     /// The rows of any of these paths, which an OR's arms narrow. There are no `equal` values.
     Either(Vec<Path>),
 }
@@ -71,11 +73,7 @@ pub(super) fn paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Pa
 /// The table's own path, then one for each index that can lead to all the scan's rows.
 pub(super) fn all_paths(scan: &Scan, conditions: &[Expr]) -> impl Iterator<Item = Path> {
     let own = scan.slots.all().collect();
-    let serves = |index: &&Index| {
-        // A diff's two sides must both be found.
-        let has_both = scan.regrouped_by().is_none_or(|key| index.columns == key);
-        scan.versions == Versions::Live || index.covers_past && has_both
-    };
+    let serves = |index: &&Index| scan.versions == Versions::Live || index.covers_past;
     let indexes = [None].into_iter().chain(scan.table.valid_indexes().filter(serves).map(Some));
     indexes.map(move |index| Path::through(index, scan, conditions, &own))
 }
@@ -126,6 +124,12 @@ impl Path {
             }
             break;
         }
+        if places.is_empty() && scan.versions == Versions::History {
+            let mut bounds = conditions.iter().filter_map(|it| bound_on(scan.slots.key(), it, own));
+            if let Some((_, key)) = bounds.find(|(op, _)| *op == Comparison::Eq) {
+                tail = Tail::StoredRow(key.clone());
+            }
+        }
         let is_unique = !places.is_empty()
             && equal.len() == places.len()
             && index.is_none_or(|index| index.unique && nulls == 0 && !is_of_past);
@@ -149,14 +153,14 @@ impl Path {
 
     /// Whether it gives the keys of rows, each of which must then be looked up.
     pub fn is_indirect(&self) -> bool {
-        self.index.is_some() || matches!(self.tail, Tail::Either(_))
+        self.index.is_some() || matches!(self.tail, Tail::Either(_) | Tail::StoredRow(_))
     }
 
     /// Whether it reads only keys that start with given values.
     pub fn is_lookup(&self) -> bool {
         match &self.tail {
             Tail::Either(arms) => arms.iter().all(Self::is_lookup),
-            tail => !self.equal.is_empty() || matches!(tail, Tail::OneOf(_)),
+            tail => !self.equal.is_empty() || matches!(tail, Tail::OneOf(_) | Tail::StoredRow(_)),
         }
     }
 
@@ -172,7 +176,7 @@ impl Path {
         let tail = match &self.tail {
             Tail::Any => Vec::new(),
             Tail::Within(bounds) => bounds.iter().map(|(_, value)| value).collect(),
-            Tail::OneOf(expr) | Tail::Like(expr) => vec![expr],
+            Tail::OneOf(expr) | Tail::Like(expr) | Tail::StoredRow(expr) => vec![expr],
             Tail::Either(arms) => arms.iter().flat_map(Self::exprs).collect(),
         };
         self.equal.iter().chain(tail).collect()
@@ -215,6 +219,10 @@ impl Path {
                     .map(|item| daybook_memory::check().map(|()| of_value(item)))
                     .collect::<Result<_, _>>()?
             }
+            Tail::StoredRow(key) => match &*key.value(row, env)? {
+                Value::Bytes(key) => vec![KeyRange::single(&[&prefix[..], key].concat())],
+                _ => Vec::new(),
+            },
             Tail::Like(pattern) => {
                 let pattern = pattern.value(row, env)?;
                 let Some(pattern) = pattern.as_str() else { return Ok(Vec::new()) };

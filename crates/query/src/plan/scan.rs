@@ -36,7 +36,7 @@ pub(super) fn path_cost(scan: &Scan, path: &Path, versions: f64, ranges: f64) ->
     let opening =
         if path.is_unique && scan.versions == Versions::Live { cost::GET } else { cost::SEEK };
     let each = match scan.versions {
-        _ if !path.is_indirect() => cost::SCAN,
+        _ if !path.is_indirect() && scan.added_key().is_none() => cost::SCAN,
         Versions::Live => cost::GET,
         _ => 2.0 * cost::GET,
     };
@@ -161,6 +161,7 @@ impl<'a> Planner<'a> {
                 let matching = (0..path.equal.len()).fold(all, |rows, _| rows.powf(0.25));
                 match path.tail {
                     Tail::Any | Tail::Either(_) => Reach { versions: matching, ranges: 1.0 },
+                    Tail::StoredRow(_) => Reach { versions: 1.0, ranges: 1.0 },
                     Tail::OneOf(_) => Reach { versions: 5.0 * matching.powf(0.25), ranges: 5.0 },
                     Tail::Within(_) | Tail::Like(_) => {
                         Reach { versions: matching * 0.03, ranges: 1.0 }

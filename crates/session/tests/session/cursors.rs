@@ -84,6 +84,29 @@ async fn a_copy_whose_client_stalls_gives_the_same_bytes() {
     assert!(bytes == expected.as_bytes());
 }
 
+/// Each run of the query is cut into other parts, and may have another plan.
+#[tokio::test]
+async fn pauses_and_indexes_do_not_change_the_rows_of_a_reordered_join() {
+    let (cluster, mut admin) = start(Options::default()).await;
+    let rules = "CREATE TABLE rule (id INT PRIMARY KEY, a INT, b INT, c INT);
+                 INSERT INTO rule SELECT generate_series(1, 3), 0, 0, 0";
+    admin.query(rules).await.unwrap();
+    let sql = "SELECT t.n, r.id FROM (SELECT k * 7919 % 20011 n FROM big WHERE v = 0 GROUP BY 1) t
+               JOIN rule r ON r.id < t.n + 9 WHERE r.a = 0 AND r.b = 0 AND r.c = 0";
+    let expected = || (0..20_011).flat_map(|n| (1..=3).map(move |id| format!("| {n} | {id}")));
+    for change in ["SELECT 1", "CREATE INDEX ON big (v); CREATE INDEX ON rule (a)"] {
+        admin.query(change).await.unwrap();
+        admin.query(&format!("BEGIN; DECLARE c CURSOR FOR {sql}")).await.unwrap();
+        let mut rows = Vec::new();
+        for _ in 0..5 {
+            until_no_thread_runs(&cluster).await;
+            rows.extend(say(&mut admin, "FETCH 13000 c").await);
+        }
+        assert!(rows.into_iter().eq(expected()), "after {change}");
+        admin.query("COMMIT").await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_paused_cursor_lists_the_sessions_that_there_were_when_it_began() {
     let (cluster, mut admin) = start(Options::default()).await;

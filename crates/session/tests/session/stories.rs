@@ -57,9 +57,11 @@ macro_rules! stories {
 }
 
 stories!(
+    added_keys,
     changes,
     conflicts,
     past,
+    past_after_changes,
     past_inserts,
     positions,
     privileges,

@@ -18,6 +18,7 @@ mod loader;
 mod new_keys;
 mod point;
 mod rebase;
+mod reload;
 mod returning;
 mod rules;
 mod staging;

@@ -268,7 +268,7 @@ impl<'s> Staging<'s> {
         for Staged { kind, key, value } in std::mem::take(&mut self.writes) {
             match kind {
                 Kind::Remove | Kind::RemoveAsStored | Kind::RemoveUnbuilt => Ok(()),
-                Kind::AddUnique if self.replaces_stray(run, &key)? => run.txn.update(key, value),
+                Kind::AddUnique if self.is_update(run, &key)? => run.txn.update(key, value),
                 Kind::Add | Kind::AddUnique => run.txn.insert(key, value),
                 Kind::Replace(Some(steps)) => run.txn.update_rebasable(key, value, steps),
                 Kind::Replace(None) => run.txn.update(key, value),
@@ -296,7 +296,7 @@ impl<'s> Staging<'s> {
     /// tree, for one comparison a level and no cache miss.
     pub fn write_new_keys(&self, run: &mut Execution<'_>, pieces: Vec<NewKeys>) -> Result<()> {
         NewKeys::descending(pieces, |key, value, is_unique| {
-            match is_unique && self.replaces_stray(run, key)? {
+            match is_unique && self.is_update(run, key)? {
                 true => run.txn.update(key.to_vec(), value),
                 false => run.txn.insert(key.to_vec(), value),
             }
@@ -304,14 +304,16 @@ impl<'s> Staging<'s> {
         })
     }
 
-    /// Refuses a unique key that a row has, and says whether a stray entry is in its place.
+    /// Refuses a unique key that a row has, and says whether it replaces a stray entry, or a row
+    /// that the transaction has truncated.
     #[inline]
-    fn replaces_stray(&self, run: &Execution<'_>, key: &[u8]) -> Result<bool> {
+    fn is_update(&self, run: &Execution<'_>, key: &[u8]) -> Result<bool> {
         match run.txn.get(key)? {
             Some(found) if !is_stray(run.txn, self.table(), key, &found)? => {
                 Err(self.duplicate(run, key))
             }
-            found => Ok(found.is_some()),
+            Some(_) => Ok(true),
+            None => super::reload::was_left_behind(run, (self.catalog, self.table()), key),
         }
     }
 

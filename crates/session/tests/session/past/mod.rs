@@ -3,6 +3,7 @@
 //! `DAYBOOK_PAST_SEEDS=1000..2000` runs other seeds.
 
 mod script;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -269,12 +270,16 @@ fn parse_document(table: &Table, document: &str) -> (String, Row) {
     row_of(table, &Vec::from_iter(names.map(cell)))
 }
 
-#[tokio::test]
-async fn the_past_agrees_with_itself() {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("DAYBOOK_PAST_SEEDS").unwrap_or("0..12".to_owned());
     let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[tokio::test]
+async fn the_past_agrees_with_itself() {
     let (mut refusals, mut answers) = (0, 0);
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds() {
         let cluster = Cluster::start();
         let mut trial = Trial {
             session: cluster.session(0, "admin").await,

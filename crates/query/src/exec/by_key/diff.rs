@@ -1,0 +1,59 @@
+//! How one key's row differs between two positions.
+
+use daybook_format::{Op, Position};
+use daybook_store::VersionRef;
+
+use super::holders::Holder;
+use super::{ByKey, Visit};
+use crate::exec::decode::Held;
+use crate::exec::past::Ends;
+use crate::exec::{Flow, Row};
+
+impl ByKey<'_> {
+    /// The key has at most one row at the second end, and at the first too unless it came later.
+    /// Then a row is paired with itself, or with the only one that had its key. Any other is deleted.
+    pub(super) fn diff(
+        &self,
+        holders: &[Holder],
+        ends: &Ends,
+        row: &mut Row,
+        visit: &mut Visit,
+    ) -> Flow {
+        // Each old row has the position at which it last gave up the key.
+        let (mut olds, mut new, mut last_change) = (Vec::new(), None, Position::ORIGIN);
+        for holder in holders {
+            let (mut old, mut left) = (None, Position::ORIGIN);
+            self.versions_of(holder, row, |version, _| {
+                match (version.position <= ends.from, version.until) {
+                    _ if version.op == Op::Delete => {}
+                    (true, None) => {}
+                    (true, Some(until)) => (old, left) = (Some(version.clone()), until),
+                    (false, Some(until)) => left = until,
+                    (false, None) => new = Some(version.clone()),
+                }
+                Ok(())
+            })?;
+            olds.extend(old.map(|old| (old, left)));
+            last_change = last_change.max(left);
+        }
+        if let [(_, left)] = &mut olds[..] {
+            *left = last_change;
+        }
+        let new = new.as_ref().map(Held::get);
+        let own = new.and_then(|new| olds.iter().position(|(old, _)| old.get().key == new.key));
+        let paired = own.or((new.is_some() && olds.len() == 1).then_some(0));
+        let paired = paired.map(|place| olds.remove(place).0);
+        for (old, position) in &olds {
+            visit(&VersionRef { position: *position, op: Op::Delete, ..old.get() }, None, row)?;
+        }
+        let Some(new) = new else { return Ok(()) };
+        let op = match paired {
+            Some(old) if ends.table.is_same_row(new.key, old.get().value, new.value) => {
+                return Ok(());
+            }
+            Some(_) => Op::Update,
+            None => Op::Insert,
+        };
+        visit(&VersionRef { op, ..new }, None, row)
+    }
+}
