@@ -12,6 +12,8 @@ use crate::host::HostNames;
 use crate::job::{Job, Pace};
 use crate::plans::LONG_SQL_BYTES;
 use crate::settings::Settings;
+use crate::statement::Action;
+use crate::syntax::Command;
 use crate::{Call, Statement};
 
 impl Session {
@@ -50,6 +52,10 @@ impl Session {
     /// The call that `EXECUTE name (arguments)` stands for.
     pub(super) async fn bind_expressions(&mut self, name: &str, texts: &[String]) -> Result<Call> {
         let statement = self.statement(name)?;
+        // Parse can name any statement, so two could execute each other without end.
+        if matches!(statement.0.action, Action::Command(Command::Execute { .. })) {
+            return Err(SqlError::unsupported("EXECUTE of a statement that is itself an EXECUTE"));
+        }
         if texts.len() != statement.parameters().len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::syntax(message));

@@ -73,3 +73,12 @@ async fn a_portal_keeps_the_settings_of_its_bind() {
         "[2 ana 12 12], SELECT 1, [1 ana 3 21], SELECT 1, ready T"
     );
 }
+
+#[tokio::test]
+async fn statements_cannot_execute_each_other() {
+    let cluster = Cluster::start().await;
+    let client = &mut cluster.client().await;
+    client.parse("p", "SELECT 1").parse("q", "EXECUTE p").raw(b'C', b"Sp\0");
+    client.parse("p", "EXECUTE q").bind("p", &[]).execute(0);
+    assert_eq!(client.sync().answer().await, "error 0A000, ready I");
+}
