@@ -67,7 +67,8 @@ pub enum Note {
         step: u32,
         claim: Claim,
     },
-    /// The place is still wanted, and so is the answer to this step.
+    /// The place is still wanted, and so is the answer to this step. A place with a lock gives up
+    /// any other wait, as it does with a later step.
     Keep {
         place: u64,
         awaited: Option<u32>,

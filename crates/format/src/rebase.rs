@@ -45,7 +45,8 @@ impl Rebase {
             let (ours, theirs) = match (proposed.next(), latest.next()) {
                 (Some(ours), Some(theirs)) => (ours.ok()?, theirs.ok()?),
                 (None, None) => {
-                    return self.steps.iter().all(|step| step.column() < column).then_some(image);
+                    let is_whole = self.steps.iter().all(|step| step.column() < column);
+                    return (is_whole && image.len() <= row::MAX_ROW_BYTES).then_some(image);
                 }
                 _ => return None,
             };

@@ -6,6 +6,9 @@
 
 use crate::codec::{DecodeError, Decoder, put_varint};
 
+/// The most that a write may make a row's image.
+pub const MAX_ROW_BYTES: usize = 16 << 20;
+
 /// A column's bytes, or NULL.
 pub type Cell<'a> = Option<&'a [u8]>;
 

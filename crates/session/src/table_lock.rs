@@ -1,6 +1,7 @@
 //! `LOCK TABLE`. Readers never wait, so a mode decides only which writers and locks do.
 
 use daybook_catalog::{Catalog, Privileges, RoleId};
+use daybook_format::Space;
 use daybook_projection::Lock;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -21,9 +22,9 @@ pub enum LockMode {
 }
 
 impl TableLock {
-    /// Checks the names and the role's rights, and gives the locks to take.
-    pub fn locks(&self, catalog: &Catalog, today: &Catalog, role: RoleId) -> Result<Vec<Lock>> {
-        let mut locks = Vec::new();
+    /// Checks the names and the role's rights, and gives the ids of the tables to lock.
+    pub fn check(&self, catalog: &Catalog, today: &Catalog, role: RoleId) -> Result<Vec<Space>> {
+        let mut tables = Vec::new();
         for name in &self.tables {
             let relation = match &name[..] {
                 [name] => catalog.relation(name),
@@ -43,10 +44,15 @@ impl TableLock {
                 let message = format!("must be owner of relation {name}");
                 return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
-            let table =
-                relation.as_table().ok_or_else(|| SqlError::unsupported("LOCK of a view"))?;
-            locks.push(Lock::space(table.space(), self.mode == LockMode::Exclusive, self.may_wait));
+            relation.as_table().ok_or_else(|| SqlError::unsupported("LOCK of a view"))?;
+            tables.push(id);
         }
-        Ok(locks)
+        Ok(tables)
+    }
+
+    /// Others write where the `committed` catalog has the rows, whatever the transaction has done.
+    pub fn lock(&self, table: Space, committed: &Catalog) -> Option<Lock> {
+        let rows = committed.table_by_id(table)?.space();
+        Some(Lock::space(rows, self.mode == LockMode::Exclusive, self.may_wait))
     }
 }

@@ -1,5 +1,6 @@
 //! The stated limits. Passing one gives `54000`.
 
+pub use daybook_format::row::MAX_ROW_BYTES;
 use daybook_value::{Result, SqlError};
 
 /// Columns of one table. As in PostgreSQL, dropped ones count, and so do rewriting type changes.
@@ -14,8 +15,6 @@ pub const MAX_ROLES: usize = 100_000;
 pub const MAX_NAME_BYTES: usize = 63;
 /// An encoded key or index entry.
 pub const MAX_KEY_BYTES: usize = 8 << 10;
-/// An encoded row.
-pub const MAX_ROW_BYTES: usize = 16 << 20;
 /// The text of a default, a check or a view.
 pub const MAX_DEFINITION_BYTES: usize = 1 << 20;
 pub const MAX_PASSWORD_BYTES: usize = 1024;

@@ -82,17 +82,20 @@ impl Queue {
             Note::Join { step, claim, .. } if is_new || step > place.step => {
                 let spans = claim.spans.len();
                 let fits = spans <= MAX_SPANS && self.spans + spans <= MAX_QUEUED_SPANS;
-                if !fits || place.wanted.is_some() {
+                if !fits || place.wanted.is_some() && !place.has_lock() {
                     return self.evict(core, ticket);
                 }
                 place.step = step;
+                self.withdraw(ticket);
                 self.claim(now, ticket, claim);
             }
             Note::Keep { awaited: Some(step), .. } if step > place.step => {
                 reached("log-claim-unheard");
                 (place.step, place.denial) = (step, Some(Denial::Unheard));
+                self.withdraw(ticket);
                 self.answered.insert(ticket);
             }
+            Note::Keep { awaited: None, .. } if place.has_lock() => self.withdraw(ticket),
             Note::Keep { awaited: Some(_), .. } if place.wanted.is_none() => {
                 self.answered.insert(ticket);
             }
@@ -134,6 +137,17 @@ impl Queue {
         self.growing.extend((!place.held.is_empty()).then_some(ticket));
         self.answered.remove(&ticket);
         place.wanted = Some(claim);
+    }
+
+    /// Ends a place's wait, and leaves it what it holds. If a late note caused that, and the claim is
+    /// still wanted, it is made again.
+    fn withdraw(&mut self, ticket: u64) {
+        let place = self.places.get_mut(&ticket).expect("a ticket has a place");
+        if let Some(claim) = place.wanted.take() {
+            place.denial = Some(Denial::Unheard);
+            self.growing.remove(&ticket);
+            self.release(&claim, Mark::Waits(ticket));
+        }
     }
 
     fn hold(&mut self, now: Time, ticket: u64, claim: Claim) {

@@ -176,6 +176,11 @@ impl Attempts {
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
         let (mut snapshot, mut last_passes) = (proposal.snapshot, 0);
         loop {
+            // The leader cannot tell from its keys that such a proposal must wait.
+            while run.leaves_rows_behind() && !Box::pin(self.wait_for_holders(run, sending)).await?
+            {
+                self.waits.go_on(Awaited::Queue)?;
+            }
             // A large proposal takes long to make, and the leader's memory of writes is short.
             if !extra.is_zero()
                 && let Some(view) = self.waits.try_applied(snapshot, Duration::ZERO).await
@@ -236,17 +241,17 @@ impl Attempts {
     }
 
     /// Queues for its writes alone. Such claims do not conflict with each other, so updates that
-    /// the leader can rebase pass between two holders all together.
+    /// the leader can rebase pass between two holders all together. Returns whether it was granted.
     async fn wait_for_holders(
         &mut self,
         run: &Transaction,
         sending: Duration,
-    ) -> Result<(), CommitError> {
+    ) -> Result<bool, CommitError> {
         reached("holder-waited-for");
         match self.claim(self.brief_claim(run.write_spans(), sending), self.waits.for_queue()).await
         {
-            Ok(_) => Ok(()),
-            Err(denial) => self.after_denial(denial).await,
+            Ok(_) => Ok(true),
+            Err(denial) => self.after_denial(denial).await.map(|()| false),
         }
     }
 

@@ -41,7 +41,7 @@ impl Attempts {
 
     /// Adds a claim to its place, taking one if it has none.
     pub(super) async fn claim(&mut self, claim: Claim, longest: Duration) -> Result<Grant, Denial> {
-        // The place ends with the wait, so a holder gives up only when its whole limit is over.
+        // A holder takes a wait that ends early for the end of its place.
         let longest = if self.is_locking() { self.waits.left } else { longest };
         let place = &mut self.queueing.place;
         let answer = self.waits.reply(longest, |desk, by| {

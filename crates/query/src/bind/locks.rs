@@ -41,10 +41,19 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(clause).with_hint("Use a plain FOR UPDATE."));
         };
         let only = of.as_ref().map(qualified_name).transpose()?.map(|(_, name)| name);
-        let joined = select.from.iter().flat_map(|from| from.joins.iter().map(|it| &it.relation));
         let mut keys = Vec::new();
-        for factor in select.from.iter().map(|from| &from.relation).chain(joined) {
-            keys.extend(self.lock(factor, only.as_deref(), clause.nonblock.is_none())?);
+        for from in &select.from {
+            let later = from.joins.iter().map(|join| (&join.relation, Some(&join.join_operator)));
+            let earlier = keys.len();
+            for (factor, joined_by) in [(&from.relation, None)].into_iter().chain(later) {
+                keys.extend(self.lock(factor, only.as_deref(), clause.nonblock.is_none())?);
+                // Such a join carries only columns, and no keys.
+                if matches!(joined_by, Some(ast::JoinOperator::FullOuter(_)))
+                    && keys.len() > earlier
+                {
+                    return Err(SqlError::unsupported("FOR UPDATE of a table in a FULL JOIN"));
+                }
+            }
         }
         if only.is_some() && keys.is_empty() {
             let message = format!("relation in {clause} is not in the FROM clause");

@@ -107,7 +107,7 @@ impl Session {
             None => Arc::clone(&today),
             past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
         };
-        lock.locks(&catalog, &today, self.caller().role)?;
+        lock.check(&catalog, &today, self.caller().role)?;
         Ok(Reply::Done(Outcome::of("LOCK TABLE")))
     }
 

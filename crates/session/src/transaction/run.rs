@@ -208,8 +208,9 @@ impl Attempt {
                 ))
             }
             Action::Command(Command::Lock(lock)) => {
-                let locks = lock.locks(&self.catalog, self.sight().today, job.caller.role)?;
-                locks.into_iter().for_each(|lock| self.txn.lock(lock));
+                let tables = lock.check(&self.catalog, self.sight().today, job.caller.role)?;
+                let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
+                locks.for_each(|lock| self.txn.lock(lock));
                 Ok(Some(Outcome::of("LOCK TABLE").into()))
             }
             Action::Command(command) => {

@@ -8,6 +8,7 @@ mod early_reads;
 mod groups;
 mod lifting;
 mod limits;
+mod lock_promises;
 mod locks;
 mod long_work;
 mod past;

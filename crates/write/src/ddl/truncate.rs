@@ -84,6 +84,7 @@ impl Editor<'_, '_> {
     }
 
     fn leave_rows_behind(&mut self, mut table: Table) {
+        self.run.txn.leave_behind(table.space().range());
         let (id, rows) = (table.id, self.catalog.new_space());
         let mut moves = BTreeMap::from([(table.space(), rows)]);
         table.moved_to = Some(rows);

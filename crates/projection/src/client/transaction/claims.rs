@@ -28,7 +28,8 @@ impl Transaction {
 
     /// What lets its proposal past those who hold rows.
     pub(in crate::client) fn write_spans(&self) -> Vec<Span> {
-        few(self.written_ranges().map(|range| (range, Access::Write)).collect())
+        let ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
+        few(ranges.map(|range| (range, Access::Write)).collect())
     }
 
     /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does, and

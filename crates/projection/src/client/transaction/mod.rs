@@ -41,6 +41,8 @@ pub struct Transaction {
     writes: Writes,
     speculation: Option<Box<Mutex<Speculation>>>,
     locks: Vec<Lock>,
+    /// Rows that it does away with, though it writes none of their keys.
+    left_behind: Vec<KeyRange>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -104,6 +106,7 @@ impl Transaction {
             writes,
             speculation: None,
             locks: Vec::new(),
+            left_behind: Vec::new(),
         }
     }
 
@@ -138,6 +141,15 @@ impl Transaction {
     /// Notes a lock that must be held before the results so far may leave.
     pub fn lock(&mut self, lock: Lock) {
         self.locks.push(lock);
+    }
+
+    /// Notes that its commit does away with these rows, so that it waits for whoever has locked any.
+    pub fn leave_behind(&mut self, rows: KeyRange) {
+        self.left_behind.push(rows);
+    }
+
+    pub(super) fn leaves_rows_behind(&self) -> bool {
+        !self.left_behind.is_empty()
     }
 
     pub fn lock_count(&self) -> usize {
@@ -188,6 +200,7 @@ impl Transaction {
             writes: self.writes.clone(),
             speculation: None,
             locks: self.locks.clone(),
+            left_behind: self.left_behind.clone(),
             ..*self
         }
     }
@@ -245,14 +258,16 @@ impl Transaction {
 
     /// Replaces a row that was just read with [`Transaction::peek`]. The caller vouches that
     /// all it did and showed depends on that row only through its existence and `steps`.
-    /// If anything else in the transaction reads or writes the row, this is a plain update.
+    /// If anything else in the transaction reads or writes the row, this is a plain update. So it
+    /// is after a change of schema, whose rules a newer row has not had to meet.
     pub fn update_rebasable(
         &mut self,
         key: Vec<u8>,
         value: impl Into<Bytes>,
         steps: Vec<Step>,
     ) -> Result<(), TooLarge> {
-        if self.own_op(&key).is_some() || !self.reads.get_mut().rebase(&key) {
+        let is_plain = self.own_op(&key).or(self.own_op(daybook_format::key::SCHEMA)).is_some();
+        if is_plain || !self.reads.get_mut().rebase(&key) {
             return self.update(key, value);
         }
         self.write(key, Pending { op: Op::Update, value: value.into(), rebase: Some(steps) })

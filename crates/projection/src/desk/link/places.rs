@@ -18,6 +18,8 @@ struct Place {
     steps: u32,
     /// For the answer to the last step.
     waiter: Option<Waiter<Answer>>,
+    asks_for_lock: bool,
+    has_lock: bool,
 }
 
 #[derive(Default)]
@@ -42,10 +44,12 @@ impl Places {
         self.live.contains_key(&place)
     }
 
-    /// The reply is dropped unanswered if the place ends, as it does at the deadline.
+    /// The reply is dropped unanswered if the place ends, or at the deadline. That ends the place too,
+    /// unless it has a lock.
     pub fn claim(&mut self, place: u64, claim: Claim, deadline: Time) -> Reply<Answer> {
         let (waiter, reply) = Waiter::until(deadline);
         if let Some(live) = self.live.get_mut(&place) {
+            live.asks_for_lock = claim.is_lock;
             self.notes.push(Note::Join { place, step: live.steps, claim });
             (live.steps, live.waiter) = (live.steps + 1, Some(waiter));
         }
@@ -62,6 +66,7 @@ impl Places {
         } else if let Some(live) = self.live.get_mut(&place)
             && let Some(waiter) = live.waiter.take_if(|_| live.steps.checked_sub(1) == Some(step))
         {
+            live.has_lock |= live.asks_for_lock && answer.is_ok();
             waiter.answer(answer);
         }
     }
@@ -72,10 +77,14 @@ impl Places {
     }
 
     pub(super) fn expire(&mut self, now: Time) {
-        let is_over =
-            |_: &u64, live: &mut Place| live.waiter.as_ref().is_some_and(|it| !it.is_waiting(now));
-        self.notes
-            .extend(self.live.extract_if(.., is_over).map(|(place, _)| Note::Leave { place }));
+        self.live.retain(|&place, live| {
+            let is_over = live.waiter.take_if(|it| !it.is_waiting(now)).is_some();
+            self.notes.extend(is_over.then_some(match live.has_lock {
+                true => Note::Keep { place, awaited: None },
+                false => Note::Leave { place },
+            }));
+            !is_over || live.has_lock
+        });
     }
 
     pub(super) fn renew(&mut self, now: Time) {

@@ -1,0 +1,97 @@
+//! A lock is taken, holds off every writer, and lasts. A merged update passes every test.
+
+use daybook_session::Session;
+
+use crate::{Cluster, say};
+
+const TABLES: &str = "CREATE TABLE t (k INT PRIMARY KEY, a TEXT, b TEXT);
+    INSERT INTO t SELECT generate_series(1, 2000);
+    CREATE TABLE u (k INT PRIMARY KEY); INSERT INTO u VALUES (1)";
+const IS_FREE: &str = "SELECT k FROM t WHERE k = 1 FOR UPDATE NOWAIT";
+
+async fn start() -> (Cluster, [Session; 3]) {
+    let cluster = Cluster::start();
+    let session = async |projection| cluster.session(projection, "admin").await;
+    let mut sessions = [session(0).await, session(1).await, session(1).await];
+    sessions[0].query(TABLES).await.unwrap();
+    (cluster, sessions)
+}
+
+#[tokio::test]
+async fn a_large_truncate_waits_for_a_lock() {
+    for lock in ["LOCK TABLE t", "LOCK TABLE t IN SHARE MODE"] {
+        let (_cluster, [mut holder, mut other, _]) = start().await;
+        holder.query(&format!("BEGIN; {lock}")).await.unwrap();
+        other.query("SET daybook.wait_limit = 500").await.unwrap();
+        assert_eq!(say(&mut other, "TRUNCATE t").await, ["error YD003"]);
+        assert_eq!(say(&mut holder, "TRUNCATE t; COMMIT").await, ["TRUNCATE TABLE", "COMMIT"]);
+    }
+}
+
+#[tokio::test]
+async fn a_lock_after_a_large_truncate_is_on_the_rows_that_others_see() {
+    let (_cluster, [mut holder, mut other, _]) = start().await;
+    holder.query("BEGIN; TRUNCATE t; LOCK TABLE t").await.unwrap();
+    assert_eq!(say(&mut other, IS_FREE).await, ["error 55P03"]);
+    assert_eq!(say(&mut holder, "COMMIT").await, ["COMMIT"]);
+}
+
+#[tokio::test]
+async fn a_wait_that_runs_out_costs_no_other_lock() {
+    let (_cluster, [mut holder, mut second, mut other]) = start().await;
+    second.query("BEGIN; LOCK TABLE u").await.unwrap();
+    holder.query("BEGIN; LOCK TABLE t; SAVEPOINT s").await.unwrap();
+    for _ in 0..2 {
+        let wait = "SET LOCAL daybook.wait_limit = 200; SELECT * FROM u FOR UPDATE";
+        assert_eq!(say(&mut holder, wait).await, ["error YD003"]);
+        holder.query("ROLLBACK TO s").await.unwrap();
+        assert_eq!(say(&mut other, IS_FREE).await, ["error 55P03"]);
+    }
+    // Its last claim is withdrawn by the time that the next is granted.
+    holder.query("SELECT k FROM t WHERE k = 1 FOR UPDATE").await.unwrap();
+    second.query("COMMIT").await.unwrap();
+    assert_eq!(say(&mut other, "SELECT * FROM u FOR UPDATE NOWAIT").await, ["| 1"]);
+    assert_eq!(say(&mut holder, "COMMIT").await, ["COMMIT"]);
+}
+
+#[tokio::test]
+async fn the_loser_of_a_deadlock_lets_go_though_it_has_a_savepoint() {
+    let (_cluster, [mut first, mut second, _]) = start().await;
+    first.query("BEGIN; SAVEPOINT s; LOCK TABLE t").await.unwrap();
+    second.query("BEGIN; SAVEPOINT s; LOCK TABLE u").await.unwrap();
+    // A table's lease is as long as their wait limits, so the winner cannot just outwait it.
+    let wait = "SET daybook.wait_limit = '50s'; LOCK TABLE t, u";
+    let (first, second) = tokio::join!(say(&mut first, wait), say(&mut second, wait));
+    let mut ends = [first.last().unwrap(), second.last().unwrap()];
+    ends.sort();
+    assert_eq!(ends, ["LOCK TABLE", "error 40001"]);
+}
+
+#[tokio::test]
+async fn a_full_join_refuses_to_lock_its_own_tables() {
+    let (_cluster, [mut holder, mut other, _]) = start().await;
+    let join = "SELECT t.k FROM u FULL JOIN u v USING (k) JOIN t USING (k) FOR UPDATE";
+    for of in ["", "OF u", "OF v"] {
+        assert_eq!(say(&mut holder, &format!("{join} {of}")).await, ["error 0A000"]);
+    }
+    assert_eq!(say(&mut holder, &format!("BEGIN; {join} OF t")).await, ["BEGIN", "| 1"]);
+    assert_eq!(say(&mut other, IS_FREE).await, ["error 55P03"]);
+}
+
+#[tokio::test]
+async fn a_merged_update_meets_the_row_limit_and_its_transactions_own_checks() {
+    let (_cluster, [mut one, mut two, _]) = start().await;
+    let large = "x".repeat(10 << 20);
+    for (session, column) in [(&mut one, "a"), (&mut two, "b")] {
+        session.query("BEGIN").await.unwrap();
+        let update = format!("UPDATE t SET {column} = $1 WHERE k = 1");
+        session.query_with(&update, &[Some(&large)]).await.unwrap();
+    }
+    assert_eq!(say(&mut one, "COMMIT").await, ["COMMIT"]);
+    assert_eq!(say(&mut two, "COMMIT").await, ["error 54000"]);
+
+    let check = "ALTER TABLE t ADD CHECK (b <> 'bad') NOT VALID";
+    one.query(&format!("BEGIN; {check}; UPDATE t SET a = 'x' WHERE k = 2")).await.unwrap();
+    two.query("UPDATE t SET b = 'bad' WHERE k = 2").await.unwrap();
+    assert_eq!(say(&mut one, "COMMIT").await, ["error 40001"]);
+}
