@@ -34,8 +34,8 @@ pub struct Standing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderReport {
     pub commit: Tip,
-    /// The time that it would give an entry now.
-    pub clock: Timestamp,
+    /// The present, if a majority of the replicas' clocks agrees on it.
+    pub clock: Option<Timestamp>,
     /// For each replica, the incarnation that the leader's log named last.
     pub incarnations: Vec<Option<Incarnation>>,
     /// For each footprint, whether it is certain that no entry after its snapshot has written

@@ -111,11 +111,11 @@ pub enum FromLog {
         place: u64,
         news: News,
     },
-    /// `clock` is the time that the leader would give an entry now.
+    /// `clock` is the present, if a majority of the replicas' clocks agrees on it.
     Commit {
         ask: u64,
         commit: Tip,
-        clock: Timestamp,
+        clock: Option<Timestamp>,
         leader: Leadership,
     },
     Answer {

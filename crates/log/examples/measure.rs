@@ -220,8 +220,7 @@ fn main() -> Result<()> {
     let mut bench = Bench { folder, nodes: Vec::new(), micros: 0 };
     for id in 0..REPLICAS {
         let disk = disk(&bench.folder, id)?;
-        let genesis =
-            Genesis { cluster: CLUSTER, replicas: REPLICAS, time: Timestamp(0), body: Body::EMPTY };
+        let genesis = Genesis { cluster: CLUSTER, replicas: REPLICAS, body: Body::EMPTY };
         create(disk.clone(), genesis, Sizes::default())?;
         bench.nodes.push(bench.open(id, disk)?);
     }

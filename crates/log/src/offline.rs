@@ -6,7 +6,7 @@ use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{
     Batch, BatchBuilder, Body, ClusterId, DecodeError, Entry, Header, Incarnation, Kind, Position,
-    Term, Timestamp, Tip,
+    Term, Tip,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,7 +22,6 @@ use crate::{LogError, MAX_REPLICAS, Sizes};
 pub struct Genesis<'a> {
     pub cluster: ClusterId,
     pub replicas: usize,
-    pub time: Timestamp,
     /// An encoded [`daybook_format::Body`].
     pub body: &'a [u8],
 }
@@ -164,7 +163,8 @@ impl LogBuilder {
         let header = Header {
             position: self.summary.tip.position.next(),
             term: Term(self.summary.term.0 + 1),
-            time: genesis.time.max(self.summary.time).whole_millisecond(),
+            // One machine's clock must date nothing, since times never fall.
+            time: self.summary.time.whole_millisecond(),
             kind: Kind::Genesis { cluster: genesis.cluster, incarnations },
         };
         let mut entry = Vec::new();

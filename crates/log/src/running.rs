@@ -164,6 +164,7 @@ impl Running {
     pub fn status(&self) -> Status {
         let (core, storage) = (&self.core, &self.core.storage);
         let (sealed_segments, open_segments) = storage.segment_counts();
+        let clocks = self.raft.leader.as_ref().and_then(|_| core.clock_trouble());
         Status {
             role: self.raft.role(),
             term: core.term(),
@@ -177,7 +178,7 @@ impl Running {
             open_segments,
             feeds: self.feeds.count(),
             measured: self.raft.measured(core),
-            troubles: storage.troubles().chain(self.raft.trouble(core)).collect(),
+            troubles: storage.troubles().chain(self.raft.trouble(core)).chain(clocks).collect(),
             counters: storage.counters,
         }
     }

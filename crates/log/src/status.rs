@@ -63,6 +63,12 @@ pub enum Trouble {
     MajorityBlank {
         blank: Vec<LogId>,
     },
+    /// It leads, and no majority of the replicas' clocks agrees on the time.
+    ClocksDisagree,
+    /// It leads, and the last entry is dated this far in the future.
+    DatedAhead {
+        seconds: i64,
+    },
 }
 
 impl fmt::Display for Trouble {
@@ -92,6 +98,15 @@ impl fmt::Display for Trouble {
                 "{} have empty disks, so acknowledged writes may be lost and no leader will be \
                  elected; bring a disk back, or restore from a backup",
                 list(blank)
+            ),
+            Self::ClocksDisagree => write!(
+                f,
+                "writes are refused, since no majority of the log replicas' clocks agrees on the time"
+            ),
+            Self::DatedAhead { seconds } => write!(
+                f,
+                "the last entry is dated {seconds} s in the future, and new entries get its time \
+                 until then"
             ),
         }
     }

@@ -11,7 +11,7 @@ use daybook_disk::Disk;
 use daybook_format::Body;
 use daybook_log::{Genesis, Sizes};
 
-use crate::{NodeError, clock, folder};
+use crate::{NodeError, folder};
 
 /// Present from the first write until the cluster is whole. It lists what may be cleared away.
 const UNFINISHED: &str = "unfinished";
@@ -52,7 +52,7 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
         }
     }
     let (cluster, replicas) = (config.cluster, disks.len());
-    write_logs(disks, Genesis { cluster, replicas, time: clock::now().wall, body: Body::EMPTY })?;
+    write_logs(disks, Genesis { cluster, replicas, body: Body::EMPTY })?;
 
     home.save_admin_url(&config)?;
     // In this order, a crash can leave a folder that is refused, but never one that is cleared

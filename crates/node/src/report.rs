@@ -80,6 +80,8 @@ pub struct LogReport {
     pub quorum_round_trip_us: Option<u64>,
     /// Whether that is clearly longer than another replica's, and than its own has been.
     pub slow: bool,
+    /// From the leader: what is wrong with the time that entries get.
+    pub clock_problem: Option<String>,
     pub tree: Option<TreeStatus>,
 }
 

@@ -92,7 +92,13 @@ impl World {
             old.all(|old| old.machine.heard_until + longest_pause < self.now)
         });
         sound.shuffle(&mut self.rng);
-        if let Some(core) = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7)) {
+        let core = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7));
+        // Writes are refused until a majority of the clocks agrees. The others stay wrong.
+        let first = Vec::from_iter(&replicas[..=replicas.len() / 2]);
+        for &&index in core.unwrap_or(&first) {
+            self.logs[index].machine.wall_offset_micros = 0;
+        }
+        if let Some(core) = core {
             let rest = replicas.iter().filter(|index| !core.contains(index));
             rest.for_each(|&index| self.maroon(index));
         }

@@ -3,7 +3,7 @@
 //! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
 //! hold reads the horizon, so the leader's check of reads settles every race between them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daybook_catalog::{Catalog, spaces};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
@@ -153,6 +153,7 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
         return Ok(());
     }
     let found = horizon(&latest)?;
+    let agreed = agreed_time(writer, OWN_WAIT_LIMIT).await?;
     if latest.view().time() < recently {
         let Some(now) = clock_after(writer, recently, OWN_WAIT_LIMIT).await? else {
             return Ok(());
@@ -163,7 +164,7 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     let moving = writer.transact(latest.position(), label, OWN_WAIT_LIMIT, |txn| {
         let is_unmoved = horizon(txn)? == found;
         // An entry that was dated in the future must not take history with it.
-        match expired(txn, txn.snapshot(), txn.snapshot().view().time().min(wall))? {
+        match expired(txn, txn.snapshot(), txn.snapshot().view().time().min(agreed))? {
             Some(to) if is_unmoved => set_horizon(txn, to),
             _ => Ok(()),
         }
@@ -181,7 +182,17 @@ fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Opt
     }
     let by_clock = latest.view().position_at(cutoff)?.min(latest.position());
     let to = earliest_hold(reader)?.map_or(by_clock, |(held, _)| held.min(by_clock));
-    Ok((to > horizon).then_some(to))
+    // A new cluster's genesis is dated zero, which says nothing of its age.
+    Ok((to > horizon && latest.stamp(to)?.time > Timestamp(0)).then_some(to))
+}
+
+/// The present, by a majority of the log's clocks. Its last entry may be dated later.
+async fn agreed_time(writer: &Writer, limit: Duration) -> Result<Timestamp> {
+    let disagree = || {
+        let message = "no history expires while the log replicas' clocks disagree";
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+    };
+    writer.projection.agreed_time(limit).await.map_err(read_error)?.ok_or_else(disagree)
 }
 
 /// The latest state once the log's clock has passed `time`, or `None` if that is in the future.
@@ -191,7 +202,12 @@ async fn clock_after(
     time: Timestamp,
     limit: Duration,
 ) -> Result<Option<Snapshot>> {
-    match writer.projection.read(ReadAt::AsOfTime(time), limit).await {
+    let started = Instant::now();
+    if agreed_time(writer, limit).await? < time {
+        return Ok(None);
+    }
+    let left = limit.saturating_sub(started.elapsed());
+    match writer.projection.read(ReadAt::AsOfTime(time), left).await {
         Ok(snapshot) => Ok(Some(snapshot.view().latest())),
         Err(ReadError::FutureTime { .. }) => Ok(None),
         Err(error) => Err(read_error(error)),

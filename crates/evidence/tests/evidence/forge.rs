@@ -112,12 +112,7 @@ impl History {
         let disk = Arc::new(SimDisk::new(1));
         let mut builder = LogBuilder::new(disk.clone(), Sizes::tiny()).unwrap();
         builder.append(&self.batch(0..self.0.len())).unwrap();
-        let genesis = Genesis {
-            cluster: ClusterId([1; 16]),
-            replicas: 1,
-            time: Timestamp(0),
-            body: Body::EMPTY,
-        };
+        let genesis = Genesis { cluster: ClusterId([1; 16]), replicas: 1, body: Body::EMPTY };
         builder.finish(genesis).unwrap();
 
         let (log, mut tree) = (open(&disk), Tree::open(disk.clone()));

@@ -1,6 +1,7 @@
-//! The clock for entries: this replica's own, held near the median of the replicas'.
+//! The clock for entries: this replica's own, as far as a majority of all the replicas bears it out.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use daybook_format::probe::planted;
 use daybook_format::{LogId, Now, Time, Timestamp};
@@ -9,7 +10,7 @@ use smallvec::SmallVec;
 use super::samples::PEAK_PERIOD;
 use crate::MAX_REPLICAS;
 
-/// How far the leader's own clock may differ from the median and still be used as it is.
+/// How far a time may be from a clock that bears it out.
 /// Rounding up to a whole millisecond makes it 100 ms.
 const TOLERANCE_MICROS: i64 = 99_000;
 
@@ -20,37 +21,57 @@ fn offset(wall: Timestamp, at: Time) -> Offset {
     wall.0.saturating_sub(at.0 as i64)
 }
 
-/// Each peer's offset, and when it was last heard.
+/// Where a clock's offset is known to lie. A message's delay widens that, and never moves it.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    least: Offset,
+    most: Offset,
+}
+
+impl Bounds {
+    /// The offsets that are certainly within the tolerance. If the bounds are further apart than
+    /// that, all between them too, or a distant clock could overrule one that agrees with it.
+    fn bears_out(self) -> RangeInclusive<Offset> {
+        let low = self.most.saturating_sub(TOLERANCE_MICROS).min(self.least);
+        low..=self.least.saturating_add(TOLERANCE_MICROS).max(self.most)
+    }
+}
+
+/// Each peer's bounds, and when it was last heard.
 #[derive(Debug, Default)]
-pub struct Clock(BTreeMap<LogId, (Offset, Time)>);
+pub struct Clock(BTreeMap<LogId, (Bounds, Time)>);
 
 impl Clock {
-    /// Takes a peer's clock, which it read before `now` and after `asked`.
-    ///
-    /// A late message makes that clock look slow, and believing it would date entries before they
-    /// were sent. So an offset falls only as far as `asked` proves that it must.
-    pub fn hear(&mut self, from: LogId, wall: Timestamp, asked: Option<Time>, now: Time) {
-        let (least, most) = (offset(wall, now), asked.map_or(Offset::MAX, |at| offset(wall, at)));
-        let known = self.0.get(&from).filter(|_| !planted("late-clock-believed"));
-        let known = known.map_or(least, |&(known, _)| known);
-        self.0.insert(from, (known.min(most).max(least), now));
+    /// Takes a peer's clock, which it read no sooner than `asked` and before `now`.
+    pub fn hear(&mut self, from: LogId, wall: Timestamp, asked: Time, now: Time) {
+        let asked = if planted("late-clock-believed") { now } else { asked.min(now) };
+        let read = Bounds { least: offset(wall, now), most: offset(wall, asked) };
+        let both = self.0.get(&from).map(|(known, _)| Bounds {
+            least: known.least.max(read.least),
+            most: known.most.min(read.most),
+        });
+        // If nothing fits both, that clock has been set or has drifted.
+        self.0.insert(from, (both.filter(|it| it.least <= it.most).unwrap_or(read), now));
     }
 
-    pub fn read(&self, now: Now) -> Timestamp {
-        // Counted from the last that was heard, so that being cut off leaves the others a say.
+    /// The time nearest to this replica's own that `majority` clocks bear out, if there is one.
+    pub fn read(&self, now: Now, majority: usize) -> Option<Timestamp> {
+        if planted("leader-trusts-its-clock") {
+            return Some(now.wall);
+        }
+        // A silent peer's clock is carried forward on this replica's, so in time it only repeats
+        // that. Counted from the last that was heard, so that being cut off leaves the others a say.
         let latest = self.0.values().map(|&(_, heard)| heard).max().unwrap_or_default();
         let live = self.0.values().filter(|&&(_, heard)| latest.since(heard) < PEAK_PERIOD);
-        let mut offsets: SmallVec<[Offset; MAX_REPLICAS]> = live.map(|&(it, _)| it).collect();
-        offsets.push(offset(now.wall, now.time));
-        offsets.sort_unstable();
-        let median = offsets[(offsets.len() - 1) / 2].saturating_add(now.time.0 as i64);
-        let (low, high) =
-            (median.saturating_sub(TOLERANCE_MICROS), median.saturating_add(TOLERANCE_MICROS));
-        if planted("leader-trusts-its-clock") {
-            now.wall
-        } else {
-            Timestamp(now.wall.0.clamp(low, high))
-        }
+        let own = offset(now.wall, now.time);
+        let all = live.map(|&(bounds, _)| bounds).chain([Bounds { least: own, most: own }]);
+        let ranges: SmallVec<[_; MAX_REPLICAS]> = all.map(Bounds::bears_out).collect();
+        let is_agreed = |it: &Offset| ranges.iter().filter(|r| r.contains(it)).count() >= majority;
+        let agreed = Some(own).filter(is_agreed).or_else(|| {
+            let ends = ranges.iter().flat_map(|range| [*range.start(), *range.end()]);
+            ends.filter(is_agreed).min_by_key(|end| end.abs_diff(own))
+        });
+        agreed.map(|it| Timestamp(it.saturating_add(now.time.0 as i64)))
     }
 }
 
@@ -58,18 +79,66 @@ impl Clock {
 mod tests {
     use super::*;
 
-    const SECOND: u64 = 1_000_000;
+    const HOUR: i64 = 3_600_000;
+    const PEERS: [LogId; 2] = [LogId(1), LogId(2)];
+
+    fn wall(ms: i64) -> Timestamp {
+        Timestamp(ms * 1000)
+    }
+
+    fn time(ms: i64) -> Time {
+        Time(ms as u64 * 1000)
+    }
+
+    /// An exchange from `ms`, which takes `delay` each way, with a clock that is `wrong_by` ahead.
+    fn hear(clock: &mut Clock, peer: LogId, ms: i64, delay: i64, wrong_by: i64) {
+        clock.hear(peer, wall(ms + delay + wrong_by), time(ms), time(ms + 2 * delay));
+    }
+
+    /// How far ahead one of three replicas would date an entry, if its own clock is `wrong_by`.
+    fn error(clock: &Clock, ms: i64, wrong_by: i64) -> Option<i64> {
+        let read = clock.read(Now { time: time(ms), wall: wall(ms + wrong_by) }, 2);
+        read.map(|it| it.0 / 1000 - ms)
+    }
 
     #[test]
-    fn a_late_reading_changes_nothing_and_a_clock_that_was_set_back_is_believed() {
-        let (mut clock, peer) = (Clock::default(), LogId(1));
-        let wall = |second: u64| Timestamp((second * SECOND) as i64);
-        let time = |second: u64| Time(second * SECOND);
-        clock.hear(peer, wall(10), Some(time(10)), time(10));
-        clock.hear(peer, wall(11), Some(time(11)), time(15));
-        assert_eq!(clock.read(Now { time: time(15), wall: wall(15) }), wall(15));
-        clock.hear(peer, wall(6), Some(time(16)), time(16));
-        let held = clock.read(Now { time: time(16), wall: wall(16) });
-        assert_eq!(held.0 - wall(6).0, TOLERANCE_MICROS);
+    fn no_delay_overrules_a_right_clock() {
+        for delay in [0, 1, 49, 50, 99, 200, 5000] {
+            let mut clock = Clock::default();
+            PEERS.into_iter().for_each(|peer| hear(&mut clock, peer, 1000, delay, 0));
+            assert_eq!(error(&clock, 20_000, 0), Some(0), "{delay}");
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_moves_the_time_by_at_most_the_tolerance_however_late_it_hears() {
+        let mut clock = Clock::default();
+        for (ms, delay) in [(1000, 25), (2000, 3000)] {
+            PEERS.into_iter().for_each(|peer| hear(&mut clock, peer, ms, delay, 0));
+        }
+        for wrong_by in [-HOUR, -150, 150, HOUR] {
+            assert!(error(&clock, 9000, wrong_by).unwrap().abs() <= 99, "{wrong_by}");
+        }
+    }
+
+    #[test]
+    fn two_clocks_that_differ_give_no_time_once_the_third_has_long_been_silent() {
+        for (own, peers) in [(0, -HOUR), (0, HOUR), (-HOUR, 0), (HOUR, 0)] {
+            let mut clock = Clock::default();
+            hear(&mut clock, PEERS[0], 1000, 0, 0);
+            hear(&mut clock, PEERS[1], 2000, 0, peers);
+            assert!(error(&clock, 2000, own).unwrap().abs() <= 99);
+            hear(&mut clock, PEERS[1], 60_000, 0, peers);
+            assert_eq!(error(&clock, 60_000, own), None);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_was_set_right_leaves_nothing_behind() {
+        let mut clock = Clock::default();
+        hear(&mut clock, PEERS[0], 1000, 10, 0);
+        hear(&mut clock, PEERS[1], 1000, 10, 1000);
+        hear(&mut clock, PEERS[1], 2000, 10, 0);
+        assert!(error(&clock, 3000, 1000).unwrap() <= 99);
     }
 }

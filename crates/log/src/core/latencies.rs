@@ -188,8 +188,9 @@ impl Latencies {
         let heard = Heard { at: now, term, member, ping };
         (latency.heard, latency.owed) = (Some(heard), latency.owed.or(Some(heard)));
         let echo = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now);
-        core.clock.hear(id, ping.clock, echo.map(|it| it.sent), now);
         if let Some(echo) = echo {
+            // The peer timed its hold by a clock that may run a little faster than this one.
+            core.clock.hear(id, ping.clock, echo.sent + (echo.held - echo.held / 50), now);
             let round_trip = now.since(echo.sent).saturating_sub(echo.held);
             latency.round_trips.record(round_trip);
             latency.distance = Some(latency.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));

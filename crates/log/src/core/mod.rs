@@ -5,16 +5,16 @@ mod latencies;
 mod samples;
 
 use daybook_format::probe::planted;
-use daybook_format::{Incarnation, LogId, Now, Position, Term};
+use daybook_format::{Incarnation, LogId, Now, Position, Term, Timestamp};
 use rand_chacha::ChaCha8Rng;
 
 pub use latencies::{Latencies, is_clearly_slower};
 
-use crate::Config;
 use crate::driver::Outbox;
 use crate::hard_state::HardState;
 use crate::message::{Message, Says};
 use crate::storage::Storage;
+use crate::{Config, Trouble};
 
 #[derive(Debug)]
 pub struct Core {
@@ -52,6 +52,19 @@ impl Core {
             incarnation: self.me.incarnation,
             confirmed: self.me.confirmed,
         }
+    }
+
+    /// The present, if a majority of the replicas' clocks agrees on it. It is a whole millisecond,
+    /// which every driver can hand back unchanged. See [`crate::Job::run_and_rest`].
+    pub fn agreed_time(&self) -> Option<Timestamp> {
+        self.clock.read(self.now, self.config.majority()).map(Timestamp::whole_millisecond)
+    }
+
+    /// What is wrong with the time that it would give entries as leader.
+    pub fn clock_trouble(&self) -> Option<Trouble> {
+        let Some(agreed) = self.agreed_time() else { return Some(Trouble::ClocksDisagree) };
+        let seconds = self.storage.last_time.0.saturating_sub(agreed.0) / 1_000_000;
+        (seconds > 0).then_some(Trouble::DatedAhead { seconds })
     }
 
     pub fn say(&mut self, to: LogId, says: Says) {

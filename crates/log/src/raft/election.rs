@@ -258,7 +258,7 @@ impl Election {
         }
         let member = Member { id, incarnation, confirmed: reply.confirmed };
         // No ping may have arrived yet, and a leader must not rely on its own clock alone.
-        core.clock.hear(id, reply.clock, Some(tally.began), core.now.time);
+        core.clock.hear(id, reply.clock, tally.began, core.now.time);
         tally.voters.insert(id, Voter { member, granted: reply.granted, blank: reply.blank });
     }
 

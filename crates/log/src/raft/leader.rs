@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
-use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Timestamp, Tip};
+use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Tip};
 
 use super::election::Voter;
 use super::handover::Handover;
@@ -112,9 +112,11 @@ impl Leader {
         self.round
     }
 
-    /// A whole millisecond, which every driver can hand back unchanged. See [`crate::Job::run_and_rest`].
-    fn time(&self, core: &Core) -> Timestamp {
-        core.clock.read(core.now).max(core.storage.last_time).whole_millisecond()
+    /// Sets the time of the next entries. With no agreed time, the cluster's own take the last one's.
+    fn date(&mut self, core: &Core) {
+        let (agreed, last) = (core.agreed_time(), core.storage.last_time);
+        self.appender.time = agreed.unwrap_or(last).max(last).whole_millisecond();
+        self.appender.is_time_agreed = agreed.is_some();
     }
 
     /// Names every replica: as it has answered in this term, or else as it was named before.
@@ -126,7 +128,7 @@ impl Leader {
                 .or(core.storage.incarnations.current(id))
         };
         let names = (0..core.config.replicas as u8).map(LogId).map(name).collect();
-        self.appender.time = self.time(core);
+        self.date(core);
         self.incarnations_at = self.appender.append(core, Kind::Incarnations(names), Body::EMPTY);
         self.incarnations_round = self.fresh_round();
         core.me.must_hold = (core.term(), self.incarnations_at);
@@ -179,7 +181,7 @@ impl Leader {
         }
         let with_room = self.reports(core).filter(|report| !report.stalled).count();
         let is_open = !self.handover.is_under_way() && with_room >= core.config.majority();
-        self.appender.time = self.time(core);
+        self.date(core);
         self.sequencer.serve(core, &mut self.appender, client, message, is_open);
     }
 
@@ -200,7 +202,7 @@ impl Leader {
         let footprints = footprints.iter().take(MAX_FOOTPRINTS);
         Some(LeaderReport {
             commit: storage.commit_tip(),
-            clock: self.time(core),
+            clock: core.agreed_time(),
             incarnations: replicas.map(|id| storage.incarnations.current(id)).collect(),
             unchanged: footprints.map(|it| self.sequencer.is_unchanged(storage, it)).collect(),
         })
@@ -286,7 +288,7 @@ impl Leader {
         let rounds = self.reports(core).map(|report| report.round);
         let answered =
             rounds.filter(|&it| self.has_quorum(core, |report| report.round >= it)).max();
-        let clock = self.time(core);
+        let clock = core.agreed_time();
         let leader = Leadership { term: core.term(), leader: Some(core.config.id) };
         while let Some(Ask { client, number: ask, commit: Some(commit), .. }) =
             self.asks.pop_front_if(|ask| Some(ask.round) <= answered)

@@ -23,6 +23,8 @@ use crate::{ClientId, Counters};
 pub struct Appender {
     /// For the next entries. Never below the last entry's.
     pub time: Timestamp,
+    /// If not, `time` is only the last entry's, and no transaction may be given it.
+    pub is_time_agreed: bool,
     header: Vec<u8>,
     salts: ChaCha12Rng,
 }
@@ -32,7 +34,7 @@ impl Appender {
     pub fn new(core: &Core) -> Self {
         let mut salts = ChaCha12Rng::from_seed(core.config.salt_key);
         salts.set_stream(core.term().0);
-        Self { time: Timestamp::default(), header: Vec::new(), salts }
+        Self { time: Timestamp::default(), is_time_agreed: false, header: Vec::new(), salts }
     }
 
     pub fn append(&mut self, core: &mut Core, kind: Kind, body: &[u8]) -> Position {
@@ -147,7 +149,10 @@ impl Sequencer {
             }
             ToLog::OpenLink(name) if is_open => self.open_link(core, appender, client, name),
             ToLog::AskMark { after }
-                if is_open && core.storage.last_time <= after && after < appender.time =>
+                if is_open
+                    && appender.is_time_agreed
+                    && core.storage.last_time <= after
+                    && after < appender.time =>
             {
                 appender.append(core, Kind::Mark, Body::EMPTY);
             }
@@ -201,7 +206,7 @@ impl Sequencer {
             if is_held {
                 reached("log-bulk-held");
             }
-            let verdict = if is_open && !is_held && has_room(core) {
+            let verdict = if is_open && appender.is_time_agreed && !is_held && has_room(core) {
                 self.judge(core, appender, link, &proposal)
             } else {
                 Err(Refusal::Busy)

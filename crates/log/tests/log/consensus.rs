@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use daybook_format::LinkName;
 use daybook_format::protocol::{FromLog, ToLog};
-use daybook_format::{LinkName, Timestamp};
 use daybook_log::{Input, Role, Sizes};
 
-use crate::cluster::{Cluster, EPOCH_MICROS};
+use crate::cluster::Cluster;
 use crate::proposals::Script;
 
 /// The longest gap between a client's acknowledgements, across a fault to the leader.
@@ -195,36 +195,4 @@ fn old_heartbeat_replies_confirm_no_read() {
         .for_each(|(from, message)| cluster.give(old, Input::Peer { from, message }));
     cluster.run(2000);
     assert!(matches!(cluster.heard[..], [FromLog::NotLeader(_)]), "{:?}", cluster.heard);
-}
-
-#[test]
-fn a_leaders_wrong_clock_does_not_move_entry_times() {
-    let mut cluster = Cluster::running(5, 7);
-    let [leader, follower, ..] = cluster.cast();
-    for skew_micros in [1 << 48, -1 << 48] {
-        cluster.machines[leader].skew_micros = skew_micros;
-        cluster.machines[follower].skew_micros = skew_micros;
-        cluster.run(1000);
-        let Timestamp(time) = cluster.history.time;
-        assert!((time - EPOCH_MICROS - cluster.now_ms as i64 * 1000).abs() < 200_000);
-    }
-}
-
-#[test]
-fn late_replies_do_not_date_an_entry_before_its_request() {
-    let mut cluster = Cluster::running(5, 8);
-    let leader = cluster.leader().unwrap();
-    cluster.is_writing = false;
-    cluster.tap = Some((leader, Vec::new()));
-    cluster.run(500);
-    let (_, replies) = cluster.tap.take().unwrap();
-    cluster.run(1000);
-
-    let asked = Timestamp(EPOCH_MICROS + cluster.now_ms as i64 * 1000);
-    for (from, message) in replies {
-        cluster.give(leader, Input::Peer { from, message });
-    }
-    cluster.send(leader, ToLog::AskMark { after: cluster.history.time });
-    cluster.run(100);
-    assert!(cluster.history.time >= asked, "{:?} is before {asked:?}", cluster.history.time);
 }

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use daybook_disk::{Disk, RealDisk, SimDisk};
-use daybook_format::{Body, ClusterId, LogId, Now, Position, Timestamp, Tip};
+use daybook_format::{Body, ClusterId, LogId, Now, Position, Tip};
 use daybook_log::{Config, Genesis, LogBuilder, LogError, LogReader, Replica, Sizes, create};
 
 use crate::cluster::{CLUSTER, Cluster};
 
-const GENESIS: Genesis =
-    Genesis { cluster: CLUSTER, replicas: 3, time: Timestamp(0), body: Body::EMPTY };
+const GENESIS: Genesis = Genesis { cluster: CLUSTER, replicas: 3, body: Body::EMPTY };
 
 /// An idle replica's folder with some sealed segments, and its tip.
 fn stopped_folder() -> (SimDisk, Tip) {

@@ -168,6 +168,8 @@ pub fn run(seed: u64) -> Cluster {
     let mut cluster = storm.cluster;
     // A replica that was told to hand over never leads again.
     (0..cluster.replicas).for_each(|at| cluster.kill(at));
+    // Writes are refused until a majority of the clocks agrees. The others stay wrong.
+    (0..=cluster.replicas / 2).for_each(|at| cluster.machines[at].skew_micros = 0);
     cluster.heal_and_check();
     cluster
 }

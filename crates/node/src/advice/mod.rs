@@ -35,6 +35,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
         )];
     }
     let mut found = Vec::from_iter(quorum(survey));
+    found.extend(entry_times(survey));
     found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
     found.extend(down(survey));
     found.extend(survey.nodes.iter().filter_map(wrong_tree));
@@ -124,6 +125,15 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             "An election takes a second or two. If this lasts, check the network between them.",
         ))
     }
+}
+
+fn entry_times(survey: &Survey) -> Option<Advice> {
+    let (node, problem) =
+        survey.logs().find_map(|(node, log)| Some((node, log.clock_problem.as_ref()?)))?;
+    Some(advice(
+        format!("{}: {problem}.", node.name),
+        "Set every log replica's clock by NTP, and start any that is down. No write is lost.",
+    ))
 }
 
 fn wrong_tree(node: &Report) -> Option<Advice> {
@@ -291,7 +301,7 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
         (
             having(&|p| p.clock.abs_diff(now) > CLOCK_SKEW_SECONDS),
             "The clock is more than 30 s from the others' on",
-            "Set it by NTP. Entries take their time from the median of the log replicas' clocks.",
+            "Set it by NTP. Entries take their time from a majority of the log replicas' clocks.",
         ),
         (
             having(&|p| p.generation < generation),

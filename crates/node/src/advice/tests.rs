@@ -21,6 +21,7 @@ fn healthy() -> Survey {
         let (commit_position, last_position) = (Some(900), Some(900));
         let (leader, term) = (number == 1, Some(1));
         let log = LogReport {
+            clock_problem: None,
             tree: None,
             quorum_round_trip_us: Some(900),
             slow: false,
@@ -40,6 +41,14 @@ fn healthy() -> Survey {
 fn stop(node: &mut Report) {
     (node.state, node.process) = (NodeState::Down, None);
     node.role = RoleReport::Log(LogReport::default());
+}
+
+#[test]
+fn the_leaders_trouble_with_the_time_is_passed_on() {
+    let mut survey = healthy();
+    let RoleReport::Log(log) = &mut survey.nodes[0].role else { unreachable!() };
+    log.clock_problem = Some("writes are refused".into());
+    assert_eq!(advise(&survey, 1)[0].wrong, "log1: writes are refused.");
 }
 
 fn unconfirm(node: &mut Report, last: u64) {

@@ -99,6 +99,8 @@ impl LogHandle {
         // `status` works out the rest from all the replicas' reports.
         let own =
             |trouble: &&Trouble| matches!(trouble, Trouble::DiskFull | Trouble::Damaged { .. });
+        let of_time =
+            |it: &&Trouble| matches!(it, Trouble::ClocksDisagree | Trouble::DatedAhead { .. });
         Condition {
             state: if serving { NodeState::Serving } else { NodeState::Recovering },
             problem: status.troubles.iter().find(own).map(Trouble::to_string),
@@ -114,6 +116,7 @@ impl LogHandle {
                     .quorum_round_trip
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
+                clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 tree: Some(self.tree.status()),
             }),
         }

@@ -44,6 +44,12 @@ impl Projection {
         }
     }
 
+    /// The present, if a majority of the log replicas' clocks agrees on it. Entries that an earlier
+    /// release or several wrong clocks dated may be later.
+    pub async fn agreed_time(&self, wait_limit: Duration) -> Result<Option<Timestamp>, ReadError> {
+        Ok(Waits::new(self, wait_limit).commit_point(None).await?.clock)
+    }
+
     /// Puts a question about committed entries to the log replicas, until one answers it.
     /// The answer is never [`Answer::Unavailable`].
     pub async fn ask_log(&self, query: Query, wait_limit: Duration) -> Result<Answer, ReadError> {
@@ -81,9 +87,8 @@ async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
     }
     let point = waits.commit_point(None).await?;
     view = waits.applied(point.position).await?;
-    if view.time() <= time && point.clock < time {
-        let (clock, commit) = (point.clock, point.position);
-        return Err(ReadError::FutureTime { requested: time, clock, commit });
+    if let Some(clock) = point.clock.filter(|&clock| view.time() <= time && clock < time) {
+        return Err(ReadError::FutureTime { requested: time, clock, commit: point.position });
     }
     while view.time() <= time {
         reached("mark-asked-for");

@@ -29,7 +29,7 @@ const LEAST_GAIN: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CommitPoint {
     pub position: Position,
-    pub clock: Timestamp,
+    pub clock: Option<Timestamp>,
     /// The leader vouches that the waiter's footprint is the same here as at its snapshot.
     pub is_unchanged: bool,
 }
@@ -182,7 +182,7 @@ impl CommitPoints {
         &mut self,
         now: Time,
         ask: &Ask,
-        (position, clock): (Position, Timestamp),
+        (position, clock): (Position, Option<Timestamp>),
         unchanged: &[bool],
     ) {
         while let Some(reader) = self.readers.pop_front_if(|reader| reader.first <= ask.number) {
@@ -230,7 +230,7 @@ mod tests {
 
     fn answer(points: &mut CommitPoints, number: u64, position: u64) {
         let ask = points.take(number).expect("it was asked");
-        points.answered(ask.sent, &ask, (Position::new(position), Timestamp(0)), &[true]);
+        points.answered(ask.sent, &ask, (Position::new(position), None), &[true]);
     }
 
     #[test]

@@ -315,7 +315,7 @@ impl Desk {
         }
     }
 
-    pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Timestamp) {
+    pub fn commit_point(&mut self, now: Time, ask: u64, commit: Tip, clock: Option<Timestamp>) {
         let Some(ask) = self.commit_points.take(ask) else { return };
         self.round_trip.record(now.since(ask.sent));
         self.link.patience = self.round_trip.patience();
@@ -336,7 +336,7 @@ impl Desk {
         &mut self,
         now: Time,
         ask: &Ask,
-        (commit, clock): (Tip, Timestamp),
+        (commit, clock): (Tip, Option<Timestamp>),
         unchanged: &[bool],
     ) {
         let (applied, position) = (self.view.tip(), commit.position);

@@ -49,8 +49,8 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
+    use daybook_format::Tip;
     use daybook_format::protocol::Leadership;
-    use daybook_format::{Timestamp, Tip};
 
     use super::*;
 
@@ -62,7 +62,7 @@ mod tests {
         let decides = |&(id, term, confirmed): &(u8, u64, Option<u8>)| {
             let report = (id == 0).then(|| LeaderReport {
                 commit: Tip::ORIGIN,
-                clock: Timestamp(0),
+                clock: None,
                 incarnations: vec![Some(name(1)); 5],
                 unchanged: Vec::new(),
             });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_disk::SimDisk;
 use daybook_format::protocol::FromLog;
-use daybook_format::{ClusterId, LogId, Now, ProjectionId, Timestamp};
+use daybook_format::{ClusterId, LogId, Now, ProjectionId};
 use daybook_log::{self as log, ClientId, Genesis, LogError, Replica, Sizes};
 use daybook_store::Progress;
 use serde::Serialize;
@@ -69,10 +69,10 @@ pub struct Lockstep {
 
 impl Lockstep {
     /// Makes the replicas' disks. Nothing is started.
-    pub fn new(replicas: usize, sizes: Sizes, time: Timestamp, body: &[u8]) -> Self {
+    pub fn new(replicas: usize, sizes: Sizes, body: &[u8]) -> Self {
         let logs = (0..replicas).map(|_| {
             let (disk, marker) = (SimDisk::new(0), SimDisk::new(0));
-            let genesis = Genesis { cluster: CLUSTER, replicas, time, body };
+            let genesis = Genesis { cluster: CLUSTER, replicas, body };
             log::create(Arc::new(disk.clone()), genesis, sizes).expect("a log is created");
             LogNode { disk, marker, replica: None, inbox: Vec::new() }
         });

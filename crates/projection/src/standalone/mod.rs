@@ -23,6 +23,7 @@ pub struct Standalone {
     stop: Arc<AtomicBool>,
     starved: Arc<Mutex<Option<ProjectionId>>>,
     are_deaf: Arc<Mutex<bool>>,
+    clock_error: Arc<Mutex<Duration>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -41,9 +42,11 @@ impl Standalone {
         let to_starve = starved.clone();
         let are_deaf = Arc::new(Mutex::new(false));
         let to_deafen = are_deaf.clone();
+        let clock_error = Arc::new(Mutex::new(Duration::ZERO));
+        let ahead = clock_error.clone();
         let (ready, serving) = std::sync::mpsc::channel();
         let thread = thread::spawn(move || {
-            let mut cluster = Cluster::new(&body, projections);
+            let mut cluster = Cluster::new(&body, projections, ahead);
             while cluster.nodes.projections().any(|each| each.status().state != State::Serving) {
                 cluster.turn();
             }
@@ -60,6 +63,7 @@ impl Standalone {
             stop,
             starved,
             are_deaf,
+            clock_error,
             thread: Some(thread),
         }
     }
@@ -72,6 +76,11 @@ impl Standalone {
     /// Holds back all that the log says, from before its verdict on any later write.
     pub fn deafen(&self, are_deaf: bool) {
         *self.are_deaf.lock() = are_deaf;
+    }
+
+    /// Puts the log's clock this far ahead of the true time.
+    pub fn set_clock_ahead(&self, by: Duration) {
+        *self.clock_error.lock() = by;
     }
 
     /// The projection with this number, counted from 0.
@@ -91,11 +100,12 @@ impl Drop for Standalone {
 struct Clock {
     started: Instant,
     driver: Thread,
+    ahead: Arc<Mutex<Duration>>,
 }
 
 impl Clock {
     fn both(&self) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + *self.ahead.lock();
         Now { time: self.now(), wall: Timestamp(wall.as_micros() as i64) }
     }
 }
@@ -123,9 +133,9 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(body: &[u8], projections: u16) -> Self {
-        let clock = Arc::new(Clock { started: Instant::now(), driver: thread::current() });
-        let mut nodes = Lockstep::new(1, Sizes::default(), clock.both().wall, body);
+    fn new(body: &[u8], projections: u16, ahead: Arc<Mutex<Duration>>) -> Self {
+        let clock = Arc::new(Clock { started: Instant::now(), driver: thread::current(), ahead });
+        let mut nodes = Lockstep::new(1, Sizes::default(), body);
         nodes.start_log(LogId(0), 1, clock.both());
         assert_eq!(nodes.replicas().count(), 1, "the log opens");
         let ids: Vec<_> = (0..projections).map(ProjectionId).collect();

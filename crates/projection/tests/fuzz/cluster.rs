@@ -104,7 +104,7 @@ async fn write(projection: Projection, writer: usize) {
 impl<'a> Cluster<'a> {
     pub fn new(random: &'a mut ChaCha8Rng) -> Self {
         let mangler = Mangler { route: None, mangled: 0, random, writers: Default::default() };
-        let nodes = Lockstep::new(LOGS.into(), Sizes::tiny(), Timestamp(0), Body::EMPTY);
+        let nodes = Lockstep::new(LOGS.into(), Sizes::tiny(), Body::EMPTY);
         let mut cluster = Self { mangler, clock: Arc::default(), nodes };
         (0..LOGS).for_each(|id| cluster.restart_log(id));
         PROJECTIONS.into_iter().for_each(|id| cluster.empty_projection(id));

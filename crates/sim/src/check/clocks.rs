@@ -11,20 +11,20 @@ const TOLERANCE_MICROS: i64 = 100_000;
 pub struct Clocks {
     /// The furthest ahead of true time that each log replica's clock has ever been.
     ahead: Vec<i64>,
-    /// The furthest behind that any has.
-    behind: i64,
+    /// The same behind.
+    behind: Vec<i64>,
 }
 
 impl Clocks {
     pub fn new(logs: u8) -> Self {
-        Self { ahead: vec![0; usize::from(logs)], behind: 0 }
+        Self { ahead: vec![0; usize::from(logs)], behind: vec![0; usize::from(logs)] }
     }
 
     /// `wall` is what the replica's clock shows, and `latest` the latest time in any entry.
     pub fn observe(&mut self, id: LogId, now: Time, wall: Timestamp, latest: Timestamp) {
         let true_time = EPOCH.0 + now.0 as i64;
         self.ahead[id.index()] = self.ahead[id.index()].max(wall.0 - true_time);
-        self.behind = self.behind.max(true_time - wall.0);
+        self.behind[id.index()] = self.behind[id.index()].max(true_time - wall.0);
         // The leader carries old readings forward on its own clock, which drifts.
         let ahead = latest.0 - true_time - TOLERANCE_MICROS - now.0 as i64 / 100;
         let witnesses = self.ahead.iter().filter(|&&furthest| furthest >= ahead).count();
@@ -34,9 +34,14 @@ impl Clocks {
         );
     }
 
-    /// Call it when a leader that has once heard its peers promptly appends. `latest` is as above.
+    /// Call it when a leader dates an entry. `latest` is as above.
     pub fn expect_recent(&self, now: Time, latest: Timestamp) {
-        let early = EPOCH.0 + now.0 as i64 - self.behind - now.0 as i64 / 100 - latest.0;
-        assert!(early <= 0, "an entry is dated {early} µs before any clock");
+        let early = EPOCH.0 + now.0 as i64 - now.0 as i64 / 100 - latest.0;
+        let witnesses = |early| self.behind.iter().filter(|&&furthest| furthest >= early).count();
+        assert!(witnesses(early) >= 1, "an entry is dated before any clock, {early} µs early");
+        assert!(
+            witnesses(early - TOLERANCE_MICROS) >= self.behind.len().min(2),
+            "one clock put an entry {early} µs in the past"
+        );
     }
 }

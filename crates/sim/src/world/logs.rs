@@ -5,12 +5,12 @@ use std::sync::Arc;
 use daybook_disk::SimDisk;
 use daybook_format::protocol::{Answer, FromLog};
 use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
-use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK};
+use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK, Trouble};
 use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{EPOCH, Machine, Node, Work, World};
+use super::{Machine, Node, Work, World};
 use crate::check::expect_on_disk;
 use crate::profile::{Profile, up_to};
 use crate::trees::TreeNode;
@@ -65,7 +65,7 @@ impl LogNode {
     pub fn create(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
         let mut node = Self::blank(rng, profile, id);
         let replicas = usize::from(profile.logs);
-        let genesis = Genesis { cluster: CLUSTER, replicas, time: EPOCH, body: Body::EMPTY };
+        let genesis = Genesis { cluster: CLUSTER, replicas, body: Body::EMPTY };
         daybook_log::create(Arc::new(node.machine.disk.clone()), genesis, profile.log_sizes())
             .expect("a new disk takes a log");
         node.machine.backups.push(node.machine.disk.copy(0));
@@ -186,11 +186,10 @@ impl World {
         log.machine.busy_until = log.machine.busy_until.max(self.now) + cost;
         let after = replica.status();
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
-        // A later process may have heard its peers only late.
-        if self.logs[index].machine.life == 0
-            && after.role == Role::Leader
-            && after.last > before.last
-        {
+        // With no agreed time, the cluster's own entries take the last one's.
+        let has_dated = after.counters.proposals_accepted > before.counters.proposals_accepted
+            || !after.troubles.contains(&Trouble::ClocksDisagree);
+        if after.role == Role::Leader && after.last > before.last && has_dated {
             let checker = self.checker.borrow();
             checker.clocks.expect_recent(self.now, checker.log.latest_time);
         }

@@ -11,6 +11,9 @@ use super::Work;
 /// The simulation's wall clock at its start: 2026-01-01.
 pub const EPOCH: Timestamp = Timestamp(1_767_225_600_000_000);
 
+/// A wall clock that has drifted this far is stepped back. Only a fault takes it further.
+const TIME_SERVICE_STEP_MICROS: i64 = 50_000;
+
 pub struct Machine {
     pub disk: SimDisk,
     /// Rises with each start and stop. Work that belongs to an earlier life is dropped.
@@ -62,9 +65,10 @@ impl Machine {
 
     /// What this machine's clocks show at a true time.
     pub fn clocks(&self, now: Time) -> Now {
-        let elapsed = now.0 as i64 + now.0 as i64 * self.drift_per_million / 1_000_000;
-        let wall = Timestamp(EPOCH.0 + elapsed + self.wall_offset_micros);
-        Now { time: Time(elapsed as u64), wall }
+        let drift = now.0 as i64 * self.drift_per_million / 1_000_000;
+        let error = drift % TIME_SERVICE_STEP_MICROS + self.wall_offset_micros;
+        let wall = Timestamp(EPOCH.0 + now.0 as i64 + error);
+        Now { time: Time((now.0 as i64 + drift) as u64), wall }
     }
 
     /// How long the process must wait for the processor.

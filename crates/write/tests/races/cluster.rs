@@ -21,7 +21,7 @@ const WAIT_LIMIT: Duration = Duration::from_secs(120);
 
 pub struct Cluster {
     pub nodes: [Node; 2],
-    _standalone: Standalone,
+    pub running: Standalone,
 }
 
 pub struct Node {
@@ -49,7 +49,7 @@ impl Cluster {
             writer: Writer::new(standalone.projection(number), key.clone()),
             catalogs: CatalogCache::default(),
         });
-        let cluster = Self { nodes, _standalone: standalone };
+        let cluster = Self { nodes, running: standalone };
         statements.split(';').for_each(|sql| drop(cluster.ok(sql)));
         cluster
     }

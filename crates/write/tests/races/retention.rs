@@ -123,3 +123,16 @@ fn a_restored_cluster_expires_nothing_until_the_period_is_set_again() {
     cluster.ok(set_period);
     assert!(overdue() >= late);
 }
+
+#[test]
+fn an_entry_that_was_dated_in_the_future_expires_nothing() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (cluster, [_, late]) = with_history();
+    cluster.ok("CALL daybook.set_retention('1 hour')");
+    cluster.running.set_clock_ahead(DAY);
+    cluster.ok("INSERT INTO t VALUES (2)");
+    cluster.running.set_clock_ahead(Duration::ZERO);
+    assert_eq!(step(&cluster, DAY), Position::ORIGIN);
+    let refusal = cluster.refusal(&format!("CALL daybook.advance_horizon({late})"));
+    assert_eq!(refusal, daybook_value::SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+}
