@@ -29,7 +29,13 @@ pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8>
     body
 }
 
-/// The same for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
+/// Whether `key` opens the password of each role that a cluster's first entry made.
+pub fn is_key_of_genesis(key: &ClusterKey, first: &Body<'_>) -> bool {
+    let mut roles = first.writes().filter_map(|write| crate::record::role_in(&write));
+    roles.all(|role| role.verifier(key).is_some())
+}
+
+/// The body for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
 /// pauses retention: the restore may have undone a hold, or be for the very history that is due.
 pub fn genesis_after(last: Position, reason: &str) -> Vec<u8> {
     let key = [&spaces::RETENTION.prefix()[..], &last.get().to_be_bytes()].concat();

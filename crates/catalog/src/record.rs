@@ -50,6 +50,11 @@ pub(crate) fn relations_range() -> KeyRange {
     KeyRange::prefixed(&[&spaces::CATALOG.prefix()[..], &[RELATION]].concat())
 }
 
+pub(crate) fn role_in(write: &daybook_format::Write<'_>) -> Option<crate::Role> {
+    let is_role = write.key.starts_with(&[&spaces::CATALOG.prefix()[..], &[ROLE]].concat());
+    is_role.then(|| decode(write.value).ok())?
+}
+
 fn kind_and_id(key: &[u8]) -> Result<(u8, u32), DecodeError> {
     match *key {
         [_, _, _, _, kind, a, b, c, d] => Ok((kind, u32::from_be_bytes([a, b, c, d]))),

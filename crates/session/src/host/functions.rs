@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use daybook_value::{Result, SqlError, Type, Value};
 
-use super::{SessionFunction, SessionHost, SessionTable, receipt, sessions};
+use super::{SessionFunction, SessionHost, SessionTable, receipt, requests, sessions};
 use crate::job::Job;
 use crate::settings::{POSITION, SERVER_VERSION, Settings};
 
@@ -60,6 +60,8 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     sessions::CANCEL,
     sessions::TERMINATE,
     receipt::RECEIPT,
+    requests::SUCCEEDED,
+    requests::ROWS,
 ];
 
 pub(super) const SETTINGS: SessionTable = SessionTable {

@@ -3,6 +3,7 @@
 
 mod functions;
 mod receipt;
+mod requests;
 mod sessions;
 
 use std::cell::Cell;

@@ -1,0 +1,98 @@
+//! What has become of the role's own requests. `daybook import` goes by these answers.
+
+use std::collections::BTreeMap;
+
+use daybook_catalog::Privileges;
+use daybook_format::{KeyRange, Op, Position};
+use daybook_store::{Cursor, Reader};
+use daybook_value::{Result, Type, Value};
+
+use super::{SessionFunction, SessionHost};
+use crate::request::{self, Record};
+
+pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
+    schema: "daybook",
+    name: "request_succeeded",
+    parameters: &[Type::Text],
+    result: Type::Bool,
+    may_block: false,
+    call: |host, args| {
+        let is_sound = |record: Record| record.steps.iter().all(|(_, result)| result.is_ok());
+        Ok(find(host, &args[0])?.map_or(Value::Null, |(record, _)| is_sound(record).into()))
+    },
+};
+
+pub(super) const ROWS: SessionFunction = SessionFunction {
+    schema: "daybook",
+    name: "request_rows",
+    parameters: &[Type::Text, Type::Text],
+    result: Type::Text,
+    may_block: true,
+    call: rows,
+};
+
+fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Record, Position)>> {
+    let Some(id) = id.as_str() else { return Ok(None) };
+    let lifetime = host.job.shared().options.request_id_lifetime;
+    Record::find(host.snapshot, &request::key(host.job.caller.role, id), lifetime)
+}
+
+/// `kept` if a row that the request inserted has never been deleted, or else `emptied` if the
+/// table has since had no rows, or else `unknown`. NULL if the request or the table is missing.
+fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
+    let catalog = host.job.shared().catalogs.definitions(host.snapshot)?;
+    let table = args[1].as_str().and_then(|name| catalog.table(name));
+    let (Some(table), Some((_, at))) = (table, find(host, &args[0])?) else {
+        return Ok(Value::Null);
+    };
+    host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;
+    // Rows that `TRUNCATE` has left behind are in another space.
+    let (range, now) = (table.space().range(), host.snapshot.position());
+    let recent = host.snapshot.history_within(&range, at.previous(), now)?;
+    Ok(Value::text(match () {
+        () if any_life(host, recent, |born, died| born == at && died.is_none())? => "kept",
+        () if was_emptied(host, &range, at)? => "emptied",
+        () => "unknown",
+    }))
+}
+
+/// Whether the range had no rows at some retained position from `since` on.
+fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Result<bool> {
+    let since = since.max(host.snapshot.horizon());
+    let mut changes = BTreeMap::from([(since, 0_i64)]);
+    let has_lasting_row = any_life(host, host.snapshot.history(range)?, |born, died| {
+        *changes.entry(born.max(since)).or_default() += 1;
+        died.inspect(|&died| *changes.entry(died.max(since)).or_default() -= 1);
+        born <= since && died.is_none()
+    })?;
+    let mut rows = 0;
+    let leaves_none = |change| {
+        rows += change;
+        rows == 0
+    };
+    Ok(!has_lasting_row && changes.into_values().any(leaves_none))
+}
+
+/// Whether any row passes `test`, which gets the positions of its first version and its delete.
+fn any_life(
+    host: &SessionHost<'_>,
+    mut versions: Box<dyn Cursor>,
+    mut test: impl FnMut(Position, Option<Position>) -> bool,
+) -> Result<bool> {
+    let (mut key, mut born) = (Vec::new(), None);
+    while let Some(version) = versions.next()? {
+        host.check()?;
+        if version.key != key {
+            if born.take().is_some_and(|born| test(born, None)) {
+                return Ok(true);
+            }
+            version.key.clone_into(&mut key);
+        }
+        if version.op != Op::Delete {
+            born.get_or_insert(version.position);
+        } else if born.take().is_some_and(|born| test(born, Some(version.position))) {
+            return Ok(true);
+        }
+    }
+    Ok(born.is_some_and(|born| test(born, None)))
+}
