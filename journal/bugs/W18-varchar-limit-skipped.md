@@ -9,6 +9,9 @@ characters. `::varchar(3)` did not cut it either.
 
 **Fix.** A `VARCHAR` column of `history()` or `diff()` has no length.
 
+That first broke views that 0.3.0 had stored over such a column: their query no longer gave the declared type, so they could
+not be replaced, and counted as using every column. `ViewColumn::admits` now lets a view's `VARCHAR` lose its length.
+
 **Tests.** `session/tests/stories/past_after_changes.txt`, and the script `varchar_limit_skipped`.
 
 **Cost.** Drivers are told no length for those columns. Rows that were saved too long stay so.

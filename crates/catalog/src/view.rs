@@ -42,6 +42,14 @@ pub struct Source {
     pub width: Option<usize>,
 }
 
+impl ViewColumn {
+    /// Whether the view's query may now give it as `ty`. Up to 0.3.0, `history()` and `diff()` gave a
+    /// `VARCHAR` its length.
+    pub fn admits(&self, ty: Type) -> bool {
+        self.ty == ty || matches!(self.ty, Type::Varchar(_)) && ty == Type::VARCHAR
+    }
+}
+
 impl Source {
     pub fn of(relation: &Relation) -> Self {
         let columns = relation.as_table().map_or(&[][..], |table| &table.columns);

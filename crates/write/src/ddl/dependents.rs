@@ -107,7 +107,8 @@ impl Editor<'_, '_> {
         let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(&view.name)))?;
         let mut binder = Binder::new(catalog, self.run.extensions, Vec::new());
         let plan = binder.query(&query)?;
-        if !plan.columns().iter().map(|it| it.ty).eq(view.columns.iter().map(|it| it.ty)) {
+        let is_kept = view.columns.iter().zip(plan.columns()).all(|(old, new)| old.admits(new.ty));
+        if !is_kept || plan.columns().len() != view.columns.len() {
             let message = format!("the columns of view \"{}\" would change", view.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }

@@ -101,7 +101,9 @@ impl Editor<'_, '_> {
         if self.catalog.is_superuser(self.catalog.owner(view.id)) {
             self.require_superuser("replace a view that reads as a superuser")?;
         }
-        if !columns.starts_with(&view.columns) {
+        let mut pairs = view.columns.iter().zip(columns);
+        let is_kept = pairs.all(|(old, new)| old.name == new.name && old.admits(new.ty));
+        if !is_kept || columns.len() < view.columns.len() {
             let message = "a replacement must keep the view's columns, and may only add to them";
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
