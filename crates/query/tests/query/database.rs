@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Column, Index, Source, Table, View};
+use daybook_catalog::{Catalog, Column, Index, Source, Table, View, ViewColumn};
 use daybook_disk::RealDisk;
 use daybook_format::{
     BatchBuilder, Body, Header, Kind, Label, Op, Position, Term, Timestamp, Write,
@@ -57,12 +57,17 @@ impl Database {
                         create.name.to_string(),
                         create.query.to_string(),
                     );
+                    let mut binder = Binder::new(&self.catalog, &NoExtensions, Vec::new());
+                    let plan = binder.query(&create.query).unwrap();
+                    let columns = plan.columns().iter().cloned();
+                    let columns =
+                        columns.map(|it| ViewColumn { name: it.name, ty: it.ty }).collect();
                     self.catalog.put_relation(View {
                         id,
                         name,
                         sql,
                         zone: String::new(),
-                        columns: Vec::new(),
+                        columns,
                         sources,
                         was_replaced: false,
                     });

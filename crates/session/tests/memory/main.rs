@@ -87,8 +87,12 @@ async fn greedy_statements_are_refused_within_the_limit() {
     session.query("CREATE TABLE pair (a TEXT, b INT, PRIMARY KEY (a, b))").await.unwrap();
     // Each view is small when it is made. Only the last replacement makes the stack large.
     let views = "CREATE VIEW v0 AS SELECT 1 AS n; {CREATE VIEW v# AS SELECT a.n + b.n AS n FROM v@ a, v@ b|7|; };
-        CREATE VIEW v14 AS SELECT * FROM v7; CREATE OR REPLACE VIEW v0 AS SELECT coalesce({#|9000|,}) AS n";
-    session.query(&expand(views)).await.unwrap();
+        CREATE VIEW v14 AS SELECT * FROM v7; CREATE OR REPLACE VIEW v0 AS SELECT coalesce({#|7000|,}) AS n";
+    // That replacement binds the whole stack, so it needs a projection with more memory.
+    let roomy = Engine::new(running.projection(0), [7; 32], Options::default());
+    let login = roomy.begin_login("admin", None).await.unwrap();
+    let mut author = login.accept(&[("daybook.wait_limit".into(), "1min".into())]).unwrap();
+    author.query(&expand(views)).await.unwrap();
 
     let cases = include_str!("greedy.sql").lines().skip(2).collect::<Vec<_>>();
     for [name, sql] in cases.as_chunks().0 {
