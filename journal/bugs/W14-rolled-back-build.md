@@ -11,7 +11,8 @@ on a space that had been given out again. A repeat runs no statement, so it had 
 
 **Fix.** There is no list. After the commit, `backfill::begun_at` compares the catalog at the entry with the one before it, and builds
 the unfinished indexes that the entry added or took up again (`Index::resumed` makes the second visible). Dropping follow-ups at
-`ROLLBACK TO`, as proposed, would have mended only the first half.
+`ROLLBACK TO`, as proposed, would have mended only the first half. A repeat now runs the same follow-up as the first try. My first version
+asked only whether the index is valid today, so a repeat after a later `TRUNCATE` or `DROP INDEX` would have failed; it asks whether it ever was.
 
 Indexes that 0.3.0 corrupted have *stray* entries, and never lack one. Lookups test their conditions on the row again, and an ordered
 walk compares each entry with its row. Uniqueness, `ON CONFLICT` and foreign keys do the same (`dml/holders.rs`), so such an index

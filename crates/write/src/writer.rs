@@ -34,11 +34,12 @@ pub struct FollowUp {
     pub(crate) builds: bool,
     /// It took something away, so no projection may still answer without it.
     pub(crate) everywhere: bool,
+    pub(crate) is_repeat: bool,
 }
 
 impl FollowUp {
     /// For a repeat of a request, whose first try may have stopped anywhere after its commit.
-    pub const ALL: Self = Self { builds: true, everywhere: true };
+    pub const ALL: Self = Self { builds: true, everywhere: true, is_repeat: true };
 }
 
 /// Why a [`FollowUp`] was not completed.
@@ -108,7 +109,9 @@ impl Writer {
         let label = Label { request_id: "", ..*label };
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
         if work.builds {
-            for build in backfill::begun_at(self, position).map_err(backfill::interrupted)? {
+            for build in
+                backfill::begun_at(self, position, work.is_repeat).map_err(backfill::interrupted)?
+            {
                 after.position = build.finish(&after).await?;
             }
         }

@@ -58,8 +58,10 @@ impl Script {
     fn print_error(&mut self, error: &SqlError) -> std::fmt::Result {
         use SqlState as S;
         // These quote positions, which the cluster's own entries move from run to run.
-        if let S::BEYOND_COMMIT | S::BEFORE_HORIZON | S::OBJECT_NOT_IN_PREREQUISITE_STATE =
-            error.code
+        if let S::BEYOND_COMMIT
+        | S::BEFORE_HORIZON
+        | S::OBJECT_NOT_IN_PREREQUISITE_STATE
+        | S::STATEMENT_COMPLETION_UNKNOWN = error.code
         {
             return writeln!(self.output, "ERROR {}", error.code);
         }

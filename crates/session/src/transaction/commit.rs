@@ -154,6 +154,9 @@ impl Work {
     }
 
     fn fill_stamps(&mut self, position: Position) -> Result<()> {
+        if self.steps.iter().flat_map(|step| &step.result).all(|it| it.stamps.is_empty()) {
+            return Ok(());
+        }
         let time = match self.attempts.commit_time() {
             Some(time) => time,
             // It wrote nothing, or an earlier attempt at its request did.
@@ -193,6 +196,7 @@ impl Work {
         let is_alone = self.steps.len() == 1 && self.request_id.is_empty();
         let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
         let follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
+        let committed = position;
         for follow_up in follow_ups {
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
@@ -201,22 +205,24 @@ impl Work {
                 let label = Label { actor, request_id: "", reason };
                 let (writer, cancel) = (&caller.engine.0.writer, &caller.is_canceled);
                 let work =
-                    writer.follow_up(*follow_up, position, &label, settings.wait_limit, cancel);
+                    writer.follow_up(*follow_up, committed, &label, settings.wait_limit, cancel);
                 Handle::current().block_on(work)
             });
             let failed =
                 |error: JoinError| Stopped::Unfinished(SqlError::internal(error.to_string()));
-            position = work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
-                Stopped::Undone(error) if is_alone => {
-                    self.fate = Fate::Unwritten;
-                    self.steps.truncate(self.seen);
-                    error
-                }
-                Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
-                Stopped::Unfinished(cause) => {
-                    unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
-                }
-            })?;
+            let reached =
+                work.await.map_err(failed).flatten().map_err(|stopped| match stopped {
+                    Stopped::Undone(error) if is_alone => {
+                        self.fate = Fate::Unwritten;
+                        self.steps.truncate(self.seen);
+                        error
+                    }
+                    Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
+                    Stopped::Unfinished(cause) => {
+                        unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
+                    }
+                })?;
+            position = position.max(reached);
         }
         // A repeat can only know the first position, so a request with an id is told that one.
         if self.request_id.is_empty() {

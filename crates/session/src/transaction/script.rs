@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_format::Position;
 use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
-use daybook_write::commit_error;
+use daybook_write::{FollowUp, commit_error};
 
 use super::run::Attempt;
 use super::{Effect, Order, Work, perform_patiently};
@@ -69,8 +69,9 @@ impl Script for Work {
             if repeat.answered < repeat.record.steps.len() {
                 return Err(request::reused(&self.request_id, repeat.position));
             }
-            if repeat.record.has_follow_up {
-                Box::pin(self.caller.engine.0.projection.await_everywhere(repeat.position)).await;
+            let mut effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
+            if let Some(effect) = effects.next().filter(|_| repeat.record.has_follow_up) {
+                effect.follow_up = Some(Box::new(FollowUp::ALL));
             }
             self.fate = Fate::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));

@@ -9,7 +9,7 @@
 //! it fails exactly the batch that would write a stale entry. It also writes the row's new entry,
 //! which the next try finds and skips. So each row costs at most one conflict.
 
-use daybook_catalog::{Catalog, Index, Table};
+use daybook_catalog::{Catalog, Index, Lineage, Table};
 use daybook_format::{KeyRange, Position, Space};
 use daybook_projection::Transaction;
 use daybook_store::{Reader, VersionRef};
@@ -32,12 +32,13 @@ pub(crate) struct Build {
     /// Where the table's rows are. `TRUNCATE` cannot move them during a build.
     rows: Space,
     index: Space,
-    is_unique: bool,
+    /// Whether it is an error if the index goes before it is valid.
+    is_required: bool,
 }
 
 /// The builds that the entry at `position` began or took up again. The entry itself says which,
 /// so a statement that was rolled back has none, and a repeat of its request finds the same ones.
-pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Vec<Build>> {
+pub(crate) fn begun_at(writer: &Writer, position: Position, is_repeat: bool) -> Result<Vec<Build>> {
     let latest = writer.projection.view().latest();
     let definitions = |at| writer.catalogs.definitions(&latest.snapshot_at(at)?);
     let after = definitions(position.max(latest.horizon()))?;
@@ -55,7 +56,8 @@ pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Vec<Build>
             table: table.id,
             rows: table.space(),
             index: index.space,
-            is_unique: index.unique,
+            // A repeat cannot tell whether the first try dropped it.
+            is_required: index.unique || is_repeat,
         }));
     }
     Ok(builds)
@@ -106,9 +108,12 @@ impl Build {
     /// stops the work, the index stays maintained and unused, and the work can be done again.
     pub async fn finish(self, after: &AfterCommit<'_>) -> Result<Position, Stopped> {
         let writer = after.writer;
+        // An earlier try may have finished it, whatever has become of it since.
         let latest = writer.projection.view().latest();
-        if writer.catalogs.of(&latest).is_ok_and(|now| self.find(&now).is_ok_and(|it| it.1.valid)) {
-            return Ok(latest.position());
+        let lineage = Lineage::read(&latest, self.table).map_err(interrupted)?;
+        let valid_at = lineage.first(|table| table.index(self.index).is_some_and(|it| it.valid));
+        if valid_at != Position::UNCOMMITTED {
+            return Ok(after.position.max(valid_at));
         }
         let mut left = Some(self.rows.range());
         let mut filled = Ok(());
@@ -137,7 +142,7 @@ impl Build {
             Ok((_, position)) => filled.map(|()| position).map_err(Stopped::Undone),
             // It is as if it had been dropped just after, unless its success would vouch for rows.
             Err(error) if error.code == SqlState::UNDEFINED_OBJECT => {
-                if self.is_unique {
+                if self.is_required {
                     Err(Stopped::Undone(error))
                 } else {
                     Ok(after.position)

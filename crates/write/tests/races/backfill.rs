@@ -146,3 +146,13 @@ fn a_repeat_finishes_its_own_build_or_says_that_it_failed() {
         assert_eq!(cluster.checked_indexes("t"), [false, true]);
     }
 }
+
+#[test]
+fn a_repeat_of_a_finished_build_succeeds_whatever_became_of_the_index() {
+    let cluster = full_table();
+    let begun = interrupt(&cluster, "CREATE UNIQUE INDEX i ON t (u)");
+    for later in ["SELECT 1", "TRUNCATE t", "DROP INDEX i"] {
+        cluster.ok(later);
+        cluster.nodes[0].follow_up(FollowUp::ALL, begun, false).unwrap();
+    }
+}
