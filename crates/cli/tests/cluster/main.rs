@@ -7,6 +7,7 @@ mod crashes;
 mod evidence;
 mod files;
 mod harness;
+mod imports;
 mod logins;
 mod members;
 mod mended;

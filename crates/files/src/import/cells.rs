@@ -1,5 +1,7 @@
 //! One field's text to a value of its column's type, with nothing lost on the way.
 
+use std::sync::Arc;
+
 use daybook_value::{Context, Numeric, Type, Value, text};
 
 use super::dates::{self, Moment};
@@ -31,24 +33,115 @@ impl Reading {
         options: &Options,
         scratch: &mut String,
     ) -> Result<Value, ValueProblem> {
-        let (ty, trimmed) = (self.column.ty, field.trim());
+        self.read_as(self.column.ty, field, options, scratch)
+    }
+
+    fn read_as(
+        &self,
+        ty: Type,
+        field: &str,
+        options: &Options,
+        scratch: &mut String,
+    ) -> Result<Value, ValueProblem> {
+        let trimmed = field.trim();
         match ty {
-            Type::Text | Type::Varchar(_) => Ok(as_sql(ty, field)?),
-            _ if trimmed.is_empty() => Ok(Value::Null),
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_) => {
-                self.number(trimmed, options, scratch)
+            Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Char => {
+                Ok(as_sql(ty, field)?)
             }
-            Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => self.moment(trimmed, options),
+            _ if trimmed.is_empty() => Ok(Value::Null),
+            Type::Float4 | Type::Float8 if is_float_word(trimmed) => Ok(as_sql(ty, trimmed)?),
+            Type::Int2
+            | Type::Int4
+            | Type::Int8
+            | Type::Numeric(_)
+            | Type::Float4
+            | Type::Float8 => self.number(ty, trimmed, options, scratch),
+            Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => {
+                self.moment(ty, trimmed, options)
+            }
+            Type::Time(_) if ["24:00", "24:00:00"].contains(&trimmed) => Ok(as_sql(ty, trimmed)?),
+            Type::Time(places) => {
+                let time = dates::time_of_day(trimmed)?;
+                check_places(time.subsec_nanosecond(), places, options)?;
+                Ok(as_sql(ty, &time.to_string())?)
+            }
+            Type::Interval => self.interval(trimmed, scratch),
             Type::Bool => {
                 text::parse_bool(trimmed).map(Value::Bool).ok_or(ValueProblem::Not("true or false"))
             }
             Type::Uuid => as_sql(ty, trimmed).map_err(|_| ValueProblem::Not("a UUID")),
-            _ => Ok(as_sql(ty, field)?),
+            Type::Array(element) => {
+                let read = |item: &Value| {
+                    let Some(text) = item.as_str() else { return Ok(Value::Null) };
+                    let value = self.read_as(element.get(), text, options, scratch)?;
+                    if value.is_null() {
+                        Err(ValueProblem::Not("an array without blanks"))
+                    } else {
+                        Ok(value)
+                    }
+                };
+                Ok(Value::Array(elements(field)?.iter().map(read).collect::<Result<_, _>>()?))
+            }
+            // These have one spelling, or are no column's type.
+            Type::Bytea
+            | Type::Json
+            | Type::Jsonb
+            | Type::Oid
+            | Type::RegClass
+            | Type::RegType
+            | Type::RegNamespace
+            | Type::RegProc
+            | Type::Unknown
+            | Type::Void => Ok(as_sql(ty, field)?),
         }
+    }
+
+    /// Appends a number as SQL writes it, and gives the mark that it was read with.
+    fn write_number(
+        &self,
+        number: numbers::Spelling<'_>,
+        field: &str,
+        plain: &mut String,
+    ) -> Result<Decimal, ValueProblem> {
+        let mark = match self.decimal.or_else(|| number.proves()) {
+            Some(mark) => mark,
+            None if !number.has_mark() => Decimal::Point,
+            None if self.has_commas_between && !field.contains(',') => Decimal::Point,
+            None => return Err(ValueProblem::WhichDecimal),
+        };
+        number.write(mark, plain).map(|()| mark).ok_or(match mark {
+            Decimal::Point => ValueProblem::Not("a number with a decimal point"),
+            Decimal::Comma => ValueProblem::Not("a number with a decimal comma"),
+        })
+    }
+
+    /// Its numbers, such as that of `1,5 days`, are read as any others.
+    fn interval(&self, mut field: &str, plain: &mut String) -> Result<Value, ValueProblem> {
+        plain.clear();
+        while let Some(start) = field.find(|c: char| c.is_ascii_digit()) {
+            let rest = &field[start..];
+            let end = rest.find(|c: char| !c.is_ascii_digit() && !".,:".contains(c));
+            let run = rest[..end.unwrap_or(rest.len())].trim_end_matches(['.', ',']);
+            plain.push_str(&field[..start]);
+            if run.contains(':') {
+                plain.push_str(&run.replace(',', "."));
+            } else if run.contains(['.', ',']) {
+                let number = numbers::Spelling::of(run).ok_or(ValueProblem::Not("an interval"))?;
+                self.write_number(number, run, plain)?;
+            } else if plain.ends_with(',') {
+                return Err(ValueProblem::Not("an interval"));
+            } else {
+                plain.push_str(run);
+            }
+            field = &rest[run.len()..];
+        }
+        plain.push_str(field);
+        Ok(as_sql(Type::Interval, plain)?)
     }
 
     fn number(
         &self,
+        ty: Type,
         field: &str,
         options: &Options,
         plain: &mut String,
@@ -57,22 +150,13 @@ impl Reading {
         if number.has_leading_zero() && !options.drop_zeros {
             return Err(ValueProblem::LosesZeros);
         }
-        let mark = match self.decimal {
-            Some(mark) => mark,
-            None if !number.has_mark() => Decimal::Point,
-            None if self.has_commas_between && !field.contains(',') => Decimal::Point,
-            None => return Err(ValueProblem::WhichDecimal),
-        };
         plain.clear();
-        number.write(mark, plain).ok_or(match mark {
-            Decimal::Point => ValueProblem::Not("a number with a decimal point"),
-            Decimal::Comma => ValueProblem::Not("a number with a decimal comma"),
-        })?;
-        let ty = self.column.ty;
+        let mark = self.write_number(number, field, plain)?;
         if self.may_hold_codes && number.is_cut_short(mark) && !options.round {
             return Err(ValueProblem::CutShort);
         }
-        if ty == Type::NUMERIC || (ty.is_integer() && number.is_whole(mark)) {
+        let keeps_any = matches!(ty, Type::NUMERIC | Type::Float4 | Type::Float8);
+        if keeps_any || (ty.is_integer() && number.is_whole(mark)) {
             return Ok(as_sql(ty, plain)?);
         }
         let exact = Value::Numeric(plain.parse::<Numeric>()?);
@@ -89,28 +173,58 @@ impl Reading {
         }
     }
 
-    fn moment(&self, field: &str, options: &Options) -> Result<Value, ValueProblem> {
+    fn moment(&self, ty: Type, field: &str, options: &Options) -> Result<Value, ValueProblem> {
+        if ["infinity", "-infinity"].contains(&field) {
+            return Ok(as_sql(ty, field)?);
+        }
+        if let Some(near) = dates::in_near_year(field) {
+            if matches!(ty, Type::TimestampTz(_)) && near.offset.is_none() {
+                return Err(ValueProblem::FarZone);
+            }
+            fit(near.resolve(None, None)?, ty, options)?;
+            return Ok(as_sql(ty, field)?);
+        }
         let moment = match dates::Spelling::of(field).or_else(|| dates::Spelling::compact(field)) {
             Some(spelling) => spelling.resolve(self.order, options.years_from)?,
             None => match dates::refusal(field) {
-                Some(ValueProblem::MaybeSerial) if self.order == Some(Dates::Serial) => {
+                ValueProblem::MaybeSerial if self.order == Some(Dates::Serial) => {
                     Moment::of_serial(field)?
                 }
-                Some(problem) => return Err(problem),
-                None => return Ok(as_sql(self.column.ty, field)?),
+                problem => return Err(problem),
             },
         };
-        let (value, places) = match self.column.ty {
-            Type::TimestampTz(places) => {
-                (Value::TimestampTz(moment.instant(options.time_zone.as_ref())?), places)
-            }
-            _ if moment.offset.is_some() => return Err(ValueProblem::Loses("UTC offset")),
-            Type::Timestamp(places) => (Value::Timestamp(moment.timestamp()), places),
-            _ => return Ok(Value::Date(moment.date()?)),
-        };
-        let finest_nanos = 10_i32.pow(9 - u32::from(places.unwrap_or(6)));
-        let is_exact = moment.local.subsec_nanosecond() % finest_nanos == 0;
-        if is_exact || options.round { Ok(value) } else { Err(ValueProblem::NeedsRounding) }
+        fit(moment, ty, options)
+    }
+}
+
+/// Refuses if the type would lose any of it.
+fn fit(moment: Moment, ty: Type, options: &Options) -> Result<Value, ValueProblem> {
+    let (value, places) = match ty {
+        Type::TimestampTz(places) => {
+            (Value::TimestampTz(moment.instant(options.time_zone.as_ref())?), places)
+        }
+        _ if moment.offset.is_some() => return Err(ValueProblem::Loses("UTC offset")),
+        Type::Timestamp(places) => (Value::Timestamp(moment.timestamp()), places),
+        _ => return Ok(Value::Date(moment.date()?)),
+    };
+    check_places(moment.local.subsec_nanosecond(), places, options).map(|()| value)
+}
+
+fn check_places(nanos: i32, places: Option<u8>, options: &Options) -> Result<(), ValueProblem> {
+    let is_exact = nanos % 10_i32.pow(9 - u32::from(places.unwrap_or(6))) == 0;
+    if is_exact || options.round { Ok(()) } else { Err(ValueProblem::NeedsRounding) }
+}
+
+fn is_float_word(text: &str) -> bool {
+    let word = text.trim_start_matches(['+', '-']);
+    ["nan", "inf", "infinity"].iter().any(|it| it.eq_ignore_ascii_case(word))
+}
+
+/// The texts and NULLs of an array.
+pub fn elements(field: &str) -> daybook_value::Result<Arc<[Value]>> {
+    match as_sql(Type::Text.array().expect("text has arrays"), field)? {
+        Value::Array(items) => Ok(items),
+        _ => unreachable!("an array's text reads as an array"),
     }
 }
 

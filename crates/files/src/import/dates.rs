@@ -27,6 +27,10 @@ const SERIALS: std::ops::Range<f64> = 61.0..109_575.0;
 const SERIAL_OF_EPOCH: i64 = 36_526;
 const SECONDS_A_DAY: i64 = 86_400;
 const MICROS: i64 = 1_000_000;
+/// In seconds, the offsets that zones have, and those that local mean times had before them.
+const ZONES: std::ops::RangeInclusive<i32> = -12 * 3600..=14 * 3600;
+const MEAN_TIMES: std::ops::RangeInclusive<i32> = -16 * 3600 + 1..=16 * 3600 - 1;
+const FIRST_YEAR_OF_ZONES: u32 = 1912;
 const NOT_A_DATE: ValueProblem = ValueProblem::Not("a date or time in a known spelling");
 
 /// Text that has the shape of a date, perhaps with a time.
@@ -38,8 +42,12 @@ pub struct Spelling {
     day: u32,
     /// The month and the day, which are as written, may be the other way round.
     is_order_open: bool,
+    /// All three are as they would be in `24-01-31`.
+    may_have_year_first: bool,
     pub time: Option<civil::Time>,
     pub offset: Option<Offset>,
+    /// The time and the offset are as in `08:00-12:00`.
+    pub may_be_span: bool,
 }
 
 struct Cursor<'a>(&'a [u8]);
@@ -143,6 +151,12 @@ impl Spelling {
             _ => return None,
         };
         let (Year(year, count @ 4) | Small(year, count @ 2)) = year else { return None };
+        let is_span =
+            |(mark, shape): (&u8, &u8)| mark == shape || *shape == b'0' && mark.is_ascii_digit();
+        let hours = at.0.trim_ascii_start();
+        let may_be_span = [&b"00:00-00:00"[..], b"0:00-00:00", b"00:00 -00:00", b"0:00 -00:00"]
+            .iter()
+            .any(|shape| shape.len() == hours.len() && hours.iter().zip(*shape).all(is_span));
         let (mut time, mut offset) = (None, None);
         if at.eat("t") || at.eat(", ") || at.eat(" ") {
             time = Some(at.time()?);
@@ -150,7 +164,16 @@ impl Spelling {
         }
         let is_possible = day.min(month) >= 1 && day.min(month) <= 12 && day.max(month) <= 31;
         let is_year_short = count == 2;
-        (at.0.is_empty() && is_possible).then_some(Self {
+        let may_have_year_first = is_order_open
+            && is_year_short
+            && matches!(first, Small(_, 2))
+            && day <= 12
+            && (1..=31).contains(&year);
+        let offsets = if is_year_short || year >= FIRST_YEAR_OF_ZONES { ZONES } else { MEAN_TIMES };
+        let is_offset_real = offset.is_none_or(|it| offsets.contains(&it.seconds()));
+        (at.0.is_empty() && is_possible && is_offset_real).then_some(Self {
+            may_have_year_first,
+            may_be_span,
             year,
             is_year_short,
             month,
@@ -173,6 +196,8 @@ impl Spelling {
             month,
             day,
             is_order_open: false,
+            may_have_year_first: false,
+            may_be_span: false,
             time: None,
             offset: None,
         })
@@ -180,7 +205,7 @@ impl Spelling {
 
     /// The order that it shows to be in use.
     pub fn proves(&self) -> Option<Dates> {
-        match (self.is_order_open, self.month, self.day) {
+        match (self.is_order_open && !self.may_have_year_first, self.month, self.day) {
             (true, 13.., _) => Some(Dates::Dmy),
             (true, _, 13..) => Some(Dates::Mdy),
             _ => None,
@@ -198,6 +223,9 @@ impl Spelling {
             (true, None) => return Err(ValueProblem::WhichCentury),
         };
         let (month, day) = match order {
+            None | Some(Dates::Serial) if self.may_have_year_first => {
+                return Err(ValueProblem::MaybeYearFirst);
+            }
             _ if !self.is_order_open || self.month == self.day => (self.month, self.day),
             Some(Dates::Mdy) => (self.month, self.day),
             Some(Dates::Dmy) => (self.day, self.month),
@@ -259,16 +287,27 @@ pub fn serial(text: &str) -> Option<f64> {
     is_plain.then(|| text.replace(',', "."))?.parse().ok().filter(|serial| SERIALS.contains(serial))
 }
 
-/// Why a text that has no [`Spelling`] is refused. `None` for the rare values that only SQL
-/// spells: the infinities, and years before 1 or after 9999.
-pub fn refusal(text: &str) -> Option<ValueProblem> {
-    let year_digits = text.bytes().take_while(u8::is_ascii_digit).count();
-    let has_far_year = text[year_digits..].starts_with('-')
-        && (year_digits > 4 || year_digits == 4 && text.ends_with(" BC"));
-    match text {
-        "infinity" | "-infinity" => None,
-        _ if has_far_year => None,
-        _ if serial(text).is_some() => Some(ValueProblem::MaybeSerial),
-        _ => Some(NOT_A_DATE),
+/// A time of day with nothing else.
+pub fn time_of_day(text: &str) -> Result<civil::Time, ValueProblem> {
+    let mut at = Cursor(text.as_bytes());
+    match at.time() {
+        Some(time) if at.0.is_empty() => Ok(time),
+        Some(_) if at.offset().is_some() => Err(ValueProblem::Loses("UTC offset")),
+        None if Spelling::of(text).is_some() => Err(ValueProblem::Loses("date")),
+        _ => Err(ValueProblem::Not("a time of day")),
     }
+}
+
+/// For a date that only SQL spells, before the year 1 or after 9999, the same in a leap year
+/// that had no zones either.
+pub fn in_near_year(text: &str) -> Option<Spelling> {
+    let (year, rest) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    let before_christ = rest.strip_suffix(" BC").filter(|_| year.len() >= 4);
+    let rest = before_christ.or((year.len() > 4).then_some(rest))?;
+    Spelling::of(&format!("1600-{}", rest.strip_prefix('-')?))
+}
+
+/// Why a text that has no [`Spelling`] is refused.
+pub fn refusal(text: &str) -> ValueProblem {
+    if serial(text).is_some() { ValueProblem::MaybeSerial } else { NOT_A_DATE }
 }

@@ -39,10 +39,26 @@ pub enum ImportError {
     )]
     Differs { first: u64, last: u64 },
     #[error(
-        "this file was loaded into the table before, and the table has since been emptied; to \
-         load it once more, add --again with a new label"
+        "an earlier import of this file loaded more rows than it has now. To load it as a new \
+         one, add --again with a new label"
     )]
-    Emptied,
+    Shorter,
+    #[error(
+        "an earlier import of this file loaded table {}, but that has since been emptied or \
+         dropped, or those rows cannot be found in it. To load the whole file once more, add \
+         --again with a new label", shown(.0)
+    )]
+    Gone(String),
+    #[error(
+        "another dump's load into table {} has not finished, and this may be a changed copy of \
+         it. To resume it, put its first rows back as they were. To load this one as well, add \
+         --again with a new label", shown(.0)
+    )]
+    Unfinished(String),
+    #[error("another import of this file has just begun, with other options")]
+    Rival,
+    #[error("the table was replaced, or one of its columns was changed, while the import ran")]
+    Altered,
     #[error("lines {first} to {last} may or may not have been loaded: {cause}")]
     InDoubt { first: u64, last: u64, cause: ClientError },
     #[error("{0}\nA lower --part-rows makes smaller transactions.")]
@@ -66,6 +82,11 @@ pub enum DumpProblem {
     CutShort,
     #[error("line {0} is a command for psql; make the dump without --create")]
     Command(u64),
+    #[error(
+        "line {0} could end or alter the import's own transaction, or does not start with a \
+         command; pg_dump writes no such line"
+    )]
+    Control(u64),
     #[error("line {0} is not UTF-8; make the dump with --encoding UTF8")]
     Encoding(u64),
     #[error("line {0}: a row or a statement is over the limit of {1} MiB")]
@@ -152,6 +173,16 @@ pub enum LineProblem {
          {number}=NAME or --ignore {number}", shown(.name)
     )]
     BadName { name: String, number: usize },
+    #[error(
+        "the row goes on to line {last}, inside quotes. To leave it out, give --skip-lines all \
+         of lines {first} to {last}; if a quote is astray, correct it"
+    )]
+    PartlySkipped { first: u64, last: u64 },
+    #[error(
+        "{} could be a row of data above the header on line {header}. Move the header to the \
+         top, or pass over all above it with --header-line {header}", shown(.start)
+    )]
+    AboveHeader { start: String, header: u64 },
     #[error("no column is left to load")]
     NoColumns,
     #[error(
@@ -188,6 +219,16 @@ pub enum ValueProblem {
     #[error("could have the day or the month first; add --dates dmy or --dates mdy")]
     WhichOrder,
     #[error(
+        "could have the year first; write its year with four digits, or add --dates dmy or \
+         --dates mdy"
+    )]
+    MaybeYearFirst,
+    #[error(
+        "could end in a UTC offset, or be a span of hours; add --type COL=timestamptz or \
+         --type COL=text"
+    )]
+    MaybeSpan,
+    #[error(
         "is written another way than {} on line {line}; make them agree, or choose with {option}",
         shown(.other)
     )]
@@ -201,6 +242,8 @@ pub enum ValueProblem {
     MaybeSerial,
     #[error("has no UTC offset; name its zone with --time-zone, as in --time-zone UTC")]
     WhichZone,
+    #[error("is in a year for which no zone is known; write its UTC offset")]
+    FarZone,
     #[error("is skipped or repeated when that zone's clocks change; write its UTC offset")]
     ClockChange,
     #[error("would lose its {0} in this column; change the column's type, or the value")]
@@ -250,7 +293,11 @@ impl fmt::Display for Stopped {
         if is_created {
             write!(f, " The schema was created.")?;
         }
-        if rows > 0 || is_in_doubt {
+        let is_refused = matches!(
+            self.error,
+            ImportError::Differs { .. } | ImportError::Shorter | ImportError::Gone(_)
+        );
+        if (rows > 0 || is_in_doubt) && !is_refused {
             write!(f, " Run the same command again to go on: no row is loaded twice.")?;
         }
         Ok(())

@@ -121,8 +121,12 @@ impl Sample {
             while records.line() < first_line && records.skip_line()?.is_some() {}
             let mut record = Record::default();
             while rows.len() < SAMPLE_ROWS && (records.offset < SAMPLE_BYTES || rows.len() < 2) {
-                if options.skip_lines.contains(&records.line()) {
-                    records.skip_line()?;
+                let line = records.line();
+                if options.skip_lines.contains(&line) {
+                    records.skip_record()?;
+                    if records.line() == line {
+                        break;
+                    }
                 } else if !records.next(&mut record)? {
                     break;
                 } else if record.extent() > 0 {
@@ -142,6 +146,16 @@ impl Sample {
         widths.max_by_key(|&width| (count(width), width)).map_or((1, 0), |w| (w, count(w)))
     }
 
+    fn stray_quotes(&self) -> usize {
+        self.rows.iter().map(Record::stray_quotes).sum()
+    }
+
+    /// Whether a row as wide as the others has a line break inside quotes.
+    fn has_quoted_lines(&self) -> bool {
+        let (width, rows) = self.usual_width();
+        rows > 1 && self.rows.iter().any(|row| row.width() == width && row.has_line_break())
+    }
+
     /// The one whose separator makes the most rows equally wide.
     fn best(mut samples: [Self; 4]) -> Result<Self, ImportError> {
         // Decimal commas split every row of data alike, but leave the header whole.
@@ -154,9 +168,13 @@ impl Sample {
             let (has_names, rows, _) = score(sample);
             (rows + usize::from(has_names), has_names)
         };
-        samples.sort_by_cached_key(|sample| Reverse((rank(sample), score(sample))));
+        // To another separator, the lines inside a field's quotes look like rows.
+        let most_strays =
+            samples.iter().filter(|it| it.has_quoted_lines()).map(Self::stray_quotes).min();
+        let fits = |sample: &Self| most_strays.is_none_or(|most| sample.stray_quotes() <= most);
+        samples.sort_by_cached_key(|it| Reverse((fits(it), rank(it), score(it))));
         let [best, next, ..] = samples;
-        if score(&best).1 > 0 && score(&best) == score(&next) {
+        if score(&best).1 > 0 && fits(&next) && score(&best) == score(&next) {
             let problem = LineProblem::TwoSeparators(best.separator.into(), next.separator.into());
             return Err(problem.at(best.rows[0].line));
         }
@@ -176,7 +194,7 @@ impl Sample {
             |row: &Record| row.filled().count() >= width.saturating_sub(1).max(width.min(2));
         let top = &self.rows[0];
         if let Some(place) = self.rows.iter().position(|row| is_named(row) && is_full(row)) {
-            return Ok(place);
+            return self.pass_over(place);
         }
         if is_named(top) {
             return Ok(0);
@@ -186,10 +204,29 @@ impl Sample {
             let is_set_apart = row.line > above.line + 1;
             let heads_data = self.rows[place + 1..].iter().any(|row| data_in(row).is_some());
             if data_in(row).is_none() && (is_set_apart || heads_data) {
-                return Ok(place);
+                return self.pass_over(place);
             }
         }
         data_in(top).map_or(Ok(0), |text| Err(LineProblem::HeaderIsData(text.into()).at(top.line)))
+    }
+
+    /// Refuses if a row above the header, with no empty line between, could be one of the data.
+    fn pass_over(&self, place: usize) -> Result<usize, ImportError> {
+        let header = &self.rows[place];
+        let may_be_data = |row: &Record| {
+            row.width() >= header.extent() && row.filled().count() * 2 > header.extent()
+        };
+        for pair in self.rows[..=place].windows(2).rev() {
+            if pair[1].line > pair[0].line + 1 && !pair[0].has_line_break() {
+                break;
+            }
+            if may_be_data(&pair[0]) {
+                let start = pair[0].filled().next().unwrap_or_default().into();
+                let problem = LineProblem::AboveHeader { start, header: header.line };
+                return Err(problem.at(pair[0].line));
+            }
+        }
+        Ok(place)
     }
 }
 

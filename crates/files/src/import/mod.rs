@@ -17,7 +17,9 @@ mod parts;
 mod plan;
 mod records;
 mod rows;
+mod series;
 mod server;
+mod shape;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -31,10 +33,11 @@ use tokio::sync::mpsc;
 
 pub use self::error::{DumpProblem, ImportError, LineProblem, Stopped, ValueProblem};
 pub use self::options::{Dates, Decimal, Options};
-use self::parts::{Converter, Part};
+use self::parts::{Converter, Part, Stamp};
 use self::plan::Plan;
-use self::server::{Piece, Server, Shipment};
-use crate::Column;
+use self::series::Names;
+use self::server::{Piece, Server, Shipment, Slot};
+use self::shape::Shape;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -81,15 +84,15 @@ pub async fn import(
         let Some(name) = options.table.clone() else {
             return dump::import(target, &file, &options, reason, &watcher, &mut loaded).await;
         };
-        let server = Server::connect(target).await?;
-        let table = server.columns(&name).await?;
-        if table.is_none() && !options.create {
+        let mut server = Server::connect(target, Vec::new()).await?;
+        let found = server.shape(&name).await?;
+        if found.is_none() && !options.create {
             return Err(ImportError::NoTable(name));
         }
-        let (is_dry_run, table) = (options.dry_run, table.unwrap_or_default());
-        let required = if table.is_empty() { Vec::new() } else { server.required(&name).await? };
-        let plan = Plan::make(file, options, (&table, &required), Arc::clone(&watcher))?;
-        if table.is_empty() {
+        let is_dry_run = options.dry_run;
+        let table = found.as_ref().map_or((&[][..], &[][..]), |it| (&it.columns, &it.required));
+        let plan = Plan::make(file, options, table, Arc::clone(&watcher))?;
+        if found.is_none() {
             watcher(Event::Note(plan.create_statement()));
         } else if plan.converter.source.options.create {
             watcher(Event::Note("the table exists, and keeps its own types and key".into()));
@@ -98,14 +101,16 @@ pub async fn import(
             loaded.rows = plan.checked.rows;
             return Ok(());
         }
-        if table.is_empty() {
-            server.create(&plan.create_statement(), reason).await?;
-            loaded.is_created = true;
-        }
-        let columns = plan.columns();
-        Loader { server, table: name, columns, reason, watcher, loaded: &mut loaded }
-            .run(plan)
-            .await
+        let found = match found {
+            Some(found) => found,
+            None => {
+                server.create(&plan.create_statement(), reason).await?;
+                loaded.is_created = true;
+                server.shape(&name).await?.ok_or(ImportError::Altered)?
+            }
+        };
+        let shape = Shape { columns: plan.columns(), ..found };
+        Loader { server, shape: &shape, reason, watcher, loaded: &mut loaded }.run(plan).await
     };
     match work.await {
         Ok(()) => Ok(loaded),
@@ -115,114 +120,72 @@ pub async fn import(
 
 struct Loader<'a> {
     server: Server,
-    table: String,
-    columns: Vec<Column>,
+    /// With the columns that the file has.
+    shape: &'a Shape,
     reason: &'a str,
     watcher: Watcher,
     loaded: &'a mut Loaded,
 }
 
 impl Loader<'_> {
-    async fn run(&mut self, mut plan: Plan) -> Result<(), ImportError> {
-        let series = self.series(&plan).await?;
-        let mut digests = plan.checked.digests.iter().enumerate();
-        let mut rest = (digests.len() > 1).then(|| read_ahead(plan.converter));
-        let mut next = plan.checked.first.take().map(Ok);
+    async fn run(&mut self, plan: Plan) -> Result<(), ImportError> {
+        let (Plan { converter, mut checked }, Shape { table, id, .. }) = (plan, self.shape);
+        let (mut next, count) = (checked.first.take().map(Ok), checked.stamps.len());
+        let options = converter.source.options.clone();
+        let names = Names::new((table, id), options.again.as_deref().unwrap_or_default(), &checked);
+        let series = names.find(&mut self.server).await?;
+        let needs_empty = options.create && !self.loaded.is_created && !series.is_known;
+        if needs_empty && !self.server.is_empty(table).await? {
+            return Err(ImportError::TableExists(table.clone()));
+        }
+        let (mut stamps, mut is_noted) = (checked.stamps.iter().enumerate(), false);
+        let mut rest = (count > 1).then(|| read_ahead(converter));
         while let Some(part) = next.transpose()? {
-            let expected = digests.next().filter(|(_, digest)| **digest == part.digest);
+            let expected = stamps.next().filter(|(_, stamp)| **stamp == part.stamp);
             let (number, _) = expected.ok_or(ImportError::Changed)?;
-            self.load(&request_id(&series, number), &part).await?;
+            let rows = part.lines.len() as u64;
+            let position = match self.server.slot(&series.name, number).await? {
+                Slot::Taken(receipt) if Stamp::read(&receipt.digest).has_rows_of(&part.stamp) => {
+                    self.loaded.earlier_rows += rows;
+                    receipt.position
+                }
+                Slot::Taken(_) => {
+                    let (first, last) = (part.first_line(), part.last_line());
+                    return Err(ImportError::Differs { first, last });
+                }
+                Slot::Free(id) => {
+                    if !std::mem::replace(&mut is_noted, true) {
+                        names.note(&mut self.server, &series, self.reason).await?;
+                    }
+                    self.send(&id, &part, number + 1 == count).await?
+                }
+            };
+            self.loaded.rows += rows;
+            (self.loaded.last_line, self.loaded.position) = (part.last_line(), Some(position));
+            (self.watcher)(Event::Progress { stage: Stage::Loading, bytes: part.offset });
             next = match &mut rest {
                 Some(rest) => rest.recv().await,
                 None => None,
             };
         }
-        if digests.next().is_some() { Err(ImportError::Changed) } else { Ok(()) }
-    }
-
-    /// The name that this file's parts are loaded under, the same in every run.
-    async fn series(&mut self, plan: &Plan) -> Result<String, ImportError> {
-        let Plan { converter, checked } = plan;
-        let options = &converter.source.options;
-        let table = self.server.identity(&self.table).await?;
-        let label = options.again.as_deref().unwrap_or_default();
-        let name = |file: &str| parts::digest([table.as_str(), label, file].map(str::as_bytes));
-        let mut series = name(&checked.opening);
-        let mut receipt = self.server.receipt(&request_id(&series, 0)).await?;
-        let is_single = receipt.is_none() && checked.digests.len() == 1;
-        // A file of one part is never half loaded, so it can be known by all of its contents.
-        if is_single {
-            series = name(&checked.digests[0]);
-            receipt = self.server.receipt(&request_id(&series, 0)).await?;
+        if stamps.next().is_some() {
+            return Err(ImportError::Changed);
         }
-        let needs_empty = options.create && !self.loaded.is_created;
-        let Some(mut receipt) = receipt else {
-            let is_taken = needs_empty && !self.server.is_empty(&self.table).await?;
-            return if is_taken {
-                Err(ImportError::TableExists(self.table.clone()))
-            } else {
-                Ok(series)
-            };
-        };
-        if !is_single {
-            return if self.server.is_empty(&self.table).await? {
-                Err(ImportError::Emptied)
-            } else {
-                Ok(series)
-            };
-        }
-        // Each load into a table that has been emptied is named after the one before it. The table
-        // is looked at last, so that a load still in flight is either seen there or shares the name.
-        loop {
-            let next = name(&format!("{series} {}", receipt.position));
-            match self.server.receipt(&request_id(&next, 0)).await? {
-                Some(later) => (series, receipt) = (next, later),
-                None => {
-                    return Ok(if self.server.is_empty(&self.table).await? {
-                        next
-                    } else {
-                        series
-                    });
-                }
-            }
+        match self.server.receipt(&series.name, count).await? {
+            Some(_) => Err(ImportError::Shorter),
+            None => Ok(()),
         }
     }
 
-    async fn load(&mut self, id: &str, part: &Part) -> Result<(), ImportError> {
-        let rows = part.lines.len() as u64;
-        let position = match self.server.receipt(id).await? {
-            Some(receipt) if receipt.digest == part.digest => {
-                self.loaded.earlier_rows += rows;
-                receipt.position
-            }
-            Some(_) => {
-                return Err(ImportError::Differs {
-                    first: part.first_line(),
-                    last: part.last_line(),
-                });
-            }
-            None => {
-                let names: Vec<_> =
-                    self.columns.iter().map(|c| quote_identifier(&c.name)).collect();
-                let (table, names) = (quote_identifier(&self.table), names.join(", "));
-                let sql = format!("COPY {table} ({names}) FROM STDIN (FORMAT binary)");
-                let pieces = vec![Piece { sql, data: Some(part.data.clone()), line: None }];
-                let (digest, lines, reason) = (&part.digest, &part.lines, self.reason);
-                let shipment = Shipment { id, digest, settings: "", reason, pieces, lines };
-                self.server.load(&shipment).await?
-            }
-        };
-        self.loaded.rows += rows;
-        (self.loaded.last_line, self.loaded.position) = (part.last_line(), Some(position));
-        (self.watcher)(Event::Progress { stage: Stage::Loading, bytes: part.offset });
-        Ok(())
+    async fn send(&mut self, id: &str, part: &Part, is_last: bool) -> Result<u64, ImportError> {
+        let names: Vec<_> = self.shape.columns.iter().map(|c| quote_identifier(&c.name)).collect();
+        let (table, names) = (quote_identifier(&self.shape.table), names.join(", "));
+        let sql = format!("COPY {table} ({names}) FROM STDIN (FORMAT binary)");
+        let pieces = vec![Piece { sql, data: Some(part.data.clone()), line: None }];
+        let (digest, lines, reason) = (&part.stamp.text(is_last), &part.lines, self.reason);
+        let shape = Some(self.shape);
+        self.server.load(&Shipment { id, digest, reason, shape, pieces, lines }).await
     }
-}
-
-/// The 1 is the version of this naming, and of how parts are cut. The server never forgets an id
-/// that starts so.
-fn request_id(series: &str, part: usize) -> String {
-    format!("import/1/{series}/{part}")
 }
 
 /// Converts the parts after the first on a thread, while earlier ones are being loaded.

@@ -5,12 +5,14 @@ use std::mem;
 
 use bytes::Bytes;
 use daybook_value::{Value, binary, key};
+use serde_json::json;
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::Stage;
 use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
+use super::records::Record;
 use super::rows::{Row, Source};
 
 /// A part ends with the row that takes it past this.
@@ -27,10 +29,36 @@ pub struct Part {
     pub data: Bytes,
     /// Each row's line. Invariant: not empty.
     pub lines: Vec<u64>,
-    /// Of the columns' names and `data`, in hex.
-    pub digest: String,
+    pub stamp: Stamp,
     /// About how far into the file it ends.
     pub offset: u64,
+}
+
+/// What a part's receipt says of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// A digest of the columns' names and the data. Releases before 0.4.0 stored nothing else.
+    pub values: String,
+    /// A digest of the fields and how they are read, which outlasts a change of the table.
+    fields: String,
+    /// The file ended with it.
+    pub is_last: bool,
+}
+
+impl Stamp {
+    pub fn read(text: &str) -> Self {
+        let mut words = text.split(' ');
+        let mut word = || words.next().unwrap_or_default().to_owned();
+        Self { values: word(), fields: word(), is_last: word() == "last" }
+    }
+
+    pub fn text(&self, is_last: bool) -> String {
+        format!("{} {}{}", self.values, self.fields, if is_last { " last" } else { "" })
+    }
+
+    pub fn has_rows_of(&self, other: &Self) -> bool {
+        self.values == other.values || self.fields == other.fields
+    }
 }
 
 impl Part {
@@ -48,7 +76,11 @@ impl Part {
 pub struct Checked {
     pub rows: u64,
     /// Each part's.
-    pub digests: Vec<String>,
+    pub stamps: Vec<Stamp>,
+    /// A digest of the whole file.
+    pub bytes: String,
+    /// Of the first and the last row, in a way that no encoding or quoting changes.
+    pub ends: [String; 2],
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
     /// Kept, since it is often the only one.
@@ -66,7 +98,10 @@ impl Converter {
     pub fn check(&self) -> Result<Checked, ImportError> {
         let (mut checked, mut opening) = (Checked::default(), None);
         let (mut keys, mut bytes) = (HashMap::new(), Vec::new());
+        let (mut first, mut last) = (None, Record::default());
         let inspect = |row: &Row<'_>, values: &[Value]| {
+            first.get_or_insert_with(|| outline(row.record));
+            last.copy(row.record);
             opening.get_or_insert_with(|| digest(row.record.fields().map(|f| f.text.as_bytes())));
             bytes.clear();
             for &index in &self.key {
@@ -83,11 +118,12 @@ impl Converter {
         };
         self.convert(Some(Stage::Checking), inspect, |part| {
             checked.rows += part.lines.len() as u64;
-            checked.digests.push(part.digest.clone());
+            checked.stamps.push(part.stamp.clone());
             checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
-        Ok(Checked { opening: opening.unwrap_or_default(), ..checked })
+        let (bytes, ends) = (self.source.digest()?, [first.unwrap_or_default(), outline(&last)]);
+        Ok(Checked { opening: opening.unwrap_or_default(), bytes, ends, ..checked })
     }
 
     /// Makes one pass, showing each row to `inspect` and giving each part to `take`.
@@ -100,11 +136,15 @@ impl Converter {
         let options = &self.source.options;
         let (mut data, mut lines, mut reached) = (COPY_HEADER.to_vec(), Vec::new(), 0);
         let (mut values, mut scratch) = (Vec::new(), String::new());
+        let manner = self.manner();
+        let mut fields = manner.clone();
         self.source.for_each::<E>(stage, |row, offset| {
             values.clear();
             for reading in &self.readings {
-                let value =
-                    row.text(reading.place).map(|text| reading.read(text, options, &mut scratch));
+                let text = row.text(reading.place);
+                fields.update(&text.map_or(u64::MAX, |text| text.len() as u64).to_le_bytes());
+                fields.update(text.unwrap_or_default().as_bytes());
+                let value = text.map(|text| reading.read(text, options, &mut scratch));
                 let value = value.transpose().map_err(|why| row.refusal(reading.place, why))?;
                 values.push(value.unwrap_or_default());
             }
@@ -114,11 +154,26 @@ impl Converter {
             reached = offset;
             if data.len() >= PART_BYTES || lines.len() >= options.part_rows.get() as usize {
                 let full = mem::replace(&mut data, COPY_HEADER.to_vec());
-                take(self.seal(full, mem::take(&mut lines), offset))?;
+                let fields = mem::replace(&mut fields, manner.clone());
+                take(self.seal(full, &fields, mem::take(&mut lines), offset))?;
             }
             Ok(())
         })?;
-        if lines.is_empty() { Ok(()) } else { take(self.seal(data, lines, reached)) }
+        if lines.is_empty() { Ok(()) } else { take(self.seal(data, &fields, lines, reached)) }
+    }
+
+    /// A hash of all but the table that decides what becomes of a field.
+    fn manner(&self) -> Xxh3 {
+        let Source { options, layout, .. } = &self.source;
+        let zone = options.time_zone.as_ref().and_then(|zone| zone.iana_name());
+        let column = |it: &Reading| {
+            json!([it.place, it.decimal.map(|d| d as u8), it.order.map(|o| o as u8)])
+        };
+        let columns: Vec<_> = self.readings.iter().map(column).collect();
+        let manner = json!([layout.names, options.rename, options.years_from, zone, columns]);
+        let mut hash = Xxh3::new();
+        hash.update(manner.to_string().as_bytes());
+        hash
     }
 
     fn encode(&self, values: &[Value], out: &mut Vec<u8>) {
@@ -128,11 +183,20 @@ impl Converter {
         }
     }
 
-    fn seal(&self, mut data: Vec<u8>, lines: Vec<u64>, offset: u64) -> Part {
+    fn seal(&self, mut data: Vec<u8>, fields: &Xxh3, lines: Vec<u64>, offset: u64) -> Part {
         data.extend(COPY_TRAILER);
         let names = self.readings.iter().map(|reading| reading.column.name.as_bytes());
-        Part { digest: digest(names.chain([data.as_slice()])), data: data.into(), lines, offset }
+        let values = digest(names.chain([data.as_slice()]));
+        let stamp = Stamp { values, fields: format!("{:x}", fields.digest128()), is_last: false };
+        Part { stamp, data: data.into(), lines, offset }
     }
+}
+
+/// A digest of a row's letters and digits in ASCII, or of its text if it has none.
+fn outline(record: &Record) -> String {
+    let bytes = || record.fields().flat_map(|field| field.text.bytes());
+    let plain: Vec<u8> = bytes().filter(u8::is_ascii_alphanumeric).collect();
+    digest([if plain.is_empty() { bytes().collect() } else { plain }.as_slice()])
 }
 
 /// 128 bits in hex.

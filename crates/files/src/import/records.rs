@@ -33,6 +33,13 @@ pub struct Field<'a> {
 }
 
 impl Record {
+    /// Becomes `other`, in the room that it has.
+    pub fn copy(&mut self, other: &Self) {
+        self.line = other.line;
+        self.text.clone_from(&other.text);
+        self.fields.clone_from(&other.fields);
+    }
+
     pub fn width(&self) -> usize {
         self.fields.len()
     }
@@ -52,6 +59,15 @@ impl Record {
     /// The fields that have any text.
     pub fn filled(&self) -> impl Iterator<Item = &str> {
         self.fields().map(|field| field.text).filter(|text| !text.is_empty())
+    }
+
+    pub fn has_line_break(&self) -> bool {
+        self.text.contains(['\n', '\r'])
+    }
+
+    /// How many fields have a quotation mark, and are not quoted.
+    pub fn stray_quotes(&self) -> usize {
+        self.fields().filter(|field| !field.is_quoted && field.text.contains('"')).count()
     }
 
     /// Its width without the empty fields at its end.
@@ -176,6 +192,21 @@ impl<'a> Records<'a> {
             self.read_more()?;
         }
         Ok(false)
+    }
+
+    /// Passes over the next record, or over one line if no well-formed record starts there.
+    pub fn skip_record(&mut self) -> Result<(), ImportError> {
+        match self.next(&mut Record::default()) {
+            Err(ImportError::Line {
+                problem:
+                    LineProblem::UnclosedQuote
+                    | LineProblem::AfterQuote
+                    | LineProblem::TooLong(_)
+                    | LineProblem::TooWide(_),
+                ..
+            }) => self.skip_line().map(drop),
+            read => read.map(drop),
+        }
     }
 
     /// Passes over one line, whatever quotes it has, and gives it.

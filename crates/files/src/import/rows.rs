@@ -1,6 +1,10 @@
 //! A file's rows of data: its records, without those that are blank, skipped or above the header.
 
 use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use sha2::{Digest, Sha256};
 
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::layout::Layout;
@@ -36,12 +40,23 @@ impl Source {
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
         loop {
-            if options.skip_lines.contains(&records.line()) {
-                records.skip_line()?;
-                continue;
-            }
-            if !records.next(&mut record)? {
+            let first = records.line();
+            let is_skipped = options.skip_lines.contains(&first);
+            if is_skipped {
+                records.skip_record()?;
+            } else if !records.next(&mut record)? {
                 break;
+            }
+            if (first + 1..records.line()).any(|it| options.skip_lines.contains(&it) != is_skipped)
+            {
+                let last = records.line() - 1;
+                return Err(LineProblem::PartlySkipped { first, last }.at(first).into());
+            }
+            if is_skipped {
+                if records.line() == first {
+                    break;
+                }
+                continue;
             }
             if self.is_gap(&record)? {
                 blanks += 1;
@@ -59,6 +74,20 @@ impl Source {
         match totals.filter(|_| !options.keep_last_row) {
             Some((label, line)) => Err(LineProblem::Totals { label, line }.at(line).into()),
             None => Ok(blanks),
+        }
+    }
+
+    /// Of the file's bytes.
+    pub fn digest(&self) -> io::Result<String> {
+        let (mut hash, mut bytes, mut offset) = (Sha256::new(), vec![0; 1 << 20], 0);
+        loop {
+            match self.file.read_at(&mut bytes, offset)? {
+                0 => return Ok(format!("{:x}", hash.finalize())),
+                count => {
+                    hash.update(&bytes[..count]);
+                    offset += count as u64;
+                }
+            }
         }
     }
 

@@ -3,7 +3,9 @@
 //! Each part is one transaction under a request id, so it commits at most once however often it is
 //! sent. The transaction's first statement reads a setting that holds the part's digest. The server
 //! keeps a request's first results, so sending that statement alone, under the same id, later tells
-//! whether the part was loaded and from which data.
+//! which data the part had. A try that fails uses its id up, and the next takes the one after it.
+//!
+//! A statement from a file goes alone, by the extended protocol, which refuses a second one.
 
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -14,7 +16,7 @@ use daybook_value::{SqlState, quote_identifier, quote_literal};
 use futures_util::SinkExt;
 
 use super::error::{ImportError, LineProblem};
-use crate::{Column, columns_of, select_all};
+use super::shape::Shape;
 
 /// How long to go on trying while the cluster cannot answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -24,21 +26,41 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub struct Server {
     target: Target,
     client: Client,
+    /// Statements for each new connection.
+    settings: Vec<Piece>,
+}
+
+/// Where a part goes.
+pub enum Slot {
+    Taken(Receipt),
+    /// With the id to send it under.
+    Free(String),
 }
 
 /// An earlier load of a part.
 pub struct Receipt {
+    pub id: String,
     pub digest: String,
     pub position: u64,
+}
+
+/// What has become of the rows that a part put in a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowsFate {
+    /// At least one has never been deleted.
+    Kept,
+    Emptied,
+    /// None is known to be left, or the table itself is gone.
+    Unknown,
 }
 
 /// One part, and what to send with it.
 pub struct Shipment<'a> {
     pub id: &'a str,
     pub digest: &'a str,
-    /// Statements for the session, before the transaction.
-    pub settings: &'a str,
     pub reason: &'a str,
+    /// What the table must be, since binary data does not name its types.
+    pub shape: Option<&'a Shape>,
     pub pieces: Vec<Piece>,
     /// The line of each row or statement. Invariant: not empty.
     pub lines: &'a [u64],
@@ -54,38 +76,29 @@ pub struct Piece {
 }
 
 impl Server {
-    pub async fn connect(target: &Target) -> Result<Self, ClientError> {
-        Ok(Self { target: target.clone(), client: target.connect().await? })
+    pub async fn connect(target: &Target, settings: Vec<Piece>) -> Result<Self, ImportError> {
+        let (client, mut line) = (target.connect().await?, None);
+        stage(&client, &settings, &mut line).await.map_err(|cause| refusal(cause, line))?;
+        Ok(Self { target: target.clone(), client, settings })
     }
 
-    /// The table's columns, if it exists.
-    pub async fn columns(&self, table: &str) -> Result<Option<Vec<Column>>, ImportError> {
-        match self.client.prepare(&select_all(table)).await.map_err(ClientError::from) {
-            Ok(statement) => Ok(Some(columns_of(&statement)?)),
+    /// `None` if there is no such table.
+    pub async fn shape(&mut self, table: &str) -> Result<Option<Shape>, ImportError> {
+        match self.persist(async |client| run(client, &Shape::query(table)).await).await {
+            Ok(results) => Ok(Shape::read(table, &results)?),
             Err(error) if is(&error, SqlState::UNDEFINED_TABLE) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
 
-    /// The names of the columns that refuse NULL.
-    pub async fn required(&self, table: &str) -> Result<Vec<String>, ImportError> {
-        let sql = "SELECT attname::text FROM pg_catalog.pg_attribute \
-                   WHERE attrelid = $1::text::regclass AND attnum > 0 AND attnotnull";
-        let rows = self.client.query(sql, &[&quote_identifier(table)]).await?;
-        Ok(rows.iter().map(|row| row.get(0)).collect())
-    }
-
     /// Tells this table from any other that has had its name.
-    pub async fn identity(&self, name: &str) -> Result<String, ClientError> {
-        let sql = format!("SELECT daybook.table_id({})", quote_literal(name));
-        Ok(value(&self.client, &sql).await?.unwrap_or_default())
+    pub async fn identity(&mut self, table: &str) -> Result<Option<String>, ClientError> {
+        self.ask(&format!("SELECT daybook.table_id({})", quote_literal(table))).await
     }
 
     /// False, too, for a role that may not read it.
-    pub async fn is_empty(&self, table: &str) -> Result<bool, ClientError> {
-        match value(&self.client, &format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(table)))
-            .await
-        {
+    pub async fn is_empty(&mut self, table: &str) -> Result<bool, ClientError> {
+        match self.ask(&format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).await {
             Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(false),
             found => Ok(found?.is_none()),
         }
@@ -101,59 +114,135 @@ impl Server {
         .map(drop)
     }
 
-    pub async fn receipt(&mut self, id: &str) -> Result<Option<Receipt>, ClientError> {
+    /// Finds the try at a part that committed, or else the id for the next try.
+    pub async fn slot(&mut self, series: &str, part: usize) -> Result<Slot, ClientError> {
+        // The server never forgets an id that starts so.
+        let first = format!("import/1/{series}/{part}");
+        let (mut id, mut failures) = (first.clone(), 0);
+        loop {
+            let sql = format!("SELECT daybook.request_succeeded({})", quote_literal(&id));
+            match self.ask(&sql).await?.as_deref() {
+                None => return Ok(Slot::Free(id)),
+                Some("t") => break,
+                Some(_) => failures += 1,
+            }
+            id = format!("{first}/{failures}");
+        }
         self.persist(async |client| {
-            let digest = value(client, &opening(id, "")).await?.filter(|digest| !digest.is_empty());
+            let digest = value(client, &opening(&id, "")).await?.unwrap_or_default();
             let position = daybook_client::position(client).await?.unwrap_or_default();
             run(client, "ROLLBACK").await?;
-            Ok(digest.map(|digest| Receipt { digest, position }))
+            Ok(Slot::Taken(Receipt { id: id.clone(), digest, position }))
         })
         .await
+    }
+
+    pub async fn receipt(
+        &mut self,
+        series: &str,
+        part: usize,
+    ) -> Result<Option<Receipt>, ClientError> {
+        Ok(match self.slot(series, part).await? {
+            Slot::Taken(receipt) => Some(receipt),
+            Slot::Free(_) => None,
+        })
+    }
+
+    pub async fn fate(&mut self, part: &Receipt, table: &str) -> Result<RowsFate, ClientError> {
+        let (id, table) = (quote_literal(&part.id), quote_literal(table));
+        let answer = self.ask(&format!("SELECT daybook.request_rows({id}, {table})")).await?;
+        Ok(match answer.as_deref() {
+            Some("kept") => RowsFate::Kept,
+            Some("emptied") => RowsFate::Emptied,
+            _ => RowsFate::Unknown,
+        })
+    }
+
+    /// The texts that have been noted under a name, in order.
+    pub async fn notes(&mut self, name: &str) -> Result<Vec<String>, ClientError> {
+        let (series, mut notes) = (format!("{name}/notes"), Vec::new());
+        while let Some(receipt) = self.receipt(&series, notes.len()).await? {
+            notes.push(receipt.digest);
+        }
+        Ok(notes)
+    }
+
+    /// Adds a text to a name's notes, unless it is there, and gives its place among them.
+    /// A note is a part with no rows, so it needs only the right to insert into `table`.
+    pub async fn note(
+        &mut self,
+        (name, text): (&str, &str),
+        table: &str,
+        reason: &str,
+    ) -> Result<usize, ClientError> {
+        let (series, mut place) = (format!("{name}/notes"), 0);
+        let sql = format!("COPY {} FROM STDIN", quote_identifier(table));
+        let pieces = [Piece { sql, data: Some(Bytes::new()), line: None }];
+        loop {
+            match self.slot(&series, place).await? {
+                Slot::Taken(receipt) if receipt.digest == text => return Ok(place),
+                Slot::Taken(_) => place += 1,
+                Slot::Free(id) => {
+                    self.persist(async |client| {
+                        begin(client, &id, text, reason).await?;
+                        stage(client, &pieces, &mut None).await?;
+                        run(client, "COMMIT").await
+                    })
+                    .await?;
+                }
+            }
+        }
     }
 
     /// Loads a part, unless it has been, and gives its position.
     pub async fn load(&mut self, shipment: &Shipment<'_>) -> Result<u64, ImportError> {
         let (mut may_commit, mut line) = (false, None);
         let loaded = self.persist(async |client| {
-            let Shipment { id, digest, settings, reason, .. } = shipment;
-            // An error under a savepoint is not kept as the request's outcome, so the id stays
-            // free for when its cause has been put right.
-            let (opening, reason) = (opening(id, digest), quote_literal(reason));
-            let label = format!("SET LOCAL daybook.reason = {reason}");
-            run(client, &format!("{settings}{opening}; {label}; SAVEPOINT part")).await?;
-            if let Err(error) = stage(client, &shipment.pieces, &mut line).await {
-                _ = run(client, "ROLLBACK TO part; ROLLBACK").await;
-                return Err(error);
+            begin(client, shipment.id, shipment.digest, shipment.reason).await?;
+            // The transaction commits only if this answer is still true then.
+            if let Some(shape) = shipment.shape
+                && !shape.holds_in(&run(client, &Shape::query(&shape.table)).await?)
+            {
+                return run(client, "ROLLBACK").await.map(|_| None);
             }
+            stage(client, &shipment.pieces, &mut line).await?;
             let was_open = std::mem::replace(&mut may_commit, true);
             run(client, "COMMIT")
                 .await
                 .inspect_err(|error| may_commit = was_open || leaves_doubt(error))?;
-            Ok(daybook_client::position(client).await?.unwrap_or_default())
+            Ok(Some(daybook_client::position(client).await?.unwrap_or_default()))
         });
         let (loaded, lines) = (loaded.await, shipment.lines);
-        loaded.map_err(|cause| match line.or_else(|| refused_line(&cause, lines)) {
-            _ if may_commit => {
-                ImportError::InDoubt { first: lines[0], last: lines[lines.len() - 1], cause }
-            }
-            Some(line) => LineProblem::Refused(cause).at(line),
-            None if is(&cause, SqlState::PROGRAM_LIMIT_EXCEEDED) => ImportError::TooLarge(cause),
-            None => cause.into(),
-        })
+        if loaded.is_err() {
+            _ = run(&self.client, "ROLLBACK").await;
+        }
+        let position =
+            loaded.map_err(|cause| match line.or_else(|| refused_line(&cause, lines)) {
+                _ if may_commit => {
+                    ImportError::InDoubt { first: lines[0], last: lines[lines.len() - 1], cause }
+                }
+                Some(line) => LineProblem::Refused(cause).at(line),
+                None if is(&cause, SqlState::PROGRAM_LIMIT_EXCEEDED) => {
+                    ImportError::TooLarge(cause)
+                }
+                None => cause.into(),
+            })?;
+        position.ok_or(ImportError::Altered)
     }
 
     /// Runs statements, and takes them back.
-    pub async fn rehearse(&mut self, settings: &str, pieces: &[Piece]) -> Result<(), ImportError> {
+    pub async fn rehearse(&mut self, pieces: &[Piece]) -> Result<(), ImportError> {
         let mut line = None;
         let rehearsed = self.persist(async |client| {
-            run(client, &format!("{settings}BEGIN")).await?;
+            run(client, "BEGIN").await?;
             stage(client, pieces, &mut line).await?;
             run(client, "ROLLBACK").await.map(drop)
         });
-        rehearsed.await.map_err(|cause| match line {
-            Some(line) => LineProblem::Refused(cause).at(line),
-            None => cause.into(),
-        })
+        rehearsed.await.map_err(|cause| refusal(cause, line))
+    }
+
+    async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {
+        self.persist(async |client| value(client, sql).await).await
     }
 
     /// Repeats `work`, on a new connection each time, while it fails for a reason that may pass.
@@ -164,7 +253,9 @@ impl Server {
         let (mut outcome, since) = (work(&self.client).await, Instant::now());
         while outcome.as_ref().is_err_and(may_pass) && since.elapsed() < PATIENCE {
             tokio::time::sleep(PAUSE).await;
-            if let Ok(client) = self.target.connect().await {
+            if let Ok(client) = self.target.connect().await
+                && stage(&client, &self.settings, &mut None).await.is_ok()
+            {
                 self.client = client;
                 outcome = work(&self.client).await;
             }
@@ -184,6 +275,18 @@ fn opening(id: &str, digest: &str) -> String {
     )
 }
 
+async fn begin(client: &Client, id: &str, digest: &str, reason: &str) -> Result<(), ClientError> {
+    let (opening, reason) = (opening(id, digest), quote_literal(reason));
+    run(client, &format!("{opening}; SET LOCAL daybook.reason = {reason}")).await.map(drop)
+}
+
+fn refusal(cause: ClientError, line: Option<u64>) -> ImportError {
+    match line {
+        Some(line) => LineProblem::Refused(cause).at(line),
+        None => cause.into(),
+    }
+}
+
 /// Leaves in `line` that of the piece which failed.
 async fn stage(
     client: &Client,
@@ -193,7 +296,7 @@ async fn stage(
     for piece in pieces {
         *line = piece.line;
         let Some(data) = &piece.data else {
-            run(client, &piece.sql).await?;
+            client.query_typed(&piece.sql, &[]).await?;
             continue;
         };
         let mut sink = pin!(client.copy_in(&piece.sql).await?);

@@ -3,10 +3,10 @@
 //! A spelling is taken only from a value that can be read one way, such as `31/01/2024` or
 //! `12,5`. A column that has none follows the file's other columns, if they agree.
 
-use daybook_value::Type;
+use daybook_value::{Type, Value};
 use unicode_normalization::is_nfc;
 
-use super::cells::Reading;
+use super::cells::{Reading, elements};
 use super::codes::{self, Padding};
 use super::error::{ImportError, ValueProblem};
 use super::mapping::Mapped;
@@ -84,6 +84,8 @@ struct Facts {
     padding: [Padding; 2],
     has_time: bool,
     has_offset: bool,
+    /// An offset that cannot be the end of a span of hours.
+    has_sure_offset: bool,
 }
 
 impl Facts {
@@ -94,6 +96,7 @@ impl Facts {
         } else if let Some(date) = dates::Spelling::of(text) {
             self.has_time |= date.time.is_some();
             self.has_offset |= date.offset.is_some();
+            self.has_sure_offset |= date.offset.is_some() && !date.may_be_span;
             date.proves().inspect(|&order| self.order.0[order as usize].see(line, text));
             Kind::Date
         } else if let Some(number) = numbers::Spelling::of(text) {
@@ -157,12 +160,15 @@ fn is_uuid(text: &str) -> bool {
 fn kind_of(ty: Type) -> Kind {
     match ty {
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_) => Kind::Number,
+        Type::Float4 | Type::Float8 => Kind::Number,
+        Type::Array(element) => kind_of(element.get()),
         Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => Kind::Date,
         _ => Kind::Text,
     }
 }
 
 fn keeps_no_fraction(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
     ty.is_integer() || matches!(ty, Type::Numeric(Some(limits)) if limits.scale == 0)
 }
 
@@ -221,7 +227,14 @@ pub fn survey(
         for ((column, facts), ty) in mapped.iter().zip(&mut facts).zip(types) {
             let Some(text) = row.text(column.place) else { continue };
             remarks.see(row, column.place, text);
-            if ty.is_none_or(|ty| kind_of(ty) != Kind::Text) && !text.trim().is_empty() {
+            if ty.is_some_and(|ty| kind_of(ty) == Kind::Text) || text.trim().is_empty() {
+                continue;
+            }
+            if ty.is_some_and(Type::is_array) {
+                let items = elements(text).unwrap_or_default();
+                let texts = items.iter().filter_map(Value::as_str);
+                texts.for_each(|item| facts.see(row.record.line, item.trim()));
+            } else {
                 facts.see(row.record.line, text.trim());
             }
         }
@@ -245,7 +258,17 @@ impl Survey<'_> {
                 self.facts[index].kind().map_err(|(first, why)| self.refusal(index, first, why))
             }
         };
-        let kinds = types.iter().enumerate().map(kind).collect::<Result<Vec<_>, _>>()?;
+        let mut kinds = types.iter().enumerate().map(kind).collect::<Result<Vec<_>, _>>()?;
+        // Codes prove no decimal mark, so they are found before the marks are settled.
+        for (index, kind) in kinds.iter_mut().enumerate() {
+            if let Some(mark) = self.own_mark(index)
+                && (types[index], *kind) == (None, Kind::Number)
+                && !self.may_be_serial(index)
+                && self.has_twins(index, mark)?
+            {
+                *kind = Kind::Text;
+            }
+        }
         let decimals = match options.decimal {
             Some(given) => vec![Some(given); kinds.len()],
             None => self.settle(
@@ -294,6 +317,25 @@ impl Survey<'_> {
         let text = shown(&text);
         self.source.note(format!("line {line}: {text} loses its currency, as do others like it"));
         Ok(())
+    }
+
+    /// The decimal mark that the options or the column's own values give.
+    fn own_mark(&self, index: usize) -> Option<Decimal> {
+        let proved = match self.facts[index].decimal.0.each_ref().map(|first| first.0.is_some()) {
+            [true, false] => Some(Decimal::Point),
+            [false, true] => Some(Decimal::Comma),
+            _ => None,
+        };
+        self.source.options.decimal.or(proved)
+    }
+
+    fn is_named_date(&self, index: usize) -> bool {
+        let is_date_word = |word: &str| word.ends_with("date") || ["datum", "dob"].contains(&word);
+        self.mapped[index].name.split('_').any(is_date_word)
+    }
+
+    fn may_be_serial(&self, index: usize) -> bool {
+        self.is_named_date(index) && !self.facts[index].has_non_serial
     }
 
     /// Whether numbers would make equal what the column's text keeps apart.
@@ -350,9 +392,7 @@ impl Survey<'_> {
         let (facts, options) = (&self.facts[index], &self.source.options);
         let mark = decimal.unwrap_or(Decimal::Point);
         let has_fraction = facts.has_fraction[mark as usize];
-        let is_date_word = |word: &str| word.ends_with("date") || ["datum", "dob"].contains(&word);
-        let is_named_date = self.mapped[index].name.split('_').any(is_date_word);
-        let may_be_serial = is_named_date && !facts.has_non_serial;
+        let (is_named_date, may_be_serial) = (self.is_named_date(index), self.may_be_serial(index));
         let timestamp =
             if options.time_zone.is_some() { Type::TIMESTAMPTZ } else { Type::TIMESTAMP };
         Ok(match kind {
@@ -363,9 +403,15 @@ impl Survey<'_> {
             Kind::Number if may_be_serial && has_fraction => timestamp,
             Kind::Number if may_be_serial => Type::Date,
             Kind::Number if is_named_date && !facts.has_non_compact_date => Type::Date,
-            Kind::Number if self.has_twins(index, mark)? => Type::Text,
+            Kind::Number if self.own_mark(index).is_none() && self.has_twins(index, mark)? => {
+                Type::Text
+            }
             Kind::Number if has_fraction || facts.has_long_number => Type::NUMERIC,
             Kind::Number => Type::Int8,
+            Kind::Date if facts.has_offset && !facts.has_sure_offset => {
+                let first = &facts.kinds[kind as usize].1;
+                return Err(self.refusal(index, first, ValueProblem::MaybeSpan));
+            }
             Kind::Date if facts.has_offset => Type::TIMESTAMPTZ,
             Kind::Date if facts.has_time => timestamp,
             Kind::Date => Type::Date,

@@ -217,3 +217,104 @@ fn a_record_may_straddle_any_read() {
         refused(file, "", "", &["line 60002, column \"b\""]);
     }
 }
+
+/// The one value of a file with semicolons, or the error.
+fn cell(ty: &str, field: &str, flags: &str) -> String {
+    let answer = read(format!("a;v\nx;{field}\n"), &format!("a text, v {ty}"), flags);
+    answer.split_once("\nx|").map_or(answer.clone(), |(_, value)| value.into())
+}
+
+#[test]
+fn every_type_follows_the_files_spelling() {
+    for (ty, field, flags, value) in [
+        ("float8", "1.250", "--decimal comma", "1250"),
+        ("real", "1,25", "", "1.25"),
+        ("float8", "-1.5e+300", "", "-1.5e+300"),
+        ("float8", "-Infinity", "", "-Infinity"),
+        ("real", "NaN", "", "NaN"),
+        ("numeric[]", "{1.250,NULL}", "--decimal comma", "{1250,NULL}"),
+        ("date[]", "{01/02/2024}", "--dates dmy", "{2024-02-01}"),
+        ("date[]", "{01/02/2024,13/02/2024}", "", "{2024-02-01,2024-02-13}"),
+        (
+            "timestamptz[]",
+            "{2024-01-31 14:05}",
+            "--time-zone Europe/Paris",
+            "{\"2024-01-31 13:05:00+00\"}",
+        ),
+        ("text[]", "{a, 007}", "", "{a,007}"),
+        ("time", "2:05 PM", "", "14:05:00"),
+        ("time", "24:00:00", "", "24:00:00"),
+        ("time(0)", "14:05:00.7", "--round", "14:05:01"),
+        ("interval", "1,5 days", "", "1 day 12:00:00"),
+        ("interval", "1.250 days", "--decimal comma", "1250 days"),
+        ("interval", "1 year, -3 days 04:05:06.5", "", "1 year -3 days +04:05:06.5"),
+        ("char(3)", "\"   \"", "", "   "),
+        ("date", "24-01-31", "--years-from 2000 --dates dmy", "2031-01-24"),
+        ("date", "31/01/99", "--years-from 1950", "1999-01-31"),
+        ("date", "0044-03-15 BC", "", "0044-03-15 BC"),
+        ("timestamptz", "0044-03-15 12:00:00+01 BC", "", "0044-03-15 11:00:00+00 BC"),
+        ("timestamptz", "1850-01-01 00:00-14:21", "", "1850-01-01 14:21:00+00"),
+    ] {
+        assert_eq!(cell(ty, field, flags), value, "{field} as {ty}");
+    }
+}
+
+#[test]
+fn no_type_loses_or_guesses_part_of_a_value() {
+    for (ty, field, flags, words) in [
+        ("float8", "1.250", "", "--decimal"),
+        ("float8", "007", "", "leading zeros"),
+        ("interval", "1.250 days", "", "--decimal"),
+        ("date[]", "{01/02/2024}", "", "--dates"),
+        ("timestamptz[]", "{2024-01-31 14:05}", "", "--time-zone"),
+        ("time", "14:05-05:00", "", "UTC offset"),
+        ("time", "2024-01-31 14:05", "", "lose its date"),
+        ("time(0)", "14:05:00.7", "", "--round"),
+        ("date", "24-01-31", "--years-from 2000", "year first"),
+        ("date", "01-01-31", "--years-from 2000", "year first"),
+        ("date", "20240-01-31 10:00", "", "time of day"),
+        ("timestamp", "20240-01-31 10:00+02", "", "UTC offset"),
+        ("timestamptz", "0044-03-15 12:00 BC", "--time-zone Europe/Rome", "UTC offset"),
+        ("timestamptz", "2024-01-31 14:00-16:00", "", "not a date"),
+    ] {
+        let message = cell(ty, field, flags);
+        assert!(message.contains(words), "{field} as {ty}: {message}");
+    }
+}
+
+#[test]
+fn codes_prove_no_decimal_mark_and_a_span_of_hours_is_no_offset() {
+    refused("icd;v\n345.1;1,250\n345.10;2,500\n", "", "", &["1,250", "--decimal"]);
+    assert_eq!(read("v\n2024-01-31 14:00-16:00", "", ""), "v text\n2024-01-31 14:00-16:00");
+    let morning = "v\n2024-01-31 08:00-12:00";
+    refused(morning, "", "", &["span of hours", "--type"]);
+    assert_eq!(read(morning, "v timestamptz", ""), "v timestamptz\n2024-01-31 20:00:00+00");
+}
+
+#[test]
+fn separators_inside_quoted_lines_are_text() {
+    for note in ["MSH|a|b\rPID|1|c\rRXE|5|d", "drug;x\ndose;5\nroute;oral", "a\tb\nc\td\ne\tf"] {
+        let file = format!("id,note\n1,\"{note}\"\n2,\"{note}\"\n");
+        for table in ["", "id int8, note text"] {
+            assert_eq!(read(&file, table, ""), format!("id int8, note text\n1|{note}\n2|{note}"));
+        }
+    }
+}
+
+#[test]
+fn rows_above_the_header_are_not_passed_over() {
+    let (file, table) = ("Adams,York\nname,town\nRossi,Hull\n", "name text, town text");
+    refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);
+    assert_eq!(read(file, table, "--header-line 2"), format!("{table}\nRossi|Hull"));
+}
+
+#[test]
+fn a_row_of_several_lines_is_skipped_whole_or_not_at_all() {
+    let file = "a,b\nAda,York\nLee,Ann,\"1 High St\nFlat 2, London\"\nBob,Hull\n";
+    for flags in ["--skip-lines 3", "--skip-lines 4"] {
+        refused(file, "", flags, &["line 3", "lines 3 to 4"]);
+    }
+    let rest = "a text, b text\nAda|York\nBob|Hull";
+    assert_eq!(read(file, "", "--skip-lines 3,4,6"), rest);
+    assert_eq!(read("a,b\nAda,York\nLee,\"5 pads\nBob,Hull\n", "", "--skip-lines 3"), rest);
+}

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::reader::{Item, Kind};
+use super::reader::{Item, Kind, table_in};
 
 #[derive(Default)]
 pub struct Outline {
-    pub settings: String,
+    pub settings: Vec<Item>,
     /// The first transaction.
     pub schema: Vec<Item>,
     /// What follows the rows, or stands among them.
@@ -17,6 +17,10 @@ pub struct Outline {
     /// The lines of the statements that `schema` stands for.
     pub early_lines: BTreeSet<u64>,
     pub rows: u64,
+    /// The tables that it has rows for.
+    pub filled: BTreeSet<String>,
+    /// The kind of the last row.
+    filling: Option<Kind>,
     /// Each new table's place in `schema`.
     tables: HashMap<String, usize>,
 }
@@ -24,11 +28,21 @@ pub struct Outline {
 impl Outline {
     pub fn add(&mut self, item: Item) {
         match item.kind {
-            Kind::Setting => self.settings += &item.text,
-            Kind::Row(_) | Kind::Insert => self.rows += 1,
+            Kind::Setting => self.settings.push(item),
+            Kind::Row(_) | Kind::Insert => {
+                self.rows += 1;
+                if item.kind == Kind::Insert || self.filling.as_ref() != Some(&item.kind) {
+                    self.filled.extend(item.table());
+                    self.filling = Some(item.kind);
+                }
+            }
             _ if self.rows > 0 && !is_index(&item.text) => self.later.push(item),
             _ => self.add_to_schema(item),
         }
+    }
+
+    pub fn created(&self) -> impl Iterator<Item = String> {
+        self.tables.values().filter_map(|&place| table_in(&self.schema[place].text))
     }
 
     fn add_to_schema(&mut self, item: Item) {

@@ -11,12 +11,24 @@ const OPENING: &[u8] = b"-- PostgreSQL database dump\n";
 const CLOSING: &[u8] = b"-- PostgreSQL database dump complete\n";
 /// Twice the most that a row can store, since a `bytea` is written in hex.
 const MAX_ITEM_BYTES: u64 = 33 << 20;
+const CONTROL_WORDS: [&str; 10] = [
+    "ABORT",
+    "BEGIN",
+    "COMMIT",
+    "DISCARD",
+    "END",
+    "PREPARE",
+    "RELEASE",
+    "ROLLBACK",
+    "SAVEPOINT",
+    "START",
+];
 
 #[derive(Clone, PartialEq, Eq)]
 pub enum Kind {
     /// It goes into the first transaction.
     Schema,
-    /// It changes the session, and so goes before every transaction.
+    /// It changes the session, and so goes first on each connection.
     Setting,
     Insert,
     /// A row for this `COPY`.
@@ -75,6 +87,13 @@ impl Reader {
             } else {
                 self.has_closed = false;
                 self.read_statement(&mut text)?;
+                if ["BEGIN;\n", "COMMIT;\n"].contains(&text.as_str()) {
+                    // From `pg_restore --single-transaction`. The import has its own.
+                    continue;
+                }
+                if may_control_import(&text) {
+                    return Err(DumpProblem::Control(line).into());
+                }
                 let starts = |words| text.starts_with(words);
                 let kind = match () {
                     () if starts("COPY ") && text.ends_with(" FROM stdin;\n") => {
@@ -116,6 +135,40 @@ impl Reader {
         }
         text.push_str(str::from_utf8(&bytes).map_err(|_| DumpProblem::Encoding(self.line))?);
         Ok(count > 0)
+    }
+}
+
+/// Only one statement runs at a time, so its first word tells whether it can end a transaction.
+fn may_control_import(statement: &str) -> bool {
+    let statement = statement.trim_start();
+    let word = statement.split(|c: char| !c.is_ascii_alphabetic()).next().unwrap_or_default();
+    let word = word.to_ascii_uppercase();
+    let is_setting = word == "SET" || statement.starts_with("SELECT pg_catalog.set_config(");
+    word.is_empty()
+        || CONTROL_WORDS.contains(&word.as_str())
+        || is_setting && statement.to_ascii_lowercase().contains("daybook.")
+}
+
+/// The name that follows `COPY`, `INSERT INTO` or `CREATE TABLE`, as pg_dump spells it.
+pub fn table_in(statement: &str) -> Option<String> {
+    let verbs = ["COPY ", "INSERT INTO ", "CREATE TABLE "];
+    let rest = verbs.iter().find_map(|verb| statement.strip_prefix(verb))?;
+    let mut is_quoted = false;
+    let is_end = |c: char| {
+        is_quoted ^= c == '"';
+        !is_quoted && (c.is_whitespace() || c == '(')
+    };
+    crate::table_name(rest.split(is_end).next()?).ok()
+}
+
+impl Item {
+    /// The table that it has rows for.
+    pub fn table(&self) -> Option<String> {
+        match &self.kind {
+            Kind::Row(copy) => table_in(copy),
+            Kind::Insert => table_in(&self.text),
+            Kind::Schema | Kind::Setting | Kind::Other => None,
+        }
     }
 }
 

@@ -1,0 +1,323 @@
+//! Imports that stop, and run again after their file, their options or their table has changed.
+
+use std::fs::{self, File};
+use std::sync::{Arc, Once};
+
+use clap::Parser;
+use daybook_files::import::{Event, ImportError, Options, Stage, import};
+
+use crate::harness::Cluster;
+
+async fn column(cluster: &Cluster, sql: &str) -> Vec<String> {
+    cluster.sql("proj1", sql).await.rows.into_iter().flatten().flatten().collect()
+}
+
+fn save(cluster: &Cluster, name: &str, text: &str) {
+    fs::write(cluster.scratch().join(name), text).unwrap();
+}
+
+fn dump(body: &str) -> String {
+    format!("--\n-- PostgreSQL database dump\n{body}-- PostgreSQL database dump complete\n")
+}
+
+/// What a person may do about a load that has stopped at row 5, whose parent is missing.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    CorrectRow,
+    AddParent,
+    ChangeFirstRow,
+    ChangeLoadedRow,
+    /// A dump cannot skip a line, and loses it.
+    SkipFirstRow,
+    CutOffEnd,
+    OtherPartSize,
+    Widen,
+    /// And type one row in.
+    Empty,
+}
+
+const STEPS: [Step; 9] = [
+    Step::CorrectRow,
+    Step::AddParent,
+    Step::ChangeFirstRow,
+    Step::ChangeLoadedRow,
+    Step::SkipFirstRow,
+    Step::CutOffEnd,
+    Step::OtherPartSize,
+    Step::Widen,
+    Step::Empty,
+];
+
+struct Load<'a> {
+    cluster: &'a Cluster,
+    table: String,
+    is_dump: bool,
+    rows: Vec<(u32, u32)>,
+    skips_first: bool,
+    part_rows: u32,
+}
+
+impl Load<'_> {
+    async fn take(&mut self, step: Step) {
+        let table = &self.table;
+        let sql = async |sql: String| drop(self.cluster.sql("proj1", &sql).await);
+        match step {
+            Step::CorrectRow => self.rows.iter_mut().for_each(|row| row.1 = 1),
+            Step::AddParent => sql(format!("INSERT INTO {table}_parent VALUES (2)")).await,
+            Step::ChangeFirstRow => self.rows[0].0 += 100,
+            Step::ChangeLoadedRow => self.rows[2].0 += 100,
+            Step::SkipFirstRow => self.skips_first = true,
+            Step::CutOffEnd => self.rows.truncate(4),
+            Step::OtherPartSize => self.part_rows = 100,
+            Step::Widen => sql(format!("ALTER TABLE {table} ALTER n TYPE BIGINT")).await,
+            Step::Empty => {
+                sql(format!("TRUNCATE {table}; INSERT INTO {table} VALUES (0, 1)")).await
+            }
+        }
+    }
+
+    /// Returns whether the command succeeded. Either way, no row is there twice.
+    async fn run(&self, story: &str) -> bool {
+        let Self { cluster, table, rows, part_rows, .. } = self;
+        let wanted = &rows[usize::from(self.skips_first)..];
+        let lines = |rows: &[(u32, u32)], gap| {
+            rows.iter().map(|(n, parent)| format!("{n}{gap}{parent}\n")).collect::<String>()
+        };
+        let mut words = format!("import --part-rows {part_rows} {table}.txt");
+        let text = if self.is_dump {
+            dump(&format!("COPY public.{table} (n, p) FROM stdin;\n{}\\.\n", lines(wanted, '\t')))
+        } else {
+            words += &format!(" --table {table}");
+            words += if self.skips_first { " --skip-lines 2" } else { "" };
+            format!("n,p\n{}", lines(rows, ','))
+        };
+        save(cluster, &format!("{table}.txt"), &text);
+        let output = cluster.command(&words).output().await.unwrap();
+        let sql = format!("SELECT n FROM {table} WHERE n > 0 ORDER BY n % 100");
+        let found = column(cluster, &sql).await;
+        let story = format!("{story}: {found:?} after {output:?}");
+        assert!(found.is_sorted_by(|a, b| a.chars().last() < b.chars().last()), "{story}");
+        if output.status.success() {
+            assert_eq!(found, Vec::from_iter(wanted.iter().map(|it| it.0.to_string())), "{story}");
+        } else {
+            assert_eq!(output.status.code(), Some(1), "{story}");
+        }
+        output.status.success()
+    }
+}
+
+/// Takes any two steps, with a run after each or after both, and then a third that ends the error.
+async fn in_any_order(is_dump: bool) {
+    let cluster = &Cluster::up(1, 1).await;
+    let pairs = STEPS.into_iter().flat_map(|a| STEPS.map(|b| [a, b])).filter(|[a, b]| a != b);
+    let stories = pairs.flat_map(|steps| [(steps, true), (steps, false)]);
+    for (number, (steps, runs_between)) in stories.enumerate() {
+        // With both its ends changed, it is another file.
+        let changes_first = |it: &Step| matches!(it, Step::ChangeFirstRow | Step::SkipFirstRow);
+        if !is_dump && steps.iter().any(changes_first) && steps.contains(&Step::CutOffEnd) {
+            continue;
+        }
+        let (table, story) = (format!("t{number}"), format!("{steps:?} {runs_between}"));
+        let create = format!(
+            "CREATE TABLE {table}_parent (id INT PRIMARY KEY); INSERT INTO {table}_parent VALUES (1);
+            CREATE TABLE {table} (n INT, p INT REFERENCES {table}_parent INITIALLY DEFERRED)"
+        );
+        cluster.sql("proj1", &create).await;
+        let rows = (1..=7).map(|n| (n, if n == 5 { 2 } else { 1 })).collect();
+        let mut load = Load { cluster, table, is_dump, rows, skips_first: false, part_rows: 2 };
+        assert!(!load.run(&story).await, "{story}");
+        load.take(steps[0]).await;
+        let is_whole = runs_between && load.run(&story).await;
+        // So is one whose first row is edited after a whole load.
+        let edits_first = steps[1] == Step::ChangeFirstRow || is_dump && changes_first(&steps[1]);
+        if is_whole && edits_first {
+            continue;
+        }
+        load.take(steps[1]).await;
+        load.run(&story).await;
+        if !steps.contains(&Step::AddParent) {
+            load.take(Step::AddParent).await;
+        }
+        let is_harmless = |it: &Step| {
+            matches!(it, Step::AddParent | Step::Widen) || *it == Step::CorrectRow && !is_whole
+        };
+        assert!(load.run(&story).await || !steps.iter().all(is_harmless), "{story}");
+    }
+}
+
+#[tokio::test]
+async fn a_stopped_import_ends_with_the_files_rows_once_or_fails() {
+    in_any_order(false).await;
+}
+
+#[tokio::test]
+async fn so_does_a_stopped_dump() {
+    in_any_order(true).await;
+}
+
+#[tokio::test]
+async fn a_loaded_file_is_known_under_any_options_and_columns() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (who TEXT, n INT)").await;
+    save(&cluster, "t.csv", "who,n\nZoë,1\nBo,2\nCy,3\n");
+    cluster.run("import --table t t.csv").await;
+    for flags in ["--part-rows 2", "--skip-lines 2", "--encoding windows-1252", "--ignore n"] {
+        cluster.expect_refusal(&format!("import --table t {flags} t.csv"), "are not what").await;
+    }
+    save(&cluster, "resaved.csv", "\"who\";\"n\"\r\n\"Zoë\";1\r\n\"Bo\";2\r\n\"Cy\";3\r\n");
+    assert!(cluster.run("import --table t resaved.csv").await.contains("already loaded"));
+    for change in ["ALTER n TYPE BIGINT", "RENAME n TO \"N\""] {
+        cluster
+            .sql("proj1", &format!("ALTER TABLE t {change}; UPDATE t SET who = who || '.'"))
+            .await;
+        assert!(cluster.run("import --table t t.csv").await.contains("already loaded"));
+    }
+    save(&cluster, "next.csv", "who,n\nZoë,1\nDi,4\n");
+    cluster.run("import --table t next.csv").await;
+    assert_eq!(column(&cluster, "SELECT count(*) FROM t").await, ["5"]);
+}
+
+#[tokio::test]
+async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
+    let cluster = Cluster::up(1, 1).await;
+    let setup = "CREATE TABLE t (n INT PRIMARY KEY); CREATE ROLE loader LOGIN PASSWORD 'pw';
+        GRANT INSERT ON t TO loader";
+    cluster.sql("proj1", setup).await;
+    let url = format!("postgresql://loader:pw@127.0.0.1:{}/daybook", cluster.base_port);
+    let load = |name| format!("import --url {url} --table t {name}");
+    save(&cluster, "north", "n\n1\n2\n");
+    save(&cluster, "south", "n\n3\n4\n");
+    let many = "INSERT INTO t SELECT generate_series(10, 2000)";
+    for emptying in [&["SELECT 1"][..], &["TRUNCATE t"], &["DELETE FROM t"], &[many, "TRUNCATE t"]]
+    {
+        for sql in emptying {
+            cluster.sql("proj1", sql).await;
+        }
+        for name in ["north", "south", "south", "north"] {
+            cluster.run(&load(name)).await;
+        }
+        assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4"]);
+    }
+    cluster.sql("proj1", "DELETE FROM t WHERE n > 1").await;
+    assert!(cluster.run(&load("north")).await.contains("already loaded"));
+    cluster.expect_refusal(&load("south"), "cannot be found").await;
+
+    let create = "CREATE TABLE public.d (\n    n integer\n);\n";
+    save(&cluster, "d.sql", &dump(&format!("{create}COPY public.d (n) FROM stdin;\n1\n\\.\n")));
+    cluster.run("import d.sql").await;
+    for sql in ["TRUNCATE d; INSERT INTO d VALUES (2)", "DROP TABLE d"] {
+        cluster.sql("proj1", sql).await;
+        cluster.expect_refusal("import d.sql", "emptied or dropped").await;
+    }
+    cluster.run("import --again 2 d.sql").await;
+}
+
+#[tokio::test]
+async fn no_text_in_a_dump_ends_the_imports_transaction() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE live (n INT); INSERT INTO live VALUES (1)").await;
+    let position =
+        column(&cluster, "SELECT max(position) FROM daybook.log WHERE actor = 'admin'").await;
+    for (ending, is_accepted) in [
+        ("COMMIT;", true),
+        ("commit work;", false),
+        ("  End;", false),
+        ("/* */ COMMIT;", false),
+        ("; COMMIT;", false),
+        ("SELECT 1; COMMIT;", false),
+        ("ROLLBACK;\nDROP TABLE live;", false),
+        ("SET row_security = off; DROP TABLE live;", false),
+        ("SET daybook.request_id = 'x';", false),
+    ] {
+        save(&cluster, "d.sql", &dump(&format!("BEGIN;\nDROP TABLE live;\n{ending}\n")));
+        let output = cluster.command("import --dry-run d.sql").output().await.unwrap();
+        assert_eq!(output.status.success(), is_accepted, "{ending}: {output:?}");
+        assert_eq!(column(&cluster, "SELECT n FROM live").await, ["1"], "{ending}");
+    }
+    let last = "SELECT max(position) FROM daybook.log WHERE actor = 'admin'";
+    assert_eq!(column(&cluster, last).await, position);
+
+    let table = |value, index| {
+        let create = "BEGIN;\nCREATE TABLE public.d (\n    n integer\n);\n";
+        dump(&format!("{create}COPY public.d (n) FROM stdin;\n{value}\n\\.\n{index}COMMIT;\n"))
+    };
+    save(&cluster, "d.sql", &table("x", ""));
+    cluster.expect_refusal("import d.sql", "The schema was created").await;
+    save(&cluster, "d.sql", &table("5", "CREATE INDEX d_n ON public.d USING btree (n);\n"));
+    cluster.run("import d.sql").await;
+    assert_eq!(column(&cluster, "SELECT n FROM d").await, ["5"]);
+    assert_eq!(column(&cluster, "SELECT indexname FROM pg_indexes").await, ["d_n"]);
+}
+
+#[tokio::test]
+async fn an_import_stops_if_its_table_changes_between_two_parts() {
+    let cluster = Cluster::up(1, 1).await;
+    save(&cluster, "t.csv", "n,v\n1,500\n2,500\n3,500\n");
+    for (ty, change, resumes) in [
+        ("JSONB", "ALTER TABLE t ALTER v TYPE TEXT", true),
+        (
+            "BIGINT",
+            "ALTER TABLE t ADD w FLOAT8; UPDATE t SET w = v; ALTER TABLE t DROP v;
+            ALTER TABLE t RENAME w TO v",
+            true,
+        ),
+        ("INT", "ALTER TABLE t RENAME TO old; CREATE TABLE t (n INT, v INT)", false),
+    ] {
+        cluster
+            .sql("proj1", &format!("DROP TABLE IF EXISTS t; CREATE TABLE t (n INT, v {ty})"))
+            .await;
+        let (once, config) = (Once::new(), cluster.dir());
+        let watcher = Arc::new(move |event| {
+            if matches!(event, Event::Progress { stage: Stage::Loading, .. }) {
+                let mut sql = std::process::Command::new(env!("CARGO_BIN_EXE_daybook"));
+                sql.env_remove("DAYBOOK_URL").args(["sql", change, "--config"]).arg(&config);
+                once.call_once(|| assert!(sql.output().unwrap().status.success()));
+            }
+        });
+        let file = File::open(cluster.scratch().join("t.csv")).unwrap();
+        let options = Options::parse_from(["import", "--table", "t", "--part-rows", "1"]);
+        let stopped = import(&cluster.target(&["proj1"]), file, options, "", watcher).await;
+        let stopped = stopped.unwrap_err();
+        assert!(matches!(stopped.error, ImportError::Altered), "{stopped}");
+        let said = cluster.run("import --table t --part-rows 1 t.csv").await;
+        assert_eq!(said.contains("after 1 from an earlier run"), resumes, "{said}");
+        assert_eq!(column(&cluster, "SELECT v::text FROM t").await, ["500"; 3]);
+    }
+}
+
+/// Each id and digest is what 0.3.0 stored for these files, in a cluster's first table.
+#[tokio::test]
+async fn the_parts_that_0_3_0_loaded_are_recognised_and_those_that_failed_are_not() {
+    let cluster = Cluster::up(1, 1).await;
+    let create = "CREATE TABLE t (n INT PRIMARY KEY, p INT REFERENCES t INITIALLY DEFERRED)";
+    cluster.sql("proj1", create).await;
+    for (id, digest, row) in [
+        ("401f61babe74f4675f20a2f952bd82c9/0", "ca39cac6cd27d1c1411f2464d6b6bf6c", "1, 1"),
+        ("da89e6abfdba3408fcecd1b7ee2c3359/0", "92684b207b8ac40aae9145ab92a898ef", "2, 1"),
+        ("da89e6abfdba3408fcecd1b7ee2c3359/1", "c33228a4bb1ac6930d140527aadfc6e7", "3, 9"),
+        ("2baf6df422d7457e32c8848fbdc3075d/0", "1 2baf6df422d7457e32c8848fbdc3075d", "4, 1"),
+        ("ac24402b06147d142fb6fff27fb19327/0", "1 ac24402b06147d142fb6fff27fb19327", "5, 1"),
+        ("78da0087c868e86c61be6c96448411ae/0", "1 78da0087c868e86c61be6c96448411ae", "6, 9"),
+    ] {
+        let part = format!(
+            "BEGIN; SET LOCAL daybook_import.digest = '{digest}';
+            SET LOCAL daybook.request_id = 'import/1/{id}';
+            SELECT digest FROM (SELECT current_setting('daybook_import.digest') AS digest) AS part;
+            SAVEPOINT part; INSERT INTO t VALUES ({row}); COMMIT"
+        );
+        let sent = daybook_client::run(&cluster.connect("proj1").await, &part).await;
+        assert_eq!(sent.is_ok(), !row.ends_with('9'), "{row}");
+    }
+    cluster.sql("proj1", "INSERT INTO t VALUES (9, 9)").await;
+    save(&cluster, "one.csv", "n,p\n1,1\n");
+    save(&cluster, "two.csv", "n,p\n2,1\n3,9\n");
+    save(&cluster, "d.sql", &dump("COPY public.t (n, p) FROM stdin;\n4\t1\n5\t1\n6\t9\n\\.\n"));
+    for (words, said) in [
+        ("--table t one.csv", "all 1 rows were already loaded"),
+        ("--table t --part-rows 1 two.csv", "after 1 from an earlier run"),
+        ("d.sql", "after 2 from an earlier run"),
+    ] {
+        assert!(cluster.run(&format!("import {words}")).await.contains(said), "{words}");
+    }
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4", "5", "6", "9"]);
+}
