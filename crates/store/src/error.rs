@@ -44,6 +44,10 @@ pub enum StoreError {
     #[error("the disk is full, writing {file}; free some space")]
     DiskFull { file: String },
 
+    /// Nothing was lost and reads go on. Only a bug could make a table so large.
+    #[error("a store file would pass {limit} bytes, so its runs stay unmerged; report this")]
+    TooLarge { limit: u32 },
+
     /// Nothing was lost, and the call may be repeated.
     #[error("cannot read or write store file {file}: {cause}")]
     Io { file: String, cause: Arc<io::Error> },

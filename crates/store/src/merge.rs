@@ -23,17 +23,22 @@ use crate::table::{
     Visit,
 };
 use crate::tally::Tally;
-use crate::{FileId, Progress, Result, VersionRef, policy, stamps};
+use crate::{FileId, Progress, Result, StoreError, VersionRef, policy, stamps};
 
 /// A new dictionary means coding every value again, which doubles the cost of a merge. So it must
 /// shrink them to this share.
 const WORTHWHILE_PERCENT: usize = 90;
+
+/// A merge that met the limit on a file's size waits this many flush intervals.
+const TOO_LARGE_INTERVALS: u32 = 600;
 
 #[derive(Default)]
 pub struct Merger {
     jobs: Vec<Job>,
     /// No job starts before this, because one failed.
     resume_at: Time,
+    /// Runs that could not be merged, and until when they are left alone. Others go on merging.
+    too_large: Vec<(Span, Time)>,
     /// Since when the horizon has been waiting for a cleanup to start.
     dirty_since: Option<Time>,
     /// [`policy::end_of_burst`], and since when it has been there.
@@ -45,14 +50,23 @@ impl Merger {
         if store.folder.sweep()? {
             return Ok(Progress::Worked);
         }
+        self.too_large.retain(|&(_, until)| now < until);
         if now >= self.resume_at {
             let plan = self.plan(store, now);
             self.jobs
                 .extend(plan.map(|plan| Job { plan, phase: Phase::Sampling(Sampler::default()) }));
         }
         let size = |&index: &usize| self.jobs[index].plan.merging.inputs.versions;
-        let Some(index) = (0..self.jobs.len()).min_by_key(size) else { return Ok(Progress::Idle) };
+        let Some(index) = (0..self.jobs.len()).min_by_key(size) else {
+            let limit = store.options.max_file_bytes;
+            let is_well = self.too_large.is_empty();
+            return is_well.then_some(Progress::Idle).ok_or(StoreError::TooLarge { limit });
+        };
         let unfinished = self.jobs[index].step(store);
+        if let Err(StoreError::TooLarge { .. }) = unfinished {
+            let until = now + store.options.flush_interval * TOO_LARGE_INTERVALS;
+            self.too_large.push((self.jobs[index].plan.span, until));
+        }
         if !matches!(unfinished, Ok(true)) {
             self.jobs.remove(index);
         }
@@ -63,8 +77,9 @@ impl Merger {
     }
 
     fn plan(&mut self, store: &Shared, now: Time) -> Option<Plan> {
-        let (layout, jobs) = (store.layout(), &self.jobs);
-        let busy = |run: &Run| jobs.iter().any(|job| job.plan.span.contains(run.meta.span));
+        let (layout, jobs) = (store.layout(), self.jobs.iter().map(|job| job.plan.span));
+        let taken = jobs.chain(self.too_large.iter().map(|&(span, _)| span));
+        let busy = |run: &Run| taken.clone().any(|span| span.contains(run.meta.span));
         if let Some(plan) =
             layout.runs.iter().filter(|run| !busy(run)).find_map(|run| Plan::resume(run))
         {

@@ -23,8 +23,10 @@ pub struct Options {
     pub block_bytes: usize,
     /// Blocks listed by one index page.
     pub blocks_per_page: usize,
-    /// Where a run is cut into files. A merge needs one file of spare disk for each input.
+    /// Where a run is cut into files, counting their indexes. A merge needs one file of spare disk for each input.
     pub file_bytes: usize,
+    /// What no file may pass. Its offsets have 32 bits.
+    pub max_file_bytes: u32,
     /// How many runs of one tier merge into one of the next.
     pub fan_in: usize,
     /// Runs with fewer versions are cheap to rewrite, and merge four at a time.
@@ -56,6 +58,7 @@ impl Default for Options {
             block_bytes: 2048,
             blocks_per_page: 128,
             file_bytes: 64 * MIB,
+            max_file_bytes: u32::MAX,
             fan_in: 32,
             small_run_versions: 32 << 10,
             old_run_versions: 32 << 20,
@@ -81,6 +84,7 @@ impl Options {
             block_bytes: 96,
             blocks_per_page: 3,
             file_bytes: 768,
+            max_file_bytes: u32::MAX,
             fan_in: 3,
             small_run_versions: 8,
             old_run_versions: 128,

@@ -25,6 +25,13 @@ pub struct Fence {
     pub position: Position,
 }
 
+impl Fence {
+    /// The most that it adds to an index page.
+    pub fn listed_bytes(&self) -> usize {
+        LEAD_BYTES + ENTRY_BYTES + self.key.len()
+    }
+}
+
 /// A position from which every key in an extent reads as deleted, rounded up to fit 32 bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DeadFrom(u32);

@@ -12,7 +12,7 @@ use super::{DictionaryFile, Root, Table, TableMeta};
 use crate::folder::{Draft, Extent, FileId, FileRef, Folder};
 use crate::keys::common_prefix;
 use crate::tally::Tally;
-use crate::{FORMAT_VERSION, Options, Result, VersionRef};
+use crate::{FORMAT_VERSION, Options, Result, StoreError, VersionRef};
 
 const MAGIC: [u8; 8] = [b'd', b'a', b'y', b't', b'a', b'b', b'l', FORMAT_VERSION];
 const WRITE_BYTES: usize = 128 << 10;
@@ -31,6 +31,7 @@ struct Output {
     hasher: Box<Xxh3Default>,
     written: usize,
     buffer: Vec<u8>,
+    limit: u32,
 }
 
 impl Output {
@@ -41,7 +42,8 @@ impl Output {
     fn append(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> Result<Extent> {
         let (start, buffered) = (self.len() as u32, self.buffer.len());
         fill(&mut self.buffer);
-        let end = u32::try_from(self.len()).expect("a table is smaller than 4 GiB");
+        let end = u32::try_from(self.len()).ok().filter(|&end| end <= self.limit);
+        let end = end.ok_or(StoreError::TooLarge { limit: self.limit })?;
         let extent = Extent { start, end, checksum: xxh3_64(&self.buffer[buffered..]) };
         if self.buffer.len() >= WRITE_BYTES {
             self.write()?;
@@ -62,6 +64,8 @@ impl Output {
 struct OpenTable {
     output: Output,
     blocks: Vec<Listed>,
+    /// About what those will take in the index. A fence is not compressed, and may outweigh its block.
+    index_bytes: usize,
     /// Of the block being written, leaving out its last key.
     fence: Fence,
     dead_from: DeadFrom,
@@ -86,6 +90,7 @@ impl OpenTable {
         let last_key = std::mem::take(&mut self.key_dead_from);
         let keys = std::mem::take(&mut self.dead_from).max(last_key);
         let dead_from = if key_continues { DeadFrom::NEVER } else { keys };
+        self.index_bytes += self.fence.listed_bytes();
         self.blocks.push(Listed { fence: std::mem::take(&mut self.fence), extent, dead_from });
         Ok(())
     }
@@ -141,9 +146,11 @@ impl RunWriter {
         !self.finished.is_empty() || self.table_bytes() >= self.options.file_bytes
     }
 
+    /// With the index and the filter, which wait in memory until the table ends.
     #[inline]
     fn table_bytes(&self) -> usize {
-        self.table.as_ref().map_or(0, |table| table.output.len())
+        let filter_bytes = |table: &OpenTable| table.hashes.len() * YOUNG_FILTER_BITS / 8;
+        self.table.as_ref().map_or(0, |it| it.output.len() + it.index_bytes + filter_bytes(it))
     }
 
     /// Adds the next version in key then position order, with its key's hash and its tally.
@@ -156,7 +163,11 @@ impl RunWriter {
         assert!(ordered, "key {:x?} follows {:x?}", version.key, self.block.key);
         // A block ends between keys unless one key has grown it by half.
         let limit = self.options.block_bytes << u8::from(self.old);
-        if self.table.is_none() || self.block.len() >= limit + usize::from(same_key) * limit / 2 {
+        // What this key shares with the last would be repeated in the next block and in its fence.
+        // If that is long it does not count, or each version would get a block to itself.
+        let repeated = if shared > limit / 2 { version.key.len() } else { 0 };
+        let full_bytes = limit + usize::from(same_key) * limit / 2 + repeated;
+        if self.table.is_none() || self.block.len() >= full_bytes {
             self.start_block(version, shared, same_key)?;
         }
         let table = self.table.as_mut().expect("a block was started");
@@ -199,10 +210,17 @@ impl RunWriter {
             table.fence = Fence { key, position };
             return Ok(());
         }
-        let draft = self.folder.draft()?;
+        let (draft, limit) = (self.folder.draft()?, self.options.max_file_bytes);
         self.table = Some(OpenTable {
-            output: Output { draft, hasher: Box::default(), written: 0, buffer: MAGIC.to_vec() },
+            output: Output {
+                draft,
+                hasher: Box::default(),
+                written: 0,
+                buffer: MAGIC.to_vec(),
+                limit,
+            },
             blocks: Vec::new(),
+            index_bytes: 0,
             fence: Fence { key: version.key.to_vec(), position },
             dead_from: DeadFrom::default(),
             key_dead_from: DeadFrom::default(),

@@ -50,7 +50,7 @@ fn rewriting_everything_needs_little_spare_disk() {
     model.move_horizon(model.last().tip.position);
     node.apply(&model, 1);
     node.store.flush().unwrap();
-    let before = node.disk.used_bytes();
+    let (before, versions) = (node.disk.used_bytes(), node.store.stats().disk_versions);
     node.disk.set_capacity(Some(before + before / 4));
     node.store.merge_step(node.now).unwrap();
     node.now = node.now + Duration::from_secs(3600);
@@ -58,5 +58,6 @@ fn rewriting_everything_needs_little_spare_disk() {
         check_some(&node.store.view(), &mut model).unwrap();
     }
     assert_eq!(node.store.stats().cleaned, model.last().horizon);
-    assert!(node.disk.used_bytes() > before / 2, "most versions should still be live");
+    assert!(node.store.stats().disk_versions > versions / 2, "most versions should still be live");
+    assert!(node.disk.used_bytes() > before / 4, "the output alone should overfill the spare room");
 }

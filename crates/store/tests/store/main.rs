@@ -9,6 +9,7 @@ mod fuzz;
 mod gaps;
 mod harness;
 mod load;
+mod long_keys;
 mod lull;
 mod model;
 mod transfer;
