@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use daybook_format::LogId;
 use daybook_format::protocol::{Answer, FromLog, Stretch, ToLog};
 use daybook_format::pull::{Pull, WantedEntries};
+use daybook_format::{LogId, Position};
 
 use crate::message::Message;
 use crate::storage::{Requests, Work};
@@ -107,6 +107,10 @@ impl Outbox {
 impl Requests for Outbox {
     fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>) {
         self.peer(to, Message::Pull(pull));
+    }
+
+    fn ask_tip(&mut self, to: LogId, position: Position) {
+        self.peer(to, Message::AskTip(position));
     }
 
     fn run(&mut self, work: Work) {

@@ -25,6 +25,18 @@ pub enum LogError {
     WrongCluster { found: ClusterId, expected: ClusterId },
 
     #[error(
+        "this folder holds segments of another cluster's log, as when a bundle is unpacked over \
+         an old folder; move the folder aside, then unpack the bundle or start with an empty one"
+    )]
+    ForeignLog,
+
+    #[error(
+        "the log had reached position {had}, but this folder does not have that entry, and there \
+         is no other replica; put the newer files back, or restore from a backup"
+    )]
+    Forgotten { had: Position },
+
+    #[error(
         "the leader's log differs from this replica's at committed position {position}: \
          too many disks were lost or rolled back; keep every data folder as evidence"
     )]

@@ -45,6 +45,7 @@ struct Contents {
 pub struct Marker {
     file: Arc<dyn File>,
     owner: (ClusterId, LogId, u128),
+    is_lone: bool,
     written: Option<Contents>,
 }
 
@@ -54,22 +55,36 @@ impl Marker {
         let bytes = disk.read(FILE).map_err(LogError::io("read", FILE))?.unwrap_or_default();
         let written = record::decode::<Contents>(&bytes, FILE)?.filter(|it| it.owner == owner);
         let file = open_if_present(disk, FILE)?.map_or_else(|| disk.create(FILE), Ok);
-        Ok(Self { file: file.map_err(LogError::io("create", FILE))?, owner, written })
+        let file = file.map_err(LogError::io("create", FILE))?;
+        Ok(Self { file, owner, is_lone: config.replicas == 1, written })
     }
 
     /// The last process's hard state, if the disk has all that it had. Otherwise a new
     /// incarnation's. `vote` is the one on disk.
-    pub fn resume(&self, storage: &Storage, vote: Vote, fresh: Incarnation) -> HardState {
+    ///
+    /// A lone replica has nobody to give it back what it has lost, so it must not go on.
+    pub fn resume(
+        &self,
+        storage: &Storage,
+        vote: Vote,
+        fresh: Incarnation,
+    ) -> Result<HardState, LogError> {
         let Some(Contents { hard_state, durable, .. }) = self.written else {
-            return HardState::unconfirmed(vote, fresh);
+            return Ok(HardState::unconfirmed(vote, fresh));
         };
-        let found = storage.read_now(durable.position, durable.position);
-        if found.is_ok_and(|found| found.after == durable) && hard_state.vote >= vote {
+        let has_entries = match storage.read_now(durable.position, durable.position) {
+            Err(error @ LogError::Io { .. }) if self.is_lone => return Err(error),
+            found => found.is_ok_and(|found| found.after == durable),
+        };
+        if has_entries && hard_state.vote >= vote {
             reached("log-vouched-by-marker");
-            return hard_state;
+            return Ok(hard_state);
         }
         reached("log-disk-behind-marker");
-        HardState::unconfirmed(vote.max(hard_state.vote), fresh)
+        if self.is_lone && !has_entries {
+            return Err(LogError::Forgotten { had: durable.position });
+        }
+        Ok(HardState::unconfirmed(vote.max(hard_state.vote), fresh))
     }
 
     /// Must come before any message or commit that depends on these values is seen.

@@ -1,13 +1,34 @@
 //! Which incarnations a log has named, committed or not.
 
-use daybook_format::{Incarnation, Kind, LogId, Position};
+use daybook_format::{ClusterId, Incarnation, Kind, LogId, Position};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// For each replica, its incarnations in order, with the position that first named each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnations(Vec<Vec<(Position, Incarnation)>>);
 
 impl Incarnations {
+    /// What a cluster's genesis names for a replica. No process ever runs as it.
+    pub fn founding(cluster: ClusterId, id: LogId) -> Incarnation {
+        Incarnation(xxh3_64_with_seed(&cluster.0, id.0.into()))
+    }
+
+    /// The position of this cluster's genesis, if the log has it.
+    pub fn founded_at(&self, cluster: ClusterId) -> Option<Position> {
+        self.first_named(LogId(0), Self::founding(cluster, LogId(0)))
+    }
+
+    /// A digest of what was named up to `last`. It tells a log from those of other clusters, even
+    /// from one that was restored from it, without a look at the entries.
+    pub fn lineage(&self, last: Position) -> u64 {
+        let named = self.0.iter().zip(0..).flat_map(|(history, id)| {
+            let early = history.iter().take_while(move |(position, _)| *position <= last);
+            early.map(move |(position, incarnation)| [id, position.get(), incarnation.0])
+        });
+        named.flatten().fold(0, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
+    }
+
     /// Whether an entry of this kind can name incarnations.
     pub fn is_changed_by(kind: &Kind) -> bool {
         matches!(kind, Kind::Genesis { .. } | Kind::Incarnations(_))

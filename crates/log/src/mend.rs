@@ -1,7 +1,7 @@
 //! Starting with holes in the open segments: filling them from peers before taking part.
 //!
-//! Damaged is not absent. A hole is given up, with everything after it, only when the entry
-//! at its end is known never to have committed. Committed entries that go with it are on a peer,
+//! Damaged is not absent. A hole is given up, with everything after it, only when an entry on one
+//! of its sides is known never to have committed. Committed entries that go with it are on a peer,
 //! and the replica then starts unconfirmed, like any other whose disk has forgotten something.
 
 use std::collections::BTreeMap;
@@ -117,7 +117,7 @@ impl Mending {
         let lacking = question.refusals.values().flatten();
         let nobody_has_it = question.refusals.len() == self.config.replicas - 1
             && lacking.clone().count() >= self.config.majority();
-        let commit = self.scan.commit;
+        let commit = self.scan.claimed_commit();
         if (is_superseded || nobody_has_it) && filled.position >= commit {
             self.give_up(hole);
         } else if nobody_has_it && commit < hole.last.position && lacking.max() >= Some(&commit) {
@@ -135,12 +135,9 @@ impl Mending {
             return Ok(());
         };
         let end = patch.after.position;
-        // A peer sends either this log's entries or committed ones. These are the latter.
+        // A peer sends committed entries, or those that lead to the hole's end. If they do not
+        // fit, the two sides are of different logs, and only the earlier is joined to the rest.
         if patch.before != filled || (end == hole.last.position && patch.after != hole.last) {
-            let differs = if patch.before == filled { end } else { filled.position };
-            if differs <= self.scan.commit {
-                return Err(LogError::Forked { position: differs });
-            }
             self.give_up(hole);
             return Ok(());
         }
@@ -148,7 +145,7 @@ impl Mending {
         taken.map_err(|source| LogError::BadEntries { after: filled.position, source })?;
         if patch.after == hole.last {
             reached("log-hole-filled");
-            self.scan.holes.pop_front();
+            self.scan.close_hole();
             self.end_question();
         } else {
             self.question = Some(Question::after(patch.after));
@@ -170,11 +167,17 @@ impl Mending {
 
 /// Where to read for a peer, from a folder that may have holes.
 fn shelf(scan: &Scan, WantedEntries { after, last, hash }: WantedEntries, sizes: Sizes) -> Shelf {
+    let commit = if scan.is_founded() { scan.commit } else { Position::ORIGIN };
+    // What lies before a hole need not lead to what lies after it.
+    let has_hole =
+        scan.holes.iter().any(|it| after < it.last.position && it.before.position < last);
     let holds = match hash {
-        Some(hash) if last > scan.commit => scan.holds(Tip { position: last, hash }),
+        Some(hash) if last > commit => {
+            scan.holds(Tip { position: last, hash }).filter(|&holds| !(holds && has_hole))
+        }
         _ => Some(false),
     };
-    let last = if holds == Some(true) { last } else { last.min(scan.commit) };
+    let last = if holds == Some(true) { last } else { last.min(commit) };
     if last > after {
         return scan.catalog.shelf(after, last, sizes);
     }

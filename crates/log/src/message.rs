@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::pull::{Piece, Pull, WantedEntries};
-use daybook_format::{Batch, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 /// A projection or a tool, under any number that the driver likes. Each has at most one feed.
@@ -41,9 +41,17 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft { term: Term, incarnation: Incarnation, says: Says },
+    Raft {
+        term: Term,
+        incarnation: Incarnation,
+        says: Says,
+    },
     Pull(Pull<WantedEntries>),
     Piece(Piece),
+    /// To the leader: what is your hash at this committed position?
+    AskTip(Position),
+    /// The answer. It has no hash if the entry cannot be read.
+    Tip(Position, Option<Hash>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,8 +114,21 @@ pub(crate) struct VoteReply {
     pub pre_vote: Option<u64>,
     pub granted: bool,
     pub confirmed: bool,
-    pub blank: bool,
+    pub disk: DiskState,
     pub clock: Timestamp,
+}
+
+/// What a voter's disk has seen of its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DiskState {
+    /// Not even the genesis.
+    Empty,
+    /// Nothing after the genesis, as a bundle has it.
+    Unused,
+    /// The same, but it has voted in an election of the first leader.
+    Founding,
+    /// An entry after the genesis, which shows that there has been a leader.
+    Used,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +140,8 @@ pub(crate) struct Append {
     /// Rises each time that the leader rewinds this follower, so that one gap costs one rewind.
     pub attempt: u64,
     pub commit: Position,
-    /// Set if the follower is to fetch the entries up to `commit`. None is sent meanwhile.
+    /// Set if the follower is to fetch the entries up to `commit`, which `before` then names.
+    /// None is sent meanwhile.
     pub far: Option<Far>,
     /// The leader's last incarnation entry. An unconfirmed follower that answers promises to stay
     /// unconfirmed until it holds that entry.

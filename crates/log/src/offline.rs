@@ -5,16 +5,16 @@ use std::sync::Arc;
 use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{
-    Batch, BatchBuilder, Body, ClusterId, DecodeError, Entry, Header, Incarnation, Kind, Position,
-    Term, Tip,
+    Batch, BatchBuilder, Body, ClusterId, DecodeError, Entry, Header, Kind, LogId, Position, Term,
+    Tip,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::incarnations::Incarnations;
 use crate::storage::Scan;
 use crate::storage::frame::{self, Slice, Stamp};
 use crate::storage::sealed::{Draft, Summary};
 use crate::storage::segment::Segment;
-use crate::storage::vote::{self, Vote};
+use crate::storage::vote::{self, Ballot, Vote};
 use crate::{LogError, MAX_REPLICAS, Sizes};
 
 /// The entry that starts a cluster. Give every replica's folder the same one.
@@ -145,21 +145,23 @@ impl LogBuilder {
         let added = entry.and_then(|entry| self.add(&entry));
         added.map_err(|source| LogError::BadEntries { after, source })?;
 
-        let segment = Segment::open(after, xxh3_64_with_seed(&genesis.cluster.0, u64::MAX) | 1);
+        let segment = Segment::founding(after, genesis.cluster);
         let (name, block, term) = (segment.name(), self.take_block(), self.summary.term);
         let stamp = Stamp { synced_bytes: 0, term, commit: block.after.position };
         let mut bytes = Vec::new();
         frame::encode(&mut bytes, segment.salt(), 0, stamp, Slice::of(&block));
         bytes.resize(bytes.len().max(self.sizes.first_segment_bytes), 0);
         self.disk.replace(&name, &bytes).map_err(LogError::io("write", &name))?;
-        vote::save(&*self.disk, genesis.cluster, Vote { term, choice: None })?;
+        let vote = Vote { term, choice: None };
+        let ballot =
+            Ballot { cluster: genesis.cluster, vote, is_founder: false, is_all_marked: true };
+        vote::save(&*self.disk, ballot)?;
         Ok(block.after)
     }
 
-    /// No process ever runs as the incarnations named here: each draws its own.
     fn genesis_entry(&self, genesis: &Genesis<'_>) -> Vec<u8> {
-        let incarnation = |id| Incarnation(xxh3_64_with_seed(&genesis.cluster.0, id));
-        let incarnations = (0..genesis.replicas as u64).map(incarnation).collect();
+        let incarnation = |id| Incarnations::founding(genesis.cluster, LogId(id));
+        let incarnations = (0..genesis.replicas as u8).map(incarnation).collect();
         let header = Header {
             position: self.summary.tip.position.next(),
             term: Term(self.summary.term.0 + 1),
@@ -182,7 +184,7 @@ pub struct LogReader {
 
 impl LogReader {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, LogError> {
-        Ok(Self { scan: Scan::of(disk, &Sizes::default())? })
+        Ok(Self { scan: Scan::of(disk, None, &Sizes::default())? })
     }
 
     /// Whether a folder holds a log replica's files.
@@ -196,7 +198,8 @@ impl LogReader {
 
     /// How far the log is known to be committed. Later entries may or may not be.
     pub fn committed(&self) -> Position {
-        self.scan.commit
+        let may_be_foreign = self.cluster().is_some() && !self.scan.is_founded();
+        if may_be_foreign { Position::ORIGIN } else { self.scan.commit }
     }
 
     pub fn last(&self) -> Tip {
@@ -208,7 +211,17 @@ impl LogReader {
         if last > self.last().position {
             return Err(LogError::PastEnd { requested: last, last: self.last().position });
         }
-        self.scan.catalog.read(after, last, Sizes::default().message_bytes)
+        self.read(after, last)
+    }
+
+    /// Blames the file that was left out of the log, if one should have had these entries.
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        self.scan.catalog.read(after, last, Sizes::default().message_bytes).map_err(|error| {
+            let LogError::Damaged { position, .. } = error else { return error };
+            let mut rejected = self.scan.rejected.iter();
+            let culprit = rejected.find(|it| it.after < position && position <= it.last);
+            culprit.map_or(error, |segment| segment.damaged(position))
+        })
     }
 
     /// Decodes every entry and recomputes the chain. The error names the first damage.
@@ -218,8 +231,7 @@ impl LogReader {
     pub fn verify(&self) -> Result<Tip, LogError> {
         let (catalog, mut tip) = (&self.scan.catalog, Tip::ORIGIN);
         while let Some(segment) = catalog.find(tip.position.next()) {
-            let stretch =
-                catalog.read(tip.position, segment.last, Sizes::default().message_bytes)?;
+            let stretch = self.read(tip.position, segment.last)?;
             for entry in stretch.entries.entries() {
                 let position = tip.position.next();
                 let is_sound = |bytes: &&[u8]| {
@@ -231,6 +243,9 @@ impl LogReader {
             if tip != stretch.after {
                 return Err(segment.damaged(stretch.before.position.next()));
             }
+        }
+        if let Some(segment) = self.scan.rejected.last() {
+            return Err(segment.damaged(segment.after.next()));
         }
         if self.cluster().is_none() {
             return Err(LogError::Damaged { position: Position::ORIGIN, file: vote::FILE.into() });

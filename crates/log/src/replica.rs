@@ -50,15 +50,9 @@ impl Replica {
                 replicas: config.replicas,
             });
         }
-        let scan = Scan::of(data, &config.sizes)?;
-        if let Some(found) = scan.cluster.filter(|&found| found != config.cluster) {
-            return Err(LogError::WrongCluster { found, expected: config.cluster });
-        }
-        if let Some(hole) = scan.holes.front().filter(|_| config.replicas == 1) {
-            let position = hole.before.position.next();
-            let file =
-                scan.catalog.find(position).map(|segment| segment.name()).unwrap_or_default();
-            return Err(LogError::Damaged { position, file });
+        let scan = Scan::of(data, Some(config.cluster), &config.sizes)?;
+        if let Some(loss) = scan.loss().filter(|_| config.replicas == 1) {
+            return Err(loss);
         }
         let marker = Marker::open(&*marker, &config)?;
         let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
@@ -84,8 +78,9 @@ impl Replica {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(mut running) => {
                 running.core.now = now;
-                inputs.try_for_each(|input| running.handle(input))?;
-                running.end_step(effects)?;
+                let outcome = inputs.try_for_each(|input| running.handle(input));
+                let outcome = outcome.and_then(|()| running.end_step(effects));
+                running.blame_foreign_log(outcome)?;
                 Phase::Running(running)
             }
             Phase::Mending(mut mending, marker) => {
@@ -158,7 +153,7 @@ impl Replica {
     /// The last entry that it knows to be committed. A restart may lower it. Like the other
     /// tips, it is the origin while mending.
     pub fn commit(&self) -> Tip {
-        self.tip(Storage::commit_tip)
+        self.tip(Storage::known_commit)
     }
 
     /// The last entry that is synced to its disk.

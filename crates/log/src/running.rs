@@ -3,7 +3,7 @@
 use daybook_format::poll::Standing;
 use daybook_format::probe::planted;
 use daybook_format::protocol::{FromLog, Query, ToLog};
-use daybook_format::{Incarnation, Now, Position};
+use daybook_format::{Incarnation, LogId, Now, Position};
 use rand::Rng;
 
 use crate::core::{Core, Latencies};
@@ -34,7 +34,7 @@ impl Running {
         let Mending { config, scan, mut rng, loans, .. } = mended;
         let vote = scan.vote;
         let storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
-        let mut me = marker.resume(&storage, vote, Incarnation(rng.random()));
+        let mut me = marker.resume(&storage, vote, Incarnation(rng.random()))?;
         me.confirmed |= planted("plain-raft");
         let latencies = Latencies::new(&config);
         let (clock, out) = Default::default();
@@ -50,6 +50,8 @@ impl Running {
                 Message::Raft { term, incarnation, says } => {
                     self.raft.receive(core, from, term, incarnation, says)?
                 }
+                Message::AskTip(position) => self.vouch(from, position),
+                Message::Tip(at, hash) => core.storage.catch_up.hear_tip(from, at, hash),
                 Message::Pull(pull) => self.loans.hear(core.now.time, Borrower::Peer(from), pull),
                 Message::Piece(piece) => {
                     core.storage.upkeep.take(core.now.time, from, piece.clone());
@@ -148,6 +150,30 @@ impl Running {
         }
     }
 
+    /// A question that is turned away is asked again.
+    fn vouch(&mut self, peer: LogId, position: Position) {
+        let core = &mut self.core;
+        if position > core.storage.commit() || self.disk_answers >= MAX_DISK_ANSWERS {
+            return;
+        }
+        let reader = Reader::Voucher { peer, position };
+        match core.storage.read(reader, position, position, &mut core.out) {
+            Some(it) => core.out.peer(peer, Message::Tip(position, Some(it.after.hash))),
+            None => self.disk_answers += 1,
+        }
+    }
+
+    /// A log that lacks this cluster's genesis is another's if the leader contradicts it, or if it
+    /// has committed as far as one of the leader's own entries.
+    pub fn blame_foreign_log(&self, outcome: Result<(), LogError>) -> Result<(), LogError> {
+        let (storage, (_, leaders_entry)) = (&self.core.storage, self.core.me.must_hold);
+        let differs = match outcome {
+            Ok(()) => leaders_entry > Position::ORIGIN && storage.commit() >= leaders_entry,
+            Err(ref error) => matches!(error, LogError::Forked { .. }),
+        };
+        if differs && storage.founded_at().is_none() { Err(LogError::ForeignLog) } else { outcome }
+    }
+
     fn finish_read(&mut self, done: ReadDone) -> Result<(), LogError> {
         let (core, reader) = (&mut self.core, done.reader);
         let stretch = core.storage.finish_read(done)?;
@@ -155,6 +181,10 @@ impl Running {
             Reader::Query { client, ask } => {
                 self.disk_answers -= 1;
                 core.out.answer(client, ask, stretch);
+            }
+            Reader::Voucher { peer, position } => {
+                self.disk_answers -= 1;
+                core.out.peer(peer, Message::Tip(position, stretch.map(|it| it.after.hash)));
             }
             Reader::Scrub => {}
         }
@@ -171,7 +201,7 @@ impl Running {
             leader: self.raft.leadership(core).leader,
             incarnation: Some(core.me.incarnation),
             confirmed: core.me.confirmed,
-            commit: storage.commit(),
+            commit: storage.known_commit().position,
             durable: storage.durable().position,
             last: storage.last().position,
             sealed_segments,

@@ -26,6 +26,17 @@ pub struct Status {
     pub counters: Counters,
 }
 
+impl Status {
+    /// How many disks are blank, if that is why there is no leader. Otherwise zero.
+    pub fn blank_disks(&self) -> usize {
+        let count = |trouble: &Trouble| match trouble {
+            Trouble::MajorityBlank { blank } => blank.len(),
+            _ => 0,
+        };
+        self.troubles.iter().map(count).sum()
+    }
+}
+
 /// What it has measured of the other replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurements {
@@ -59,7 +70,7 @@ pub enum Trouble {
         unconfirmed: Vec<LogId>,
         silent: Vec<LogId>,
     },
-    /// Most disks are empty, so acknowledged entries may be gone.
+    /// Most disks are empty, or new from their bundles, so acknowledged entries may be gone.
     MajorityBlank {
         blank: Vec<LogId>,
     },
@@ -95,8 +106,8 @@ impl fmt::Display for Trouble {
             ),
             Self::MajorityBlank { blank } => write!(
                 f,
-                "{} have empty disks, so acknowledged writes may be lost and no leader will be \
-                 elected; bring a disk back, or restore from a backup",
+                "{} have empty or newly installed disks, so acknowledged writes may be lost and \
+                 no leader will be elected; bring a disk back, or restore from a backup",
                 list(blank)
             ),
             Self::ClocksDisagree => write!(

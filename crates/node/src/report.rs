@@ -82,6 +82,9 @@ pub struct LogReport {
     pub slow: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
+    /// How many replicas' disks it found empty or newly installed, if that prevents an election.
+    #[serde(default)]
+    pub blank_disks: usize,
     pub tree: Option<TreeStatus>,
 }
 

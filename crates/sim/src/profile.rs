@@ -192,7 +192,7 @@ impl Profile {
         use FaultKind::*;
         let mut faults = some_of(rng, &[Kill, PowerLoss, Pause, HandOver, MoveLead, SlowDisk], 0.4);
         faults.extend(some_of(rng, &[Isolate, Split, CutAtRandom, Clog, ClogAtRandom], 0.6));
-        faults.extend(some_of(rng, &[EmptyDisk, OldDisk, OlderDisk, Doubled], 0.6));
+        faults.extend(some_of(rng, &[EmptyDisk, OldDisk, OlderDisk, Doubled, WholeFile], 0.6));
         faults.push((Ambush, 10));
         Self {
             logs: pick(rng, &[3, 5]),

@@ -81,9 +81,13 @@ impl System<'_> {
         let clamped = |bound: i64| Position::new(bound.max(0) as u64);
         let mut after = after.max(clamped(*bounds.start()).previous());
         let last = self.snapshot.position().min(clamped(*bounds.end()));
+        let mut reached = None;
         while after < last {
             (self.check)()?;
             let stretch = self.fetch(after, last)?;
+            if reached.replace(stretch.after).is_some_and(|tip| tip != stretch.before) {
+                return Err(mismatch(after));
+            }
             let mut tip = stretch.before;
             for bytes in stretch.entries.entries() {
                 let bytes = bytes?;
@@ -97,22 +101,28 @@ impl System<'_> {
         Ok(())
     }
 
-    /// Some of the entries after `after`, up to `last`, checked against their hashes.
+    /// Some of the entries after `after`, up to `last`, checked against their hashes, and against
+    /// this projection's own if they come that far.
     pub fn fetch(&self, after: Position, last: Position) -> Result<Stretch> {
         let answer = self.projection.ask_log(Query::Entries { after, last }, self.wait_limit);
+        let own = self.snapshot.view().tip();
         match pollster::block_on(answer).map_err(read_error)? {
             Answer::Entries(stretch)
                 if stretch.before.position == after
                     && stretch.after.position <= last
                     && stretch.entries.is_empty() == (after == last)
-                    && stretch.entries.chain(stretch.before) == Ok(stretch.after) =>
+                    && stretch.entries.chain(stretch.before) == Ok(stretch.after)
+                    && (stretch.after.position != own.position || stretch.after == own) =>
             {
                 Ok(stretch)
             }
-            _ => Err(SqlError::new(
-                SqlState::DATA_CORRUPTED,
-                format!("a log replica's entries after position {after} do not match their hashes"),
-            )),
+            _ => Err(mismatch(after)),
         }
     }
+}
+
+fn mismatch(after: Position) -> SqlError {
+    let message =
+        format!("a log replica's entries after position {after} do not match their hashes");
+    SqlError::new(SqlState::DATA_CORRUPTED, message)
 }

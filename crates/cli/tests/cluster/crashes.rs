@@ -116,6 +116,8 @@ async fn a_projection_that_is_ahead_of_a_rolled_back_log_stops_and_keeps_its_dat
     cluster.signal("log1", Signal::KILL).await;
     fs::remove_dir_all(dir.join("log1")).unwrap();
     fs::rename(old, dir.join("log1")).unwrap();
+    // As after a reboot. With its marker, the replica itself would refuse to start.
+    cluster.lose_markers();
     cluster.start("log1");
     cluster.await_state("proj1", NodeState::Failed).await;
     assert!(cluster.target(&["proj1"]).connect().await.is_err());

@@ -10,7 +10,7 @@ use rand::Rng;
 use super::liveness::Liveness;
 use crate::Trouble;
 use crate::core::{Core, Member, ignores_incarnations};
-use crate::message::{Says, VoteReply, VoteRequest};
+use crate::message::{DiskState, Says, VoteReply, VoteRequest};
 
 type Candidate = (LogId, Incarnation);
 
@@ -18,7 +18,7 @@ type Candidate = (LogId, Incarnation);
 pub struct Voter {
     pub member: Member,
     granted: bool,
-    blank: bool,
+    disk: DiskState,
 }
 
 /// The answers to one pre-vote, or to one term's request for votes.
@@ -178,6 +178,7 @@ impl Election {
             self.pre_vote = None;
             self.wait_for_leader(core);
         }
+        note_vote_for(core, request.last);
         self.owes_vote = true;
         false
     }
@@ -259,7 +260,7 @@ impl Election {
         let member = Member { id, incarnation, confirmed: reply.confirmed };
         // No ping may have arrived yet, and a leader must not rely on its own clock alone.
         core.clock.hear(id, reply.clock, tally.began, core.now.time);
-        tally.voters.insert(id, Voter { member, granted: reply.granted, blank: reply.blank });
+        tally.voters.insert(id, Voter { member, granted: reply.granted, disk: reply.disk });
     }
 
     /// Asks for votes in the term just entered.
@@ -269,6 +270,7 @@ impl Election {
         counters.elections_for_silence += u64::from(cause == Cause::Silence);
         counters.elections_for_slowness += u64::from(cause == Cause::Slowness);
         core.me.vote.choice = Some((core.config.id, core.me.incarnation));
+        note_vote_for(core, core.storage.last().position);
         self.votes.insert(Tally::new(None, core.now.time)).request_if_due(core, None);
     }
 
@@ -287,9 +289,9 @@ impl Election {
         }
     }
 
-    /// A blank or refilling replica pre-votes only to learn what to report.
+    /// An empty or refilling replica pre-votes only to learn what to report.
     pub fn has_won_pre_vote(&self, core: &Core) -> bool {
-        core.storage.last().position > Position::ORIGIN
+        core.storage.founded_at().is_some()
             && !core.storage.is_refilling()
             && self.pre_vote.as_ref().is_some_and(|pre_vote| pre_vote.is_won(core, true))
     }
@@ -318,7 +320,7 @@ impl Election {
             ids.sort();
             ids
         };
-        let (answered, blank) = (self.failed_pre_vote.as_ref()?, ids(&|voter| voter.blank));
+        let (answered, blank) = (self.failed_pre_vote.as_ref()?, ids(&is_blank_among(voters())));
         if blank.len() >= core.config.majority() {
             return Some(Trouble::MajorityBlank { blank });
         }
@@ -355,18 +357,36 @@ impl Tally {
     /// Most disks being blank is past the bound, so even every replica's vote is then no quorum.
     fn is_won(&self, core: &Core, with_own_vote: bool) -> bool {
         let voters = self.voters.values().copied().chain(with_own_vote.then(|| own_vote(core)));
+        let is_blank = is_blank_among(voters.clone());
         let granted = voters.filter(|voter| voter.granted);
         if planted("unconfirmed-vote-counted") || planted("plain-raft") {
             return granted.count() >= core.config.majority();
         }
         core.is_quorum(granted.clone().map(|voter| voter.member))
-            && granted.filter(|voter| !voter.blank).count() >= core.config.majority()
+            && granted.filter(|voter| !is_blank(voter)).count() >= core.config.majority()
     }
 }
 
 fn own_vote(core: &Core) -> Voter {
-    let blank = core.storage.last().position == Position::ORIGIN;
-    Voter { member: core.member(), granted: true, blank }
+    let disk = match core.storage.founded_at() {
+        None => DiskState::Empty,
+        Some(genesis) if core.storage.last().position > genesis => DiskState::Used,
+        Some(_) if core.storage.is_founder => DiskState::Founding,
+        Some(_) => DiskState::Unused,
+    };
+    Voter { member: core.member(), granted: true, disk }
+}
+
+/// Marks a disk that votes for a log which ends with the genesis, as the first leader's did.
+fn note_vote_for(core: &mut Core, last: Position) {
+    core.storage.is_founder |= core.storage.founded_at() == Some(last);
+}
+
+/// The test for a disk that stands in for a lost one. The first leader needed every disk's vote.
+/// So once there has been a leader, an unused disk is not the one that its replica began with.
+fn is_blank_among(mut voters: impl Iterator<Item = Voter>) -> impl Fn(&Voter) -> bool {
+    let has_been_led = voters.any(|voter| voter.disk == DiskState::Used);
+    move |voter| voter.disk == DiskState::Empty || (voter.disk == DiskState::Unused && has_been_led)
 }
 
 /// A replica refuses pre-votes for this long after it has heard its leader. It is less than the
@@ -376,14 +396,16 @@ fn patience(core: &Core, leader: LogId) -> Duration {
 }
 
 /// The greater log is the more complete. The term comes first, because a long log of an old term
-/// may consist of entries that a later leader has overwritten.
+/// may consist of entries that a later leader has overwritten. One without the genesis has nothing
+/// that a candidate could lack.
 fn log_rank(core: &Core) -> (Term, Position) {
-    (core.storage.last_term, core.storage.last().position)
+    let rank = |_| (core.storage.last_term, core.storage.last().position);
+    core.storage.founded_at().map(rank).unwrap_or_default()
 }
 
 fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, granted: bool) {
-    let (confirmed, blank, clock) = (core.me.confirmed, own_vote(core).blank, core.now.wall);
-    core.say(id, Says::VoteReply(VoteReply { to, pre_vote, granted, confirmed, blank, clock }));
+    let (confirmed, disk, clock) = (core.me.confirmed, own_vote(core).disk, core.now.wall);
+    core.say(id, Says::VoteReply(VoteReply { to, pre_vote, granted, confirmed, disk, clock }));
 }
 
 /// Lines the followers up behind a lost leader, so that they seldom split the vote.

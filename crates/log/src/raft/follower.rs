@@ -39,7 +39,7 @@ impl Follower {
         self.round = self.round.max(append.round);
         self.leader_commit = self.leader_commit.max(append.commit);
         core.me.must_hold = core.me.must_hold.max((core.term(), append.incarnations_at));
-        core.storage.catch_up.aim(append.commit, append.far);
+        core.storage.catch_up.aim(append.far.map(|far| (append.before, far)));
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched

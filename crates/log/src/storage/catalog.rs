@@ -1,14 +1,20 @@
 //! Which file holds each position, and reading from it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use daybook_disk::Disk;
-use daybook_format::Position;
 use daybook_format::protocol::Stretch;
+use daybook_format::{ClusterId, LogId, Position, Tip};
 
-use super::segment::Segment;
+use super::sealed::Summary;
+use super::sealing::Ending;
+use super::segment::{Layout, Segment};
+use crate::incarnations::Incarnations;
 use crate::{ClientId, LogError};
+
+/// Of the open segment that stands in for lost files.
+const LOST_SALT: u64 = 0;
 
 /// Invariant: the segments, sealed then open, cover the positions from 1 without a gap.
 /// A lost file keeps its place here, and reading it reports damage.
@@ -18,20 +24,22 @@ pub struct Catalog {
     /// The last position of each sealed segment: all that a long log costs in memory.
     sealed: Vec<Position>,
     pub open: VecDeque<Segment>,
+    /// What the sealed segments have named, once that is known. Every footer must agree with it.
+    named: Option<Incarnations>,
+    /// The tip at which each open segment begins, and at which the sealed ones end.
+    joints: BTreeMap<Position, Tip>,
 }
 
 impl Catalog {
-    /// Lists a folder. Also returns the segments that sealed ones have replaced.
-    pub fn list(disk: Arc<dyn Disk>) -> Result<(Self, Vec<String>), LogError> {
-        let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
+    /// Takes segments in the order of their names. Also returns those that begin inside others.
+    pub fn of(disk: Arc<dyn Disk>, segments: &[Segment]) -> (Self, Vec<Segment>) {
         let (sealed, open): (Vec<_>, Vec<_>) =
-            names.iter().filter_map(|name| Segment::from_name(name)).partition(Segment::is_sealed);
-        let mut catalog = Self { disk, sealed: Vec::new(), open: VecDeque::new() };
-        let mut replaced = Vec::new();
-        for segment in sealed.into_iter().chain(open) {
-            replaced.extend(catalog.place(segment).as_ref().map(Segment::name));
-        }
-        Ok((catalog, replaced))
+            segments.iter().cloned().partition(Segment::is_sealed);
+        let (named, joints) = Default::default();
+        let mut catalog = Self { disk, sealed: Vec::new(), open: VecDeque::new(), named, joints };
+        let overlapped =
+            sealed.into_iter().chain(open).filter_map(|it| catalog.place(it)).collect();
+        (catalog, overlapped)
     }
 
     /// Adds the next segment in order of position, or gives it back if it overlaps.
@@ -46,7 +54,7 @@ impl Catalog {
             return None;
         }
         if self.open.is_empty() && segment.after > end {
-            self.open.push_back(Segment::open(end, 0));
+            self.open.push_back(Segment::open(end, LOST_SALT));
         }
         if let Some(previous) = self.open.back_mut() {
             previous.last = segment.after;
@@ -69,7 +77,27 @@ impl Catalog {
 
     pub fn sealed(&self, number: usize) -> Segment {
         let after = number.checked_sub(1).map_or(Position::ORIGIN, |it| self.sealed[it]);
-        Segment::sealed(after, self.sealed[number])
+        let last = self.sealed[number];
+        let lineage = self.named.as_ref().map(|named| named.lineage(last));
+        Segment { after, last, layout: Layout::Sealed { lineage } }
+    }
+
+    /// Whether every open segment that has a file is marked as this cluster's.
+    pub fn is_all_marked(&self, cluster: ClusterId) -> bool {
+        self.open.iter().all(|segment| segment.salt() == LOST_SALT || segment.is_marked(cluster))
+    }
+
+    /// Notes the tip at which an open segment begins.
+    pub fn join_at(&mut self, tip: Tip) {
+        self.joints.insert(tip.position, tip);
+    }
+
+    /// How a segment that another follows, or a sealed one, must end.
+    pub fn ending(&self, segment: &Segment) -> Ending {
+        match self.joints.get(&segment.last) {
+            Some(&tip) => Ending::At(tip),
+            None => Ending::Before(self.find(segment.last.next()).expect("the last has a joint")),
+        }
     }
 
     /// The segment that holds `position`.
@@ -81,14 +109,19 @@ impl Catalog {
         self.open.iter().find(|segment| position <= segment.last).cloned()
     }
 
-    /// The oldest open segment now has a sealed copy.
-    pub fn seal_oldest(&mut self) {
+    /// The oldest open segment now has a sealed copy. `named` may run past its end.
+    pub fn seal_oldest(&mut self, named: Incarnations) {
         self.sealed.extend(self.open.pop_front().map(|segment| segment.last));
+        self.joints = self.joints.split_off(&self.sealed_end());
+        self.named = Some(named);
     }
 
-    /// A refill has made the next sealed segment.
-    pub fn add_sealed(&mut self, last: Position) {
-        self.sealed.push(last);
+    /// The sealed segments end as this says. That adds one if a refill has just made it.
+    pub fn seal_to(&mut self, summary: &Summary) {
+        let last = summary.tip.position;
+        self.sealed.extend((last > self.sealed_end()).then_some(last));
+        self.joints = BTreeMap::from([(last, summary.tip)]);
+        self.named = Some(summary.incarnations.clone());
     }
 
     /// Forgets everything after `last`. Returns the files to remove, newest first.
@@ -97,14 +130,11 @@ impl Catalog {
         while let Some(segment) = self.open.pop_back_if(|segment| segment.after >= last) {
             doomed.push(segment.name());
         }
-        while self.sealed_end() > last {
-            doomed.push(self.sealed(self.sealed.len() - 1).name());
-            self.sealed.pop();
-        }
+        self.joints.split_off(&last.next());
         if let Some(segment) = self.open.back_mut() {
             segment.last = last;
         }
-        assert_eq!(self.end(), last, "the log was cut inside a sealed segment");
+        assert_eq!(self.end(), last, "the log was cut among the sealed segments");
         doomed
     }
 
@@ -140,7 +170,15 @@ impl Catalog {
 /// Who is waiting for a read.
 #[derive(Clone, Copy, Debug)]
 pub enum Reader {
-    Query { client: ClientId, ask: u64 },
+    Query {
+        client: ClientId,
+        ask: u64,
+    },
+    /// A follower that has fetched entries up to here, and wants the leader's hash for them.
+    Voucher {
+        peer: LogId,
+        position: Position,
+    },
     Scrub,
 }
 

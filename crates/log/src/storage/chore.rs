@@ -3,24 +3,17 @@
 use std::sync::Arc;
 
 use daybook_disk::{Disk, File};
-use daybook_fetch::Block;
 use daybook_format::Position;
 use daybook_format::protocol::Stretch;
 
 use super::catalog::{ReadDone, ReadJob};
-use super::sealed::{DRAFT, Draft, discard_if_full};
+use super::sealed::{DRAFT, discard_if_full};
+use super::sealing::Sealing;
 use super::segment::{Segment, open_if_present, remove_if_present};
-use crate::incarnations::Incarnations;
 use crate::{LogError, Sizes};
 
 /// An allocated file that is waiting to become the next segment.
 pub const SPARE: &str = "spare";
-
-/// How many blocks' worth of bytes one step of sealing handles.
-const STEP_BLOCKS: usize = 2;
-
-/// Frames that average a block divided by this, compressed, are sealed as they are.
-const COPIED_SHARE: usize = 16;
 
 #[derive(Debug)]
 pub enum Chore {
@@ -45,6 +38,8 @@ pub enum ChoreDone {
     },
     /// The next entries cannot be read here.
     NeedsPatch(Box<Sealing>),
+    /// No copy of the segment that ends here could be shown to chain to the next.
+    Postponed(Position),
     Tidied {
         has_spare: bool,
     },
@@ -88,77 +83,6 @@ fn retire(
         remove_if_present(disk, name)?;
     }
     Ok(ChoreDone::Tidied { has_spare })
-}
-
-/// Copies a segment, open or sealed, into a new sealed one. Repair is the same work, with
-/// the unreadable parts patched from a peer.
-#[derive(Debug)]
-pub struct Sealing {
-    disk: Arc<dyn Disk>,
-    pub source: Segment,
-    incarnations: Incarnations,
-    sizes: Sizes,
-    draft: Option<Draft>,
-    /// Committed entries from a peer that come next.
-    pub patch: Vec<Block>,
-    patched: bool,
-}
-
-impl Sealing {
-    pub fn new(
-        disk: Arc<dyn Disk>,
-        source: Segment,
-        incarnations: Incarnations,
-        sizes: Sizes,
-    ) -> Self {
-        Self { disk, source, incarnations, sizes, draft: None, patch: Vec::new(), patched: false }
-    }
-
-    /// The last position copied.
-    pub fn progress(&self) -> Position {
-        self.draft.as_ref().map_or(self.source.after, Draft::last)
-    }
-
-    fn step(mut self: Box<Self>) -> Result<ChoreDone, LogError> {
-        let mut draft = match self.draft.take() {
-            Some(draft) => draft,
-            None => Draft::new(self.disk.clone(), self.source.after)?,
-        };
-        let blocks = std::mem::take(&mut self.patch);
-        for patch in blocks.iter().map_while(|block| block.unpack().filter(is_chained)) {
-            draft.add(patch)?;
-            self.patched = true;
-        }
-        let mut copied_bytes = 0;
-        while draft.last() < self.source.last {
-            if copied_bytes >= STEP_BLOCKS * self.sizes.block_bytes {
-                self.draft = Some(draft);
-                return Ok(ChoreDone::Unfinished(Chore::Seal(self)));
-            }
-            let least_bytes = self.sizes.block_bytes / COPIED_SHARE;
-            if let Some(blocks) = self.source.ready_blocks(&*self.disk, draft.last(), least_bytes) {
-                for block in blocks {
-                    copied_bytes += block.bytes.len();
-                    // The segment's last block, which comes the other way, gives its ending.
-                    draft.add_packed(&block, Default::default())?;
-                }
-                continue;
-            }
-            match self.source.read(&*self.disk, draft.last(), self.source.last, 1) {
-                Ok(block) => {
-                    copied_bytes += block.entries.len_bytes();
-                    draft.add(block)?;
-                }
-                Err(LogError::Damaged { .. }) => {
-                    self.draft = Some(draft);
-                    return Ok(ChoreDone::NeedsPatch(self));
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        draft.finish(self.incarnations)?;
-        Ok(ChoreDone::Sealed { source: self.source, patched: self.patched })
-    }
 }
 
 /// Whether a stretch has entries, and they lead from its first tip to its last.

@@ -8,6 +8,7 @@ use daybook_format::{Header, Time, Tip};
 use rand::Rng;
 
 use super::Storage;
+use super::segment::Segment;
 use super::upkeep::Spare;
 use super::vote::Vote;
 use super::writer::{Target, WriteDone, WriteJob};
@@ -55,7 +56,7 @@ impl Storage {
                 ..Stretch::default()
             });
         }
-        let unsaved = (!self.has_saved(vote)).then_some((self.config.cluster, vote));
+        let unsaved = (!self.has_saved(vote)).then(|| self.ballot(vote));
         if entries.is_empty() && unsaved.is_none() {
             self.is_full = false;
             return;
@@ -67,7 +68,7 @@ impl Storage {
         self.is_writing = true;
         out.run(Work::Write(WriteJob {
             disk,
-            vote: unsaved,
+            ballot: unsaved,
             frames,
             term: vote.term,
             commit: self.commit,
@@ -91,8 +92,8 @@ impl Storage {
     }
 
     fn place(&mut self, entries: &[Stretch]) -> Target {
-        // No salt is all zeros, like an unwritten file.
-        let (has_spare, salt) = (self.upkeep.spare == Spare::Ready, self.rng.random::<u64>() | 1);
+        let (has_spare, after) = (self.upkeep.spare == Spare::Ready, entries[0].before.position);
+        let salt = Segment::marked(after, self.config.cluster, self.rng.random()).salt();
         let target =
             self.placement.choose(&mut self.catalog, entries, has_spare, salt, &self.config.sizes);
         if let Target::Start { segment, .. } = &target {
@@ -107,7 +108,7 @@ impl Storage {
     pub fn finish_write(&mut self, now: Time, mut done: WriteDone) -> Result<(), LogError> {
         (self.is_writing, self.written_at) = (false, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
-        self.vote_on_disk = done.vote.or(self.vote_on_disk);
+        self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);
         if done.had_spare {
             self.upkeep.spare = Spare::Absent;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::pull::{Pull, WantedEntries};
-use daybook_format::{LogId, Timestamp};
+use daybook_format::{LogId, Position, Timestamp};
 
 use super::{
     Check, Checked, Chore, ChoreDone, LendJob, Lent, ReadDone, ReadJob, WriteDone, WriteJob,
@@ -14,6 +14,7 @@ use super::{
 pub(crate) trait Requests {
     fn run(&mut self, work: Work);
     fn pull(&mut self, to: LogId, pull: Pull<WantedEntries>);
+    fn ask_tip(&mut self, to: LogId, position: Position);
 }
 
 /// Blocking disk work. It is `Send`.

@@ -64,6 +64,10 @@ impl Storage {
         }
         let holds =
             hash.is_some_and(|hash| self.tail.tip_at(last) == Some(Tip { position: last, hash }));
+        if self.founded_at().is_none() {
+            let (committed_term, last) = Default::default();
+            return Shelf::Empty(Found::Absent { committed_term, last });
+        }
         let (last, sizes) = (if holds { last } else { last.min(self.commit) }, self.config.sizes);
         if after >= last {
             let (committed_term, last) = (self.committed_term(), self.last().position);

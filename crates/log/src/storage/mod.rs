@@ -13,7 +13,10 @@ mod lending;
 mod parsed;
 mod scan;
 pub mod sealed;
+mod sealing;
 pub mod segment;
+mod settle;
+mod survey;
 mod tail;
 mod upkeep;
 pub mod vote;
@@ -38,14 +41,13 @@ pub use writer::{WriteDone, WriteJob};
 use crate::incarnations::Incarnations;
 use crate::{Config, Counters, LogError, Trouble};
 use catalog::Catalog;
-use catch_up::{CatchUp, REFILL_DRAFT};
+use catch_up::CatchUp;
 use parsed::Parsed;
-use segment::{open_if_present, read_span, remove_if_present, sync_folder};
 use tail::Tail;
 use upkeep::Upkeep;
-use vote::Vote;
+use vote::{Ballot, Vote};
 use write_rate::WriteRate;
-use writer::{Active, Placement};
+use writer::Placement;
 
 /// With this many open segments, sealing is behind.
 const MANY_OPEN_SEGMENTS: usize = 8;
@@ -66,8 +68,12 @@ pub struct Storage {
     durable: Tip,
     /// The highest commit point in a frame on disk.
     commit_on_disk: Position,
-    /// The vote that this process has synced. One that it merely read may be only in a cache.
-    vote_on_disk: Option<Vote>,
+    /// What this process has synced. A vote that it merely read may be only in a cache.
+    ballot_on_disk: Option<Ballot>,
+    /// As [`Ballot::is_founder`]. It is saved with the vote.
+    pub is_founder: bool,
+    /// As [`Ballot::is_all_marked`].
+    is_all_marked: bool,
     is_writing: bool,
     is_full: bool,
     written_at: Time,
@@ -80,8 +86,10 @@ pub struct Storage {
 
 impl Storage {
     /// Takes over a folder whose scan has no holes, and makes what the scan found durable.
-    pub fn open(config: Config, scan: Scan, seed: u64, now: Time) -> Result<Self, LogError> {
-        settle(&scan)?;
+    pub fn open(config: Config, mut scan: Scan, seed: u64, now: Time) -> Result<Self, LogError> {
+        scan.check_cluster()?;
+        let active = settle::settle(&mut scan)?;
+        let is_all_marked = scan.catalog.is_all_marked(config.cluster);
         let (summary, mut rng) = (scan.summary(), ChaCha8Rng::seed_from_u64(seed));
         let base = scan.recent.values().next().map_or(scan.last, |oldest| oldest.before);
         // A replica that restarts often still scrubs all of a long log.
@@ -101,12 +109,14 @@ impl Storage {
             commit: scan.commit,
             durable: scan.last,
             commit_on_disk: scan.commit,
-            vote_on_disk: None,
+            ballot_on_disk: None,
+            is_founder: scan.is_founder,
+            is_all_marked,
             is_writing: false,
             is_full: false,
             written_at: now,
             catalog: scan.catalog,
-            placement: Placement::default(),
+            placement: Placement::new(active),
         };
         for stretch in scan.recent.values() {
             if !storage.accept(stretch)? {
@@ -115,22 +125,8 @@ impl Storage {
             }
         }
         storage.incarnations = summary.incarnations;
-        storage.resume_writing()?;
         scan.damaged.into_iter().for_each(|position| storage.note_damage(position));
         Ok(storage)
-    }
-
-    fn resume_writing(&mut self) -> Result<(), LogError> {
-        let last = self.durable.position;
-        let segment = self.catalog.open.back().filter(|segment| segment.last == last);
-        if let Some(name) = segment.map(segment::Segment::name)
-            && let Some(file) = open_if_present(&*self.catalog.disk, &name)?
-        {
-            self.placement.active = Some(Active::new(file, &name)?);
-        } else {
-            self.placement.cut(&mut self.catalog, last);
-        }
-        Ok(())
     }
 
     pub fn last(&self) -> Tip {
@@ -145,6 +141,11 @@ impl Storage {
         self.tail.tip_at(self.commit).expect("the commit point is in memory")
     }
 
+    /// The commit point to tell others of: none until the log is known to be this cluster's.
+    pub fn known_commit(&self) -> Tip {
+        self.founded_at().map_or(Tip::ORIGIN, |_| self.commit_tip())
+    }
+
     /// The term of the last committed entry, or zero if that is not in memory.
     pub fn committed_term(&self) -> Term {
         let header = self.tail.entry(self.commit).and_then(|entry| Header::decode(entry).ok());
@@ -156,7 +157,18 @@ impl Storage {
     }
 
     pub fn has_saved(&self, vote: Vote) -> bool {
-        self.vote_on_disk == Some(vote)
+        self.ballot_on_disk == Some(self.ballot(vote))
+    }
+
+    fn ballot(&self, vote: Vote) -> Ballot {
+        let Self { is_founder, is_all_marked, .. } = *self;
+        Ballot { cluster: self.config.cluster, vote, is_founder, is_all_marked }
+    }
+
+    /// The position of this cluster's genesis. A log without it is at best a refill's beginning,
+    /// and may be another cluster's, so it is neither lent nor counted.
+    pub fn founded_at(&self) -> Option<Position> {
+        self.incarnations.founded_at(self.config.cluster)
     }
 
     pub fn unwritten_bytes(&self) -> usize {
@@ -315,22 +327,4 @@ impl Storage {
         }
         Ok(())
     }
-}
-
-/// Makes durable what a scan could read, and removes what is left of unfinished work.
-///
-/// After a failed sync the system serves bytes from its cache that never reached the disk,
-/// and syncs them no more. Only the last write can be in that state, so it is written again.
-fn settle(scan: &Scan) -> Result<(), LogError> {
-    let disk = &*scan.catalog.disk;
-    if let Some((name, span)) = &scan.last_write {
-        let file = disk.open(name).map_err(LogError::io("open", name))?;
-        let bytes = read_span(&*file, name, span.clone())?;
-        file.write_at(span.start, &bytes).map_err(LogError::io("write", name))?;
-        file.sync().map_err(LogError::sync(name))?;
-    }
-    sync_folder(disk)?;
-    let leftovers =
-        scan.replaced.iter().map(String::as_str).chain([sealed::DRAFT, REFILL_DRAFT, chore::SPARE]);
-    leftovers.into_iter().try_for_each(|name| remove_if_present(disk, name))
 }

@@ -3,6 +3,9 @@
 //! A bad frame followed by one written after a later sync is damage, and leaves a [`Hole`].
 //! With nothing of that kind after it, it is a torn write, and the log ends there. Scanning
 //! changes nothing on disk.
+//!
+//! Hashes join the frames, and names do not. A frame's commit point is a claim about the chain
+//! that leads to that frame, so it says nothing of what lies before a hole until that is filled.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,8 +19,9 @@ use daybook_format::{ClusterId, Header, Kind, Position, Term, Timestamp, Tip};
 
 use super::catalog::Catalog;
 use super::frame::{self, Frame, Slice};
-use super::sealed::{self, Summary};
-use super::segment::{Segment, open_if_present, read_span};
+use super::sealed::Summary;
+use super::segment::Segment;
+use super::survey::Survey;
 use super::vote::{self, Vote};
 use crate::incarnations::Incarnations;
 use crate::{LogError, Sizes};
@@ -29,17 +33,25 @@ pub struct Hole {
     pub last: Tip,
     /// No entry in it has a later term.
     pub term: Term,
+    /// How far the frames between it and the next hole say that their log has committed.
+    pub commit: Position,
 }
 
 #[derive(Debug)]
 pub struct Scan {
     pub catalog: Catalog,
-    /// Segments that sealed ones have replaced.
-    pub replaced: Vec<String>,
+    /// As [`Survey::rejected`].
+    pub rejected: Vec<Segment>,
+    /// As [`Survey::overlapped`].
+    pub overlapped: Vec<Segment>,
+    /// Whether the newest open segment has intact frames that are no part of the log.
+    pub has_strays: bool,
     pub cluster: Option<ClusterId>,
     pub vote: Vote,
+    /// As [`vote::Ballot::is_founder`].
+    pub is_founder: bool,
     pub last: Tip,
-    /// Known to be committed. At most `last`.
+    /// Known to be committed. Invariant: no hole begins before it.
     pub commit: Position,
     pub holes: VecDeque<Hole>,
     /// A position in each segment where damage was seen.
@@ -55,19 +67,33 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub fn of(disk: Arc<dyn Disk>, sizes: &Sizes) -> Result<Self, LogError> {
-        let (cluster, vote) = vote::load(&*disk)?.unzip();
-        let (catalog, replaced) = Catalog::list(disk)?;
-        let (base, damaged) = newest_summary(&catalog)?;
+    /// `expected` is the cluster that the folder must belong to, if the caller knows.
+    pub fn of(
+        disk: Arc<dyn Disk>,
+        expected: Option<ClusterId>,
+        sizes: &Sizes,
+    ) -> Result<Self, LogError> {
+        let ballot = vote::load(&*disk)?;
+        let found = ballot.map(|ballot| ballot.cluster);
+        if let Some((found, expected)) = found.zip(expected).filter(|(a, b)| a != b) {
+            return Err(LogError::WrongCluster { found, expected });
+        }
+        let cluster = expected.or(found);
+        let Survey { catalog, base, is_footer_damaged, rejected, overlapped } =
+            Survey::of(disk, cluster, ballot.is_some_and(|ballot| ballot.is_all_marked))?;
+        let vote = ballot.map(|ballot| ballot.vote).unwrap_or_default();
         let mut scan = Self {
-            commit: catalog.sealed_end(),
+            commit: base.tip.position,
             catalog,
-            replaced,
+            rejected,
+            overlapped,
+            has_strays: false,
             cluster,
-            vote: vote.unwrap_or_default().max(Vote { term: base.term, choice: None }),
+            vote: vote.max(Vote { term: base.term, choice: None }),
+            is_founder: ballot.is_some_and(|ballot| ballot.is_founder),
             last: base.tip,
             holes: VecDeque::new(),
-            damaged,
+            damaged: Vec::from_iter(is_footer_damaged.then_some(base.tip.position)),
             last_write: None,
             recent: BTreeMap::new(),
             base_incarnations: base.incarnations,
@@ -81,7 +107,7 @@ impl Scan {
             segment.last = limit.unwrap_or(segment.last);
             scan.catalog.open[number] = segment;
         }
-        scan.commit = scan.commit.min(scan.last.position);
+        scan.check_cluster()?;
         Ok(scan)
     }
 
@@ -92,11 +118,9 @@ impl Scan {
         limit: Position,
         sizes: &Sizes,
     ) -> Result<(), LogError> {
-        let name = segment.name();
-        let Some(file) = open_if_present(&*self.catalog.disk, &name)? else { return Ok(()) };
-        let size = file.size().map_err(LogError::io("read", &name))?;
-        let bytes = read_span(&*file, &name, 0..size)?;
+        let (name, bytes) = (segment.name(), segment.read_whole(&*self.catalog.disk)?);
         let mut written = None;
+        self.has_strays = false;
         for frame in frame::find_all(&bytes, segment.salt(), 0) {
             if ![frame::FIRST_VERSION, frame::PACKED_VERSION].contains(&frame.version) {
                 return Err(LogError::UnknownVersion { file: name, version: frame.version });
@@ -104,9 +128,14 @@ impl Scan {
             let end = segment.used_bytes();
             if frame.offset > end && frame.stamp.synced_bytes <= end {
                 reached("log-torn-write");
+                self.has_strays = true;
                 continue;
             }
-            let Some(entries) = self.take_frame(&frame, limit) else { break };
+            if self.take_frame(&frame, limit).is_none() {
+                self.has_strays = true;
+                break;
+            }
+            let entries = frame.entries.before..frame.entries.after;
             segment.add_frame(entries, frame.offset..frame.end(), sizes.block_bytes);
             written = Some(frame.stamp.synced_bytes..frame.end());
         }
@@ -116,8 +145,8 @@ impl Scan {
         Ok(())
     }
 
-    /// Returns the positions taken, or `None` if the frame does not continue the log.
-    fn take_frame(&mut self, frame: &Frame<'_>, limit: Position) -> Option<Range<Position>> {
+    /// Returns `None` if the frame does not continue the log.
+    fn take_frame(&mut self, frame: &Frame<'_>, limit: Position) -> Option<()> {
         let bytes = &frame.plain(false)?;
         let entries = Slice { bytes, ..frame.entries }.split(limit).ok()?.0;
         let before = entries.before;
@@ -125,16 +154,20 @@ impl Scan {
         {
             return None;
         }
-        self.commit = self.commit.max(frame.stamp.commit);
         self.take_entries(entries).ok()?;
         if before != self.last {
             reached("log-hole-at-start");
-            self.holes.push_back(Hole { before: self.last, last: before, term: frame.stamp.term });
+            let (term, commit) = (frame.stamp.term, Position::ORIGIN);
+            self.holes.push_back(Hole { before: self.last, last: before, term, commit });
             self.damaged.extend([self.last.position.next(), before.position]);
         }
+        // The next segment may have cut this frame short, and go on with other entries.
+        let stamped = frame.stamp.commit.min(entries.after.position);
+        let commit = self.holes.back_mut().map_or(&mut self.commit, |hole| &mut hole.commit);
+        *commit = stamped.max(*commit);
         self.vote = self.vote.max(Vote { term: frame.stamp.term, choice: None });
         self.last = entries.after;
-        Some(before.position..entries.after.position)
+        Some(())
     }
 
     /// Takes in entries that were read here, or that a peer sent to fill a hole.
@@ -146,6 +179,11 @@ impl Scan {
             if Incarnations::is_changed_by(&header.kind) {
                 self.namings.insert(header.position, header.kind);
             }
+        }
+        let starts = self.catalog.open.iter().map(|segment| segment.after);
+        let span = entries.before.position..=entries.after.position;
+        for start in starts.filter(|start| span.contains(start)).collect::<Vec<_>>() {
+            self.catalog.join_at(entries.split(start)?.0.after);
         }
         if let Some(ending) = ending {
             self.endings.insert(entries.after.position, ending);
@@ -174,30 +212,71 @@ impl Scan {
         self.namings.split_off(&first_dropped);
         self.damaged.retain(|&position| position <= last.position);
         self.holes.clear();
-        self.commit = self.commit.min(last.position);
         self.last = last;
+    }
+
+    /// The first hole has been filled with entries that join both of its sides.
+    pub fn close_hole(&mut self) {
+        let hole = self.holes.pop_front().expect("there is a hole");
+        self.commit = self.commit.max(hole.commit);
+    }
+
+    /// The commit point, if every hole can be filled.
+    pub fn claimed_commit(&self) -> Position {
+        self.holes.iter().map(|hole| hole.commit).fold(self.commit, Position::max)
+    }
+
+    fn incarnations(&self) -> Incarnations {
+        let mut incarnations = self.base_incarnations.clone();
+        self.namings.iter().for_each(|(&position, kind)| incarnations.record(position, kind));
+        incarnations
+    }
+
+    /// The end of the part that has no hole.
+    fn joined(&self) -> Position {
+        self.holes.front().map_or(self.last, |hole| hole.before).position
+    }
+
+    /// The position of this cluster's genesis, if that part has it.
+    fn founded_at(&self) -> Option<Position> {
+        self.incarnations().founded_at(self.cluster?).filter(|&at| at <= self.joined())
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.founded_at().is_some()
+    }
+
+    /// Refuses a log that is, or may be, another cluster's. A stray file beside a log that is
+    /// plainly this one's is only left out.
+    pub fn check_cluster(&self) -> Result<(), LogError> {
+        let Some(cluster) = self.cluster else { return Ok(()) };
+        let has_foreign_segment = self.rejected.iter().any(|segment| !segment.is_sealed());
+        let is_passed_genesis = |it: &Segment| {
+            it.after < self.joined() && it.name() == Segment::founding(it.after, cluster).name()
+        };
+        let is_foreign = match self.founded_at() {
+            Some(genesis) => has_foreign_segment && genesis == self.last.position,
+            // Only a refill may lack the genesis. It writes no open segment before it gets there.
+            None => {
+                has_foreign_segment
+                    || self.joined() > self.catalog.sealed_end()
+                    || self.overlapped.iter().any(is_passed_genesis)
+            }
+        };
+        if is_foreign { Err(LogError::ForeignLog) } else { Ok(()) }
+    }
+
+    /// The first sign in the folder that the log had entries which cannot be read.
+    pub fn loss(&self) -> Option<LogError> {
+        let position = self.joined().next();
+        let mut left_out = self.rejected.iter().chain(&self.overlapped);
+        let segment = left_out.rfind(|it| it.last >= position).cloned();
+        segment.or_else(|| self.catalog.find(position)).map(|segment| segment.damaged(position))
     }
 
     /// The state at the end of the log, which must have no holes.
     pub fn summary(&self) -> Summary {
-        let mut incarnations = self.base_incarnations.clone();
-        self.namings.iter().for_each(|(&position, kind)| incarnations.record(position, kind));
         let (term, time) = self.endings[&self.last.position];
-        Summary { tip: self.last, term, time, incarnations }
+        Summary { tip: self.last, term, time, incarnations: self.incarnations() }
     }
-}
-
-/// The newest intact footer's summary, and a position in each later sealed segment.
-fn newest_summary(catalog: &Catalog) -> Result<(Summary, Vec<Position>), LogError> {
-    let mut damaged = Vec::new();
-    for segment in (0..catalog.sealed_count()).rev().map(|number| catalog.sealed(number)) {
-        if let Some(file) = open_if_present(&*catalog.disk, &segment.name())?
-            && let Some(footer) = sealed::read_footer(&segment, &*file)?
-        {
-            return Ok((footer.summary, damaged));
-        }
-        reached("log-footer-damaged-at-start");
-        damaged.push(segment.last);
-    }
-    Ok((Summary::default(), damaged))
 }

@@ -11,7 +11,10 @@ use daybook_format::{Header, Position, Term, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Slice, Stamp};
-use super::segment::{Index, Segment, open_if_present, read_span, remove_if_present, sync_folder};
+use super::parsed::Parsed;
+use super::segment::{
+    Index, Layout, Segment, open_if_present, read_span, remove_if_present, sync_folder,
+};
 use crate::incarnations::Incarnations;
 use crate::{LogError, record};
 
@@ -30,6 +33,14 @@ pub struct Summary {
     pub term: Term,
     pub time: Timestamp,
     pub incarnations: Incarnations,
+}
+
+impl Summary {
+    /// Takes account of the next entries, which end at `tip`.
+    pub(super) fn extend(&mut self, tip: Tip, entries: &Parsed) {
+        entries.namings.iter().for_each(|(at, kind)| self.incarnations.record(*at, kind));
+        (self.tip, (self.term, self.time)) = (tip, entries.ending);
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,14 +63,52 @@ pub fn salt(after: Position) -> u64 {
     u64::from_le_bytes(*b"daybook!") ^ after.get()
 }
 
-/// The footer, or `None` if it is damaged or another segment's.
+/// The footer, or `None` if it is damaged, another segment's or another log's.
 pub fn read_footer(segment: &Segment, file: &dyn File) -> Result<Option<Footer>, LogError> {
     let name = segment.name();
     let end = file.size().map_err(LogError::io("read", &name))?.saturating_sub(8);
     let pointer = read_span(file, &name, end..end + 8)?;
     let start = u64::from_le_bytes(pointer.try_into().expect("eight bytes were read"));
     let footer = record::decode::<Footer>(&read_span(file, &name, start..end)?, &name)?;
+    let is_kin = |it: &Footer| match segment.layout {
+        Layout::Sealed { lineage: Some(ours) } => {
+            it.summary.incarnations.lineage(segment.last) == ours
+        }
+        _ => true,
+    };
+    let footer = footer.filter(is_kin);
     Ok(footer.filter(|it| it.summary.tip.position == segment.last && it.index.bytes == start))
+}
+
+/// The footer's summary, or `None` if there is no file or no sound footer.
+pub fn read_summary(disk: &dyn Disk, segment: &Segment) -> Result<Option<Summary>, LogError> {
+    let Some(file) = open_if_present(disk, &segment.name())? else { return Ok(None) };
+    Ok(read_footer(segment, &*file)?.map(|footer| footer.summary))
+}
+
+/// An index of the intact frames, made without the footer.
+pub fn index_frames(disk: &dyn Disk, segment: &Segment) -> Result<Index, LogError> {
+    let (bytes, mut index) = (segment.read_whole(disk)?, Index::default());
+    for frame in frame::find_all(&bytes, segment.salt(), 0) {
+        index.add(frame.entries.before.position, frame.offset..frame.end(), 0);
+    }
+    Ok(index)
+}
+
+/// What a damaged footer said, if all the entries are intact and go on from `summary`.
+pub fn summarise(
+    disk: &dyn Disk,
+    segment: &Segment,
+    mut summary: Summary,
+) -> Result<Option<Summary>, LogError> {
+    let bytes = segment.read_whole(disk)?;
+    for frame in frame::find_all(&bytes, segment.salt(), 0) {
+        let plain = frame.plain(true).filter(|_| frame.entries.before == summary.tip);
+        let stretch = plain.map(|bytes| Slice { bytes: &bytes, ..frame.entries }.to_stretch());
+        let Some(Ok(parsed)) = stretch.as_ref().map(Parsed::of) else { return Ok(None) };
+        summary.extend(frame.entries.after, &parsed);
+    }
+    Ok(Some(summary).filter(|summary| summary.tip.position == segment.last))
 }
 
 /// The first blocks of `wanted.start + 1..=wanted.end`: about `max_bytes`, or up to any damage.
@@ -125,6 +174,10 @@ impl Draft {
 
     pub fn last(&self) -> Position {
         self.ending.map_or(self.after, |(tip, _)| tip.position)
+    }
+
+    pub fn tip(&self) -> Option<Tip> {
+        self.ending.map(|(tip, _)| tip)
     }
 
     /// Adds committed entries as one block.

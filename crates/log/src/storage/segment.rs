@@ -8,8 +8,9 @@ use daybook_disk::{Disk, File};
 use daybook_fetch::Block;
 use daybook_format::packable::compress;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Batch, Position, Tip};
+use daybook_format::{Batch, ClusterId, Position, Tip};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::frame::{self, Frame, Slice};
 use super::sealed;
@@ -30,9 +31,18 @@ pub struct Segment {
 #[derive(Clone, Debug)]
 pub enum Layout {
     /// Frames as they were appended. Any past `last` were replaced by the next segment.
-    Open { salt: u64, index: Index },
+    Open {
+        salt: u64,
+        index: Index,
+        /// The tip at which each span of the index ends. An older version of the file has the
+        /// same salt, and may have other entries there.
+        ends: Vec<Tip>,
+    },
     /// Committed entries in compressed frames. The index is in the footer.
-    Sealed,
+    Sealed {
+        /// What [`crate::incarnations::Incarnations::lineage`] must give for the footer, if known.
+        lineage: Option<u64>,
+    },
 }
 
 /// Where to start reading for a position.
@@ -64,18 +74,39 @@ impl Index {
 
 impl Segment {
     pub fn open(after: Position, salt: u64) -> Self {
-        Self { after, last: after, layout: Layout::Open { salt, index: Index::default() } }
+        let (index, ends) = Default::default();
+        Self { after, last: after, layout: Layout::Open { salt, index, ends } }
+    }
+
+    /// The open segment that begins with this cluster's genesis, as a bundle has it.
+    pub fn founding(after: Position, cluster: ClusterId) -> Self {
+        Self::open(after, xxh3_64_with_seed(&cluster.0, u64::MAX) | 1)
+    }
+
+    /// A new open segment, whose salt is half random and half a mark of its cluster.
+    pub fn marked(after: Position, cluster: ClusterId, random: u32) -> Self {
+        let high = u64::from(random) << 32;
+        let mark = xxh3_64_with_seed(&cluster.0, high ^ after.get()) as u32;
+        // No salt is all zeros, like an unwritten file.
+        Self::open(after, high | u64::from(mark) | 1)
+    }
+
+    /// Whether an open segment's name shows it to be this cluster's. Before cluster version 4,
+    /// only the first one's did.
+    pub fn is_marked(&self, cluster: ClusterId) -> bool {
+        let marked = Self::marked(self.after, cluster, (self.salt() >> 32) as u32);
+        [marked, Self::founding(self.after, cluster)].iter().any(|it| it.salt() == self.salt())
     }
 
     pub fn sealed(after: Position, last: Position) -> Self {
-        Self { after, last, layout: Layout::Sealed }
+        Self { after, last, layout: Layout::Sealed { lineage: None } }
     }
 
     pub fn name(&self) -> String {
         let first = self.after.next().get();
         match self.layout {
             Layout::Open { salt, .. } => format!("{first:016}-{salt:016x}.open"),
-            Layout::Sealed => format!("{first:016}-{:016}.sealed", self.last.get()),
+            Layout::Sealed { .. } => format!("{first:016}-{:016}.sealed", self.last.get()),
         }
     }
 
@@ -94,31 +125,45 @@ impl Segment {
     }
 
     pub fn is_sealed(&self) -> bool {
-        matches!(self.layout, Layout::Sealed)
+        matches!(self.layout, Layout::Sealed { .. })
     }
 
     /// How many bytes of frames an open segment has.
     pub fn used_bytes(&self) -> u64 {
         match &self.layout {
             Layout::Open { index, .. } => index.bytes,
-            Layout::Sealed => 0,
+            Layout::Sealed { .. } => 0,
         }
     }
 
     pub fn salt(&self) -> u64 {
         match self.layout {
             Layout::Open { salt, .. } => salt,
-            Layout::Sealed => sealed::salt(self.after),
+            Layout::Sealed { .. } => sealed::salt(self.after),
         }
     }
 
     /// Notes a frame that was appended to an open segment, or found in it.
-    pub fn add_frame(&mut self, entries: Range<Position>, frame: Range<u64>, spacing: usize) {
-        let Layout::Open { index, .. } = &mut self.layout else {
+    pub fn add_frame(&mut self, entries: Range<Tip>, frame: Range<u64>, spacing: usize) {
+        let Layout::Open { index, ends, .. } = &mut self.layout else {
             panic!("a frame was added to {}", self.name());
         };
-        index.add(entries.start, frame, spacing);
-        self.last = entries.end;
+        index.add(entries.start.position, frame, spacing);
+        ends.truncate(index.starts.len() - 1);
+        ends.push(entries.end);
+        self.last = entries.end.position;
+    }
+
+    /// The intact frames in a span's bytes, or none if they are not the ones that were noted.
+    fn frames<'a>(&self, bytes: &'a [u8], offset: u64) -> Vec<Frame<'a>> {
+        let frames: Vec<_> = frame::find_all(bytes, self.salt(), offset).collect();
+        let Layout::Open { index, ends, .. } = &self.layout else { return frames };
+        let end = ends[index.starts.partition_point(|&(_, start)| start < offset)];
+        if frames.last().is_some_and(|last| last.entries.after == end) {
+            frames
+        } else {
+            Vec::new()
+        }
     }
 
     pub fn damaged(&self, position: Position) -> LogError {
@@ -134,12 +179,24 @@ impl Segment {
         last: Position,
         max_bytes: usize,
     ) -> Result<Stretch, LogError> {
+        self.read_by(disk, None, after, last, max_bytes)
+    }
+
+    /// As [`Segment::read`], with an index that stands in for the footer.
+    pub fn read_by(
+        &self,
+        disk: &dyn Disk,
+        index: Option<&Index>,
+        after: Position,
+        last: Position,
+        max_bytes: usize,
+    ) -> Result<Stretch, LogError> {
         let (name, wanted) = (self.name(), after.next().min(last));
         let file = open_if_present(disk, &name)?.ok_or_else(|| self.damaged(wanted))?;
         let footer;
-        let index = match &self.layout {
-            Layout::Open { index, .. } => index,
-            Layout::Sealed => {
+        let index = match (&self.layout, index) {
+            (Layout::Open { index, .. }, _) | (_, Some(index)) => index,
+            (Layout::Sealed { .. }, None) => {
                 footer = sealed::read_footer(self, &*file)?.ok_or_else(|| self.damaged(wanted))?;
                 &footer.index
             }
@@ -147,7 +204,7 @@ impl Segment {
         let mut joiner = Joiner { after, last: last.min(self.last), tips: None, bytes: Vec::new() };
         'spans: for span in index.spans_from(wanted) {
             let bytes = read_span(&*file, &name, span.clone())?;
-            let frames = frame::find_all(&bytes, self.salt(), span.start);
+            let frames = self.frames(&bytes, span.start).into_iter();
             for frame in frames.filter(|frame| frame.entries.after.position >= wanted) {
                 if self.join(&mut joiner, frame).is_none() || joiner.is_complete() {
                     break 'spans;
@@ -165,6 +222,13 @@ impl Segment {
         Ok(Stretch { before, entries: Batch::new(joiner.bytes.into()), after })
     }
 
+    /// The file's bytes, or none if it is missing.
+    pub fn read_whole(&self, disk: &dyn Disk) -> Result<Vec<u8>, LogError> {
+        let name = self.name();
+        let Some(file) = open_if_present(disk, &name)? else { return Ok(Vec::new()) };
+        read_span(&*file, &name, 0..file.size().map_err(LogError::io("read", &name))?)
+    }
+
     fn join(&self, joiner: &mut Joiner, frame: Frame<'_>) -> Option<()> {
         joiner.add(Slice { bytes: &frame.plain(self.is_sealed())?, ..frame.entries })
     }
@@ -177,10 +241,10 @@ impl Segment {
         after: Position,
         least_bytes: usize,
     ) -> Option<Vec<Block>> {
-        let (Layout::Open { index, salt }, name) = (&self.layout, self.name()) else { return None };
+        let (Layout::Open { index, .. }, name) = (&self.layout, self.name()) else { return None };
         let span = index.spans_from(after.next()).next()?;
         let bytes = Bytes::from(read_span(&*disk.open(&name).ok()?, &name, span.clone()).ok()?);
-        let frames: Vec<_> = frame::find_all(&bytes, *salt, span.start).collect();
+        let frames = self.frames(&bytes, span.start);
         if frames.len() > bytes.len() / least_bytes {
             return None;
         }

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use daybook_fetch::{Demand, EntryFetch, Found, Supply};
 use daybook_format::probe::reached;
 use daybook_format::pull::{Piece, WantedEntries};
-use daybook_format::{LogId, Position, Time};
+use daybook_format::{Hash, LogId, Position, Time};
 
 use super::Storage;
 use super::catalog::{ReadDone, Reader};
-use super::chore::{Allocation, Chore, ChoreDone, Sealing};
+use super::chore::{Allocation, Chore, ChoreDone};
+use super::sealing::Sealing;
 use super::segment::Segment;
 use crate::storage::{Requests, Work};
 use crate::{LogError, TICK};
@@ -24,10 +25,14 @@ pub struct Upkeep {
     pub damaged: BTreeMap<Position, Position>,
     /// Rotates the choice of segment, so that one which cannot be repaired blocks no other.
     setbacks: usize,
+    /// Rotates the choice of peer, whose entries may be the ones that did not chain.
+    postponements: usize,
     resting_until: Time,
     stepped_at: Time,
     /// The last position that the scrub checked.
     scrubbed: Position,
+    /// The hash there, if it could be read. What follows must begin with it.
+    scrubbed_hash: Option<Hash>,
     /// Fixed when a pass begins, since the log may grow faster than the scrub reads.
     scrub_last: Option<Position>,
     scrub_due: Time,
@@ -61,9 +66,11 @@ impl Upkeep {
             spare,
             damaged,
             setbacks,
+            postponements: 0,
             resting_until,
             stepped_at: Time::default(),
             scrubbed,
+            scrubbed_hash: None,
             scrub_last,
             scrub_due,
         }
@@ -117,7 +124,10 @@ impl Storage {
     fn fetch_patch(&mut self, now: Time, sealing: Box<Sealing>, out: &mut impl Requests) {
         let wanted =
             WantedEntries { after: sealing.progress(), last: sealing.source.last, hash: None };
-        let demand = Demand { sources: &self.config.sources(), least_rate: 0.0, has_room: true };
+        let mut sources = self.config.sources();
+        let turn = self.upkeep.postponements.checked_rem(sources.len()).unwrap_or(0);
+        sources.rotate_left(turn);
+        let demand = Demand { sources: &sources, least_rate: 0.0, has_room: true };
         self.upkeep.state = State::Fetching(sealing);
         if self.upkeep.fetch.advance(now, wanted, demand) == Supply::Exhausted {
             reached("log-repair-postponed");
@@ -143,10 +153,10 @@ impl Storage {
     }
 
     fn seal(&self, source: Segment) -> Chore {
-        let disk = self.catalog.disk.clone();
+        let (disk, ending) = (self.catalog.disk.clone(), self.catalog.ending(&source));
         Chore::Seal(Box::new(Sealing::new(
             disk,
-            source,
+            (source, ending),
             self.incarnations.clone(),
             self.config.sizes,
         )))
@@ -159,10 +169,11 @@ impl Storage {
         open.any(|later| later.used_bytes() > 0).then(|| self.seal(oldest.clone()))
     }
 
+    /// The newest goes first, since each is checked against the one after it.
     fn repair(&self) -> Option<Chore> {
         let sealed = self.upkeep.damaged.range(..self.catalog.sealed_end());
         let turn = (self.upkeep.setbacks / 3).checked_rem(sealed.clone().count())?;
-        Some(self.seal(self.catalog.find(*sealed.clone().nth(turn)?.1)?))
+        Some(self.seal(self.catalog.find(*sealed.clone().nth_back(turn)?.1)?))
     }
 
     fn allocation(&self) -> Option<Chore> {
@@ -188,6 +199,7 @@ impl Storage {
         if after >= last {
             self.counters.scrub_passes += 1;
             (self.upkeep.scrubbed, self.upkeep.scrub_last) = (Position::ORIGIN, None);
+            self.upkeep.scrubbed_hash = None;
             self.upkeep.scrub_due = now + self.config.timing.scrub_rest;
             return None;
         }
@@ -204,6 +216,15 @@ impl Storage {
             ChoreDone::NeedsPatch(sealing) => {
                 self.note_damage(sealing.progress().next());
                 self.upkeep.state = State::Fetching(sealing);
+            }
+            ChoreDone::Postponed(last) => {
+                // The next segment may be the one at fault.
+                if last < self.catalog.sealed_end() {
+                    self.note_damage(last.next());
+                }
+                self.upkeep.fetch.finish();
+                self.upkeep.postponements += 1;
+                self.set_back(now);
             }
             ChoreDone::Tidied { has_spare: true } => self.upkeep.spare = Spare::Ready,
             ChoreDone::Tidied { has_spare: false } => {}
@@ -223,12 +244,14 @@ impl Storage {
         self.upkeep.fetch.finish();
         if patched {
             reached("log-segment-repaired");
+            self.upkeep.scrubbed_hash = None;
             self.counters.segments_repaired += 1;
         }
         if !source.is_sealed() {
             reached("log-segment-sealed");
             self.counters.segments_sealed += 1;
-            self.catalog.seal_oldest();
+            self.catalog.seal_oldest(self.incarnations.clone());
+            self.is_all_marked = self.catalog.is_all_marked(self.config.cluster);
             self.upkeep.state = State::Ready(Box::new(Chore::Retire {
                 disk: self.catalog.disk.clone(),
                 name: source.name(),
@@ -239,8 +262,17 @@ impl Storage {
     }
 
     fn finish_scrub(&mut self, done: ReadDone) -> Result<(), LogError> {
+        let expected = self.upkeep.scrubbed_hash.take();
         self.upkeep.scrubbed = match self.finish_read(done)? {
-            Some(stretch) => stretch.after.position,
+            Some(stretch) => {
+                // Trust runs backward from the newest entries. If the later side is the wrong
+                // one, it does not join what follows it either.
+                if expected.is_some_and(|hash| hash != stretch.before.hash) {
+                    self.note_damage(stretch.before.position);
+                }
+                self.upkeep.scrubbed_hash = Some(stretch.after.hash);
+                stretch.after.position
+            }
             None => {
                 reached("log-scrub-found-damage");
                 let failed = self.upkeep.scrubbed.next();

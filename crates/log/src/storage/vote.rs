@@ -20,18 +20,38 @@ pub struct Vote {
     pub choice: Option<(LogId, Incarnation)>,
 }
 
+/// What the file says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub cluster: ClusterId,
+    pub vote: Vote,
+    /// Whether this disk has voted for a log that ended with the genesis. A cluster's first
+    /// election needs every vote, so a disk that has not came later, as from a bundle.
+    pub is_founder: bool,
+    /// Whether every open segment of the log is marked as this cluster's, so that any other is not.
+    pub is_all_marked: bool,
+}
+
 /// The newer intact copy, if there is one.
-pub fn load(disk: &dyn Disk) -> Result<Option<(ClusterId, Vote)>, LogError> {
+pub fn load(disk: &dyn Disk) -> Result<Option<Ballot>, LogError> {
     let Some(file) = open_if_present(disk, FILE)? else { return Ok(None) };
     let mut copies = Vec::new();
     for slot in read_span(&*file, FILE, 0..2 * SLOT_BYTES as u64)?.chunks(SLOT_BYTES) {
-        copies.extend(record::decode::<(ClusterId, Vote)>(slot, FILE)?);
+        // Before cluster version 4, the record ended with the vote.
+        let short = record::decode::<(ClusterId, Vote)>(slot, FILE)?;
+        let short = short.map(|(cluster, vote)| Ballot {
+            cluster,
+            vote,
+            is_founder: vote.choice.is_some(),
+            is_all_marked: false,
+        });
+        copies.extend(record::decode(slot, FILE)?.or(short));
     }
-    Ok(copies.into_iter().max_by_key(|&(_, vote)| vote))
+    Ok(copies.into_iter().max_by_key(|it| (it.vote, it.is_founder)))
 }
 
-pub fn save(disk: &dyn Disk, cluster: ClusterId, vote: Vote) -> Result<(), LogError> {
-    let mut slot = record::encode(&(cluster, vote));
+pub fn save(disk: &dyn Disk, ballot: Ballot) -> Result<(), LogError> {
+    let mut slot = record::encode(&ballot);
     slot.resize(SLOT_BYTES, 0);
     let existing = open_if_present(disk, FILE)?;
     let is_new = existing.is_none();

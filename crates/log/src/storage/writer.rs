@@ -8,13 +8,13 @@ use std::sync::Arc;
 use daybook_disk::{Disk, File};
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Position, Term, Timestamp};
+use daybook_format::{Position, Term, Timestamp};
 
 use super::catalog::Catalog;
 use super::chore::SPARE;
 use super::frame::{self, HEADER_BYTES, Stamp};
 use super::segment::{Segment, remove_if_present, sync_folder};
-use super::vote::{self, Vote};
+use super::vote::{self, Ballot};
 use crate::{LogError, Sizes};
 
 /// The file of the last open segment, while appends may go to it.
@@ -32,7 +32,7 @@ impl Active {
 }
 
 /// Chooses the file that each write goes to.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Placement {
     pub active: Option<Active>,
     /// Files to remove before the next segment starts, newest first.
@@ -40,8 +40,12 @@ pub struct Placement {
 }
 
 impl Placement {
+    pub fn new(active: Option<Active>) -> Self {
+        Self { active, doomed: Vec::new() }
+    }
+
     /// Ends the log on disk at `last`, so that the next write starts a segment there.
-    pub fn cut(&mut self, catalog: &mut Catalog, last: Position) {
+    fn cut(&mut self, catalog: &mut Catalog, last: Position) {
         self.doomed.extend(catalog.cut(last));
         self.active = None;
     }
@@ -72,6 +76,7 @@ impl Placement {
             }
         }
         self.cut(catalog, after);
+        catalog.join_at(entries[0].before);
         Target::Start {
             doomed: self.doomed.clone(),
             segment: Segment::open(after, salt),
@@ -91,11 +96,7 @@ impl Placement {
             let start = segment.used_bytes();
             let payload = super::frame::packed_payload(entries).unwrap_or(entries.entries.bytes());
             let frame = start..start + (HEADER_BYTES + payload.len()) as u64;
-            segment.add_frame(
-                entries.before.position..entries.after.position,
-                frame,
-                sizes.block_bytes,
-            );
+            segment.add_frame(entries.before..entries.after, frame, sizes.block_bytes);
         }
     }
 }
@@ -115,7 +116,7 @@ pub enum Target {
 pub struct WriteJob {
     pub disk: Arc<dyn Disk>,
     /// Saved before any frame, so that no entry on disk is ahead of the term.
-    pub vote: Option<(ClusterId, Vote)>,
+    pub ballot: Option<Ballot>,
     /// One frame for each stretch.
     pub frames: Option<(Target, Vec<Stretch>)>,
     pub term: Term,
@@ -126,7 +127,7 @@ pub struct WriteJob {
 
 #[derive(Debug, Default)]
 pub struct WriteDone {
-    pub vote: Option<Vote>,
+    pub ballot: Option<Ballot>,
     started: Option<(Segment, Active)>,
     /// Whether the job was given the spare file, used or not.
     pub had_spare: bool,
@@ -144,9 +145,9 @@ impl WriteJob {
     }
 
     fn try_run(self, done: &mut WriteDone) -> Result<(), LogError> {
-        if let Some((cluster, vote)) = self.vote {
-            vote::save(&*self.disk, cluster, vote)?;
-            done.vote = Some(vote);
+        if let Some(ballot) = self.ballot {
+            vote::save(&*self.disk, ballot)?;
+            done.ballot = Some(ballot);
         }
         let Some((target, entries)) = self.frames else { return Ok(()) };
         let (file, name, salt, offset) = match target {

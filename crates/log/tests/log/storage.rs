@@ -141,6 +141,49 @@ fn a_lone_replica_refuses_to_cut_off_damage() {
 }
 
 #[test]
+fn a_lone_replica_refuses_to_go_on_behind_its_marker() {
+    let mut cluster = Cluster::running_with(1, 4, one_segment());
+    let earlier = cluster.machines[0].disk.copy(0);
+    cluster.write(50);
+    cluster.kill(0);
+    let (whole, tip) = (cluster.machines[0].disk.copy(0), cluster.history.tip());
+    for disk in [earlier, SimDisk::new(0)] {
+        cluster.machines[0].disk = disk;
+        let refusal = cluster.try_start(0);
+        assert!(matches!(refusal, Err(LogError::Forgotten { had }) if had >= tip.position));
+    }
+    cluster.swap_disk(0, whole);
+    cluster.heal_and_check();
+}
+
+#[test]
+fn a_lone_replica_that_has_rebooted_sees_a_loss_by_a_later_segment() {
+    let mut cluster = Cluster::running(1, 4);
+    cluster.machines[0].is_upkeep_held = true;
+    cluster.until("two segments are open", 20_000, |it| it.status(0).open_segments > 1);
+    cluster.cut_power(0);
+    let disk = &cluster.machines[0].disk;
+    files(disk, ".open").iter().for_each(|name| disk.open(name).unwrap().resize(0).unwrap());
+    assert!(matches!(cluster.try_start(0), Err(LogError::Damaged { .. })));
+}
+
+#[test]
+fn a_lone_replica_mends_any_footer_from_its_own_entries() {
+    let mut cluster = Cluster::running(1, 4);
+    cluster.write(400);
+    cluster.is_writing = false;
+    cluster.run(1000);
+    cluster.kill(0);
+    let disk = &cluster.machines[0].disk;
+    let sealed = files(disk, ".sealed");
+    for name in [&sealed[0], sealed.last().unwrap()] {
+        assert!(disk.flip_bit(name, disk.open(name).unwrap().size().unwrap() - 12, 0));
+    }
+    assert_eq!(cluster.verified(0), None);
+    cluster.heal_and_check();
+}
+
+#[test]
 fn full_disks_stop_writes_and_freeing_space_resumes_them() {
     let mut cluster = Cluster::running(5, 5);
     cluster.machines.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));

@@ -20,6 +20,7 @@ enum Step {
     Reboot(Process),
     Forget { id: Process, kept: Position },
     Double { id: Process, kept: Position },
+    ReinstallAllBut(Process),
 }
 
 /// How many more of each may happen.
@@ -31,6 +32,9 @@ struct Budget {
     reboots: u8,
     lost_disks: u8,
     doubles: u8,
+    reinstalls: u8,
+    /// Whether to begin before the first election.
+    is_new: bool,
 }
 
 struct Bounded(Rule, Budget);
@@ -40,7 +44,7 @@ impl Model for Bounded {
     type Action = Step;
 
     fn init_states(&self) -> Vec<Self::State> {
-        vec![(Cluster::new(), self.1)]
+        vec![(if self.1.is_new { Cluster::installed() } else { Cluster::new() }, self.1)]
     }
 
     fn actions(&self, (cluster, left): &Self::State, steps: &mut Vec<Step>) {
@@ -50,6 +54,7 @@ impl Model for Bounded {
                 ((0..cluster.replicas.len()).filter(|&it| it != id), 0..=replica.last());
             steps.extend((left.elections > 0).then_some(Step::Stand(id)));
             steps.extend((left.reboots > 0).then_some(Step::Reboot(id)));
+            steps.extend((left.reinstalls > 0).then_some(Step::ReinstallAllBut(id)));
             if left.lost_disks > 0 {
                 steps.extend(lengths.clone().map(|kept| Step::Forget { id, kept }));
             }
@@ -105,6 +110,9 @@ impl Model for Bounded {
             Step::Double { id, kept } => {
                 spend(&mut left.doubles).and_then(|()| it.double(id, kept))
             }
+            Step::ReinstallAllBut(id) => {
+                spend(&mut left.reinstalls).and_then(|()| it.reinstall_all_but(id))
+            }
         }?;
         Some((it, left))
     }
@@ -116,6 +124,12 @@ impl Model for Bounded {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
+            Property::always("bundles elect nobody", |_, (it, _): &Self::State| {
+                !it.has_elected_bundles
+            }),
+            Property::always("every vote is enough", |model: &Self, (it, _): &Self::State| {
+                !it.is_stuck(model.0)
+            }),
             Property::always("a term has one leader", |_, (it, _): &Self::State| {
                 !it.has_two_leaders_in_a_term
             }),
@@ -145,17 +159,27 @@ fn counterexample(rule: Rule, budget: Budget) -> Option<String> {
     Some(format!("not so that {property}, after {:?}", path.into_actions()))
 }
 
-const NONE: Budget =
-    Budget { elections: 0, handovers: 0, writes: 1, reboots: 0, lost_disks: 0, doubles: 0 };
+const NONE: Budget = Budget {
+    elections: 0,
+    handovers: 0,
+    writes: 1,
+    reboots: 0,
+    lost_disks: 0,
+    doubles: 0,
+    reinstalls: 0,
+    is_new: false,
+};
 const RIVALS: Budget = Budget { elections: 2, lost_disks: 1, ..NONE };
 const HANDOVER: Budget = Budget { elections: 1, handovers: 1, lost_disks: 1, ..NONE };
 const DISK_AFTER_DISK: Budget = Budget { elections: 1, lost_disks: 2, ..NONE };
 const DOUBLED: Budget = Budget { elections: 1, doubles: 1, ..NONE };
 const REBOOTS: Budget = Budget { elections: 1, reboots: 1, lost_disks: 1, ..NONE };
+const FOUNDING: Budget = Budget { elections: 2, lost_disks: 1, is_new: true, ..NONE };
+const BUNDLES: Budget = Budget { elections: 3, reinstalls: 1, is_new: true, ..NONE };
 
 #[test]
 fn no_state_within_the_bounds_breaks_a_property() {
-    for budget in [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS] {
+    for budget in [RIVALS, HANDOVER, DISK_AFTER_DISK, DOUBLED, REBOOTS, FOUNDING, BUNDLES] {
         assert_eq!(counterexample(Rule::Real, budget), None);
     }
 }
@@ -169,6 +193,9 @@ fn each_mistake_is_found_within_the_same_bounds() {
         (Rule::StayCandidate, RIVALS),
         (Rule::HeirNeedsNoVote, HANDOVER),
         (Rule::HeirSkipsLogCheck, HANDOVER),
+        (Rule::TrustBundles, BUNDLES),
+        (Rule::AnyVoteFounds, BUNDLES),
+        (Rule::DistrustFounders, FOUNDING),
     ] {
         assert!(counterexample(rule, budget).is_some(), "{rule:?} broke nothing");
     }

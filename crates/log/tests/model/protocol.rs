@@ -28,6 +28,9 @@ pub enum Rule {
     StayCandidate,
     HeirNeedsNoVote,
     HeirSkipsLogCheck,
+    TrustBundles,
+    DistrustFounders,
+    AnyVoteFounds,
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
@@ -44,6 +47,7 @@ struct Answer {
     held: Position,
     /// The leader's last incarnation entry, when it asked.
     promised: Position,
+    is_founder: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,6 +65,8 @@ pub struct Replica {
     incarnation: Incarnation,
     pub confirmed: bool,
     pub log: Log,
+    /// Its disk has voted for a log that ended with the genesis.
+    is_founder: bool,
     pub role: Role,
     /// A candidate's votes, or a leader's acknowledgements.
     answers: [Option<Answer>; REPLICAS],
@@ -79,6 +85,11 @@ pub struct Cluster {
     led_terms: u8,
     pub has_two_leaders_in_a_term: bool,
     pub has_lost_a_commit: bool,
+    /// Whether the first entry is a genesis, and not the first leader's.
+    has_genesis: bool,
+    /// Most disks have been installed again from their bundles.
+    is_reinstalled: bool,
+    pub has_elected_bundles: bool,
 }
 
 impl Replica {
@@ -107,7 +118,24 @@ impl Replica {
     }
 
     fn answer(&self, held: Position, promised: Position) -> Answer {
-        Answer { incarnation: self.incarnation, confirmed: self.confirmed, held, promised }
+        let (incarnation, confirmed, is_founder) =
+            (self.incarnation, self.confirmed, self.is_founder);
+        Answer { incarnation, confirmed, held, promised, is_founder }
+    }
+
+    /// How many of the votes that it has come from disks that are not blank.
+    fn count_disks(&self, rule: Rule) -> usize {
+        let has_been_led = self.tally().any(|(_, vote)| vote.held > 1);
+        let is_original = |vote: &Answer| match rule {
+            Rule::TrustBundles => true,
+            Rule::DistrustFounders => !has_been_led,
+            _ => vote.is_founder || !has_been_led,
+        };
+        self.tally().filter(|(_, it)| it.held > 1 || (it.held == 1 && is_original(it))).count()
+    }
+
+    fn note_vote_for(&mut self, rule: Rule, last: Position) {
+        self.is_founder |= last == 1 || rule == Rule::AnyVoteFounds;
     }
 
     /// The answers that it has, with its own.
@@ -167,6 +195,7 @@ impl Cluster {
             incarnation: 0,
             confirmed: true,
             log: log.clone(),
+            is_founder: true,
             role: if id == 0 {
                 Role::Leader { first: 1, incarnations_at: 1 }
             } else {
@@ -182,12 +211,53 @@ impl Cluster {
             led_terms: 1 << 1,
             has_two_leaders_in_a_term: false,
             has_lost_a_commit: false,
+            has_genesis: false,
+            is_reinstalled: false,
+            has_elected_bundles: false,
         }
     }
 
-    pub fn stand(&mut self, id: Process, is_heir: bool) -> Option<()> {
+    /// As `init` leaves it: all hold the genesis, and none has run.
+    pub fn installed() -> Self {
+        let mut cluster = Self { has_genesis: true, ..Self::new() };
+        (0..REPLICAS).for_each(|id| cluster.install(id));
+        cluster
+    }
+
+    fn install(&mut self, id: Process) {
+        self.reboot(id);
         let it = &mut self.replicas[id];
-        it.log.first()?;
+        it.log.truncate(1);
+        (it.term, it.voted, it.is_founder) = (1, None, false);
+    }
+
+    /// The others are installed again, and this one has seen a leader. It may be asking for votes,
+    /// but has none yet.
+    pub fn reinstall_all_but(&mut self, survivor: Process) -> Option<()> {
+        let it = &self.replicas[survivor];
+        let is_leading = matches!(it.role, Role::Leader { .. });
+        (it.last() > 1 && !is_leading && it.answers == [None; REPLICAS]).then_some(())?;
+        (0..REPLICAS).filter(|&id| id != survivor).for_each(|id| self.install(id));
+        self.is_reinstalled = true;
+        Some(())
+    }
+
+    /// Whether a candidate has every vote, and cannot lead though only a minority has lost a disk.
+    pub fn is_stuck(&self, rule: Rule) -> bool {
+        let is_stuck = |it: &Replica| {
+            matches!(it.role, Role::Candidate { .. })
+                && it.tally().count() == REPLICAS
+                && it.count_disks(rule) < MAJORITY
+        };
+        self.has_genesis && !self.is_reinstalled && self.replicas.iter().any(is_stuck)
+    }
+
+    pub fn stand(&mut self, id: Process, is_heir: bool) -> Option<()> {
+        // A log that ends with the genesis wins a pre-vote only if every other does.
+        let has_been_led = self.has_genesis && self.replicas.iter().any(|it| it.last() > 1);
+        let it = &mut self.replicas[id];
+        (it.last() > u8::from(has_been_led)).then_some(())?;
+        it.note_vote_for(Rule::Real, it.last());
         it.enter_term(it.term + 1);
         (it.voted, it.role) = (Some((it.id as u8, it.incarnation)), Role::Candidate { is_heir });
         Some(())
@@ -222,7 +292,9 @@ impl Cluster {
         let choice = (asker.id as u8, asker.incarnation);
         let is_fit = asker.rank() >= it.rank() || (is_heir && rule == Rule::HeirSkipsLogCheck);
         if is_fit && *it.voted.get_or_insert(choice) == choice {
-            asker.answers[it.id] = Some(it.answer(it.last().min(1), 0));
+            it.note_vote_for(rule, asker.last());
+            let known = if self.has_genesis { 2 } else { 1 };
+            asker.answers[it.id] = Some(it.answer(it.last().min(known), 0));
         }
         Some(())
     }
@@ -230,8 +302,7 @@ impl Cluster {
     pub fn win(&mut self, rule: Rule, id: Process) -> Option<()> {
         let it = &mut self.replicas[id];
         let Role::Candidate { is_heir } = it.role else { return None };
-        let with_disks = it.tally().filter(|(_, vote)| vote.held > 0).count();
-        let is_won = (it.is_quorum(rule, it.tally()) && with_disks >= MAJORITY)
+        let is_won = (it.is_quorum(rule, it.tally()) && it.count_disks(rule) >= MAJORITY)
             || (is_heir && rule == Rule::HeirNeedsNoVote);
         (is_won && !it.has_retired(rule, it.id, it.incarnation)).then_some(())?;
         let needs_all = it.tally().filter(|&(id, v)| it.counts(rule, id, v)).count() < MAJORITY;
@@ -246,6 +317,7 @@ impl Cluster {
         it.append_incarnations(it.last() + 1);
         self.has_two_leaders_in_a_term |= self.led_terms & (1 << it.term) != 0;
         self.led_terms |= 1 << it.term;
+        self.has_elected_bundles |= self.is_reinstalled;
         Some(())
     }
 
@@ -347,6 +419,7 @@ impl Cluster {
         it.log.truncate(usize::from(kept));
         (it.term, it.voted) = (it.rank().0, None);
         it.is_forgetful = true;
+        it.is_founder &= !self.has_genesis;
         Some(())
     }
 }

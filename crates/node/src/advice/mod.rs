@@ -92,7 +92,8 @@ fn quorum(survey: &Survey) -> Option<Advice> {
     let majority = all / 2 + 1;
     let absent = names(survey, |node| node.name.is_log() && !is_running(node));
     let confirmed = survey.logs().filter(|(node, log)| is_running(node) && log.confirmed).count();
-    let blank = survey.logs().filter(|(_, log)| log.last_position == Some(0)).count();
+    let empty = survey.logs().filter(|(_, log)| log.last_position == Some(0)).count();
+    let blank = survey.logs().map(|(_, log)| log.blank_disks).fold(empty, usize::max);
     if !absent.is_empty() && confirmed < majority {
         let running = all - absent.len();
         let wrong = if running < majority {
@@ -115,7 +116,10 @@ fn quorum(survey: &Survey) -> Option<Advice> {
         None
     } else if blank >= majority {
         Some(advice(
-            format!("Writes are stopped: {blank} of {all} log replicas have empty disks."),
+            format!(
+                "Writes are stopped: {blank} of {all} log replicas have empty disks, or only what \
+                 their bundles hold."
+            ),
             "Put their data folders back, or make a new cluster with `daybook restore`. Keep the \
              projections' data: it shows what had been acknowledged.",
         ))
@@ -186,7 +190,11 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
         ));
     }
     if let Some(problem) = problem {
-        return Some(advice(format!("{name}: {problem}."), "Check its disk. No write is lost."));
+        let remedy = match name.is_log() && survey.logs().count() == 1 {
+            true => "Check its disk. It has the only copy of the log, so damage needs a backup.",
+            false => "Check its disk. No write is lost.",
+        };
+        return Some(advice(format!("{name}: {problem}."), remedy));
     }
     let recovering = node.state == NodeState::Recovering;
     let wait = "Nothing, as long as the figure rises.";

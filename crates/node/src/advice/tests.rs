@@ -25,6 +25,7 @@ fn healthy() -> Survey {
             tree: None,
             quorum_round_trip_us: Some(900),
             slow: false,
+            blank_disks: 0,
             leader,
             commit_position,
             last_position,
@@ -177,4 +178,22 @@ fn all_is_well_only_as_far_as_rows_have_been_compared() {
     assert!(begun.starts_with("Nothing is known to be wrong, but not all rows"));
     assert!(with(Finding::Behind { position: since }).contains("after position 1421 have waited"));
     assert!(all_clear(&healthy()).ends_with("no peer to compare rows with."));
+}
+
+#[test]
+fn disks_from_bundles_are_named_as_the_reason_for_no_leader() {
+    let mut survey = healthy();
+    survey.nodes[..5].iter_mut().for_each(|node| unconfirm(node, 1));
+    let RoleReport::Log(log) = &mut survey.nodes[4].role else { unreachable!() };
+    log.blank_disks = 3;
+    assert!(wrongs(&survey)[0].starts_with("Writes are stopped: 3 of 5 log replicas have empty"));
+}
+
+#[test]
+fn damage_is_called_harmless_only_where_another_replica_has_a_copy() {
+    let mut survey = healthy();
+    survey.nodes[0].problem = Some("entries after position 7 are damaged".into());
+    assert!(advise(&survey, 1)[0].remedy.contains("No write is lost"));
+    survey.nodes.drain(1..5);
+    assert!(advise(&survey, 1)[0].remedy.contains("only copy"));
 }

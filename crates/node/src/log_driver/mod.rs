@@ -117,6 +117,7 @@ impl LogHandle {
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
+                blank_disks: status.blank_disks(),
                 tree: Some(self.tree.status()),
             }),
         }

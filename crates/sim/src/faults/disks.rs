@@ -98,7 +98,7 @@ impl World {
         }
     }
 
-    pub(super) fn come_back_with(&mut self, node: Node, disk: &SimDisk) {
+    pub(crate) fn come_back_with(&mut self, node: Node, disk: &SimDisk) {
         let rebooted = self.rng.random();
         self.swap_disk(node, disk, rebooted);
         self.crash(node, false);

@@ -5,6 +5,7 @@
 
 mod ambush;
 mod disks;
+mod files;
 mod members;
 mod slowness;
 
@@ -60,6 +61,7 @@ fault_kinds! {
     FlippedBit "flipped-bit",
     SpoiledWrite "lost-or-misdirected-write",
     DamagedWhileCutOff "damaged-while-cut-off",
+    WholeFile "whole-file",
     EmptyDisk "empty-disk",
     SmallEmptyDisk "small-empty-disk",
     OldDisk "old-disk",
@@ -80,6 +82,8 @@ pub enum Undo {
     SpeedUp(Node),
     /// The second half of an old-disk fault: the copy taken earlier comes back.
     Restore(Node, SimDisk),
+    /// The second half of a fault that began by copying the folder.
+    SlipWithFiles(Node),
     Retire(Node),
     /// The second half of a fault that began by cutting these routes.
     DamageEnd(Node, Vec<Route>),
@@ -197,6 +201,11 @@ impl World {
                 let copy = self.back_up(node);
                 self.later(Undo::Restore(node, copy));
             }
+            FaultKind::WholeFile if matches!(node, Node::Log(_)) => {
+                self.back_up(node);
+                self.later(Undo::SlipWithFiles(node));
+            }
+            FaultKind::WholeFile => return false,
             FaultKind::AddProjection => return self.add_random_projection(),
             FaultKind::RemoveProjection => return self.remove_random_projection(),
             FaultKind::LoseDonor => return self.doom_next_copy(node),
@@ -273,6 +282,8 @@ impl World {
                     self.come_back_with(node, &copy);
                 }
             }
+            Undo::SlipWithFiles(node) if self.may_forget(node) => self.slip_with_files(node),
+            Undo::SlipWithFiles(_) => {}
             Undo::Retire(node) => self.retire(node),
             Undo::DamageEnd(node, routes) => {
                 if self.may_forget(node) && self.flip_a_bit_near_the_end(node) {

@@ -32,6 +32,8 @@ pub struct Machine {
     pub flaky: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
+    /// It has been given a file of another cluster.
+    pub has_foreign_file: bool,
     /// Whether the coming crash of the disk takes the power with it.
     pub crash_cuts_power: bool,
     /// Whether it stays down once stopped.
@@ -55,6 +57,7 @@ impl Machine {
             full: false,
             flaky: false,
             damaged: false,
+            has_foreign_file: false,
             crash_cuts_power: false,
             kept_down: false,
             heard_until: Time::default(),

@@ -344,10 +344,13 @@ impl World {
     }
 
     /// A process stopped itself. That is right only after its disk failed, or if it cannot
-    /// start on a full one.
+    /// start on a full one. One that refuses another cluster's files is given an empty folder.
     fn died(&mut self, node: Node, error: &str, starting: bool) {
         self.note(|| format!("{node:?} died: {error}"));
         let machine = self.machine(node);
+        if machine.has_foreign_file && error == daybook_log::LogError::ForeignLog.to_string() {
+            return self.come_back_with(node, &daybook_disk::SimDisk::new(0));
+        }
         let crashed = machine.disk.has_crashed();
         let disk_failed = DISK_FAILURES.iter().any(|failure| error.contains(failure));
         let has_cause = crashed || disk_failed || (starting && machine.full);

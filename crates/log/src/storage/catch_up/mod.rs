@@ -6,13 +6,14 @@
 
 mod checking;
 mod refill;
+mod vouching;
 
 use std::collections::VecDeque;
 
 use daybook_fetch::{Demand, EntryFetch, Found};
 use daybook_format::probe::reached;
 use daybook_format::pull::{Piece, WantedEntries};
-use daybook_format::{LogId, Position, Time, Tip};
+use daybook_format::{Hash, LogId, Position, Time, Tip};
 
 pub use checking::{Check, Checked};
 pub use refill::{REFILL_DRAFT, Writing, Written};
@@ -25,6 +26,7 @@ use crate::message::Far;
 use crate::storage::{Requests, Work};
 use checking::CheckedBlock;
 use refill::Writer;
+use vouching::Vouching;
 
 /// Parcels that may be waiting to be checked or written.
 const MAX_QUEUED: usize = 16;
@@ -34,7 +36,8 @@ pub struct CatchUp {
     fetch: EntryFetch,
     /// The leader's commit point, while it finds this replica far behind. Nothing later is
     /// fetched, so what comes is what that leader would have sent.
-    goal: Option<(Position, Far)>,
+    goal: Option<(Tip, Far)>,
+    vouching: Vouching,
     /// Invariant: each begins where the one before it ends.
     queue: VecDeque<Parcel>,
     last_number: u64,
@@ -63,17 +66,46 @@ struct Refill {
 
 impl CatchUp {
     pub fn new(random: u64) -> Self {
-        let (goal, queue, last_number, refill, full_until) = Default::default();
-        Self { fetch: EntryFetch::new(random), goal, queue, last_number, refill, full_until }
+        let (goal, vouching, queue, last_number, refill, full_until) = Default::default();
+        let fetch = EntryFetch::new(random);
+        Self { fetch, goal, vouching, queue, last_number, refill, full_until }
     }
 
-    /// Takes what each append says: its commit point, and whether this replica is far behind.
-    pub fn aim(&mut self, commit: Position, far: Option<Far>) {
-        if self.goal.is_some() && far.is_none() {
+    /// Takes what each append says: whether this replica is far behind, and if so, the commit tip.
+    pub fn aim(&mut self, goal: Option<(Tip, Far)>) {
+        if self.goal.is_some() && goal.is_none() {
             self.fetch.finish();
-            (self.queue, self.full_until) = Default::default();
+            (self.queue, self.vouching, self.full_until) = Default::default();
         }
-        self.goal = far.map(|far| (commit, far));
+        self.goal = goal;
+    }
+
+    fn is_leader(&self, peer: LogId) -> bool {
+        self.goal.is_some_and(|(_, far)| far.leader == peer)
+    }
+
+    /// Takes a peer's hash at a committed position, or its word that it cannot read it.
+    pub fn hear_tip(&mut self, from: LogId, position: Position, hash: Option<Hash>) {
+        if self.is_leader(from) {
+            self.vouching.hear(position, hash);
+        }
+    }
+
+    fn send(&mut self, now: Time, out: &mut impl Requests) {
+        for (to, pull) in self.fetch.pulls() {
+            // So the last parcel of a stream need not wait for the leader.
+            let last = pull.want.as_ref().map(|wanted| wanted.last);
+            if let Some((tip, _)) = self.goal.filter(|(tip, _)| Some(tip.position) == last) {
+                self.vouching.name(tip);
+            }
+            out.pull(to, pull);
+        }
+        let Some((_, Far { leader, .. })) = self.goal else { return };
+        for parcel in self.queue.iter().filter(|parcel| parcel.source != leader) {
+            if self.vouching.take_due(now, parcel.after.position) {
+                out.ask_tip(leader, parcel.after.position);
+            }
+        }
     }
 
     pub fn take(&mut self, now: Time, source: LogId, piece: Piece, out: &mut impl Requests) {
@@ -102,16 +134,22 @@ impl CatchUp {
         self.queue.truncate(place);
     }
 
-    /// The next parcel's blocks, if they have been checked and follow `tip`.
+    /// The next parcel's blocks, if they have been checked and vouched for, and follow `tip`.
     fn next_after(&mut self, tip: Tip) -> Result<Option<Vec<CheckedBlock>>, LogError> {
         let Some(first) = self.queue.front().filter(|it| it.checked.is_some()) else {
             return Ok(None);
         };
+        let is_leaders = self.is_leader(first.source);
         if first.before == tip {
-            return Ok(self.queue.pop_front().and_then(|parcel| parcel.checked));
+            self.vouching.forget_to(tip.position);
+            match if is_leaders { Some(true) } else { self.vouching.judge(first.after) } {
+                Some(true) => return Ok(self.queue.pop_front().and_then(|parcel| parcel.checked)),
+                Some(false) => self.reject(0),
+                None => {}
+            }
         } else if first.before.position != tip.position {
             self.queue.clear();
-        } else if self.goal.is_some_and(|(_, far)| far.leader == first.source) {
+        } else if is_leaders {
             return Err(LogError::Forked { position: tip.position });
         } else {
             self.reject(0);
@@ -144,12 +182,12 @@ impl Storage {
             self.refill_with_checked(sealed_goal, out)?;
         }
         self.ask_for_more(now);
-        self.catch_up.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
+        self.catch_up.send(now, out);
         Ok(())
     }
 
     fn ask_for_more(&mut self, now: Time) {
-        let Some((last, far)) = self.catch_up.goal else { return };
+        let Some((Tip { position: last, .. }, far)) = self.catch_up.goal else { return };
         // Outrunning the sealing would need room for the log twice over.
         let is_disk_behind = self.is_full
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes / 4
@@ -237,13 +275,14 @@ impl Storage {
     }
 
     /// The log now ends with a sealed segment that the writer has made durable.
-    fn adopt_sealed(&mut self, Summary { tip, term, time, incarnations }: Summary) {
+    fn adopt_sealed(&mut self, summary: Summary) {
         reached("log-segment-refilled");
         assert!(
             self.catalog.open.is_empty() && self.durable == self.last(),
             "a refill met appends"
         );
-        self.catalog.add_sealed(tip.position);
+        self.catalog.seal_to(&summary);
+        let Summary { tip, term, time, incarnations } = summary;
         (self.tail, self.durable) = (Tail::new(tip), tip);
         (self.commit, self.commit_on_disk) = (tip.position, tip.position);
         (self.last_term, self.last_time, self.incarnations) = (term, time, incarnations);

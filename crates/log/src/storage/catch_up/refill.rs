@@ -56,9 +56,7 @@ impl Writer {
         };
         draft.add_packed(&block, parsed.ending)?;
         *bytes += stretch.entries.len_bytes();
-        parsed.namings.iter().for_each(|(at, kind)| self.summary.incarnations.record(*at, kind));
-        self.summary.tip = block.after;
-        (self.summary.term, self.summary.time) = parsed.ending;
+        self.summary.extend(block.after, &parsed);
         Ok(())
     }
 

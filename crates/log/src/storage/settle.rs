@@ -1,0 +1,72 @@
+//! What a start does to the folder, once the end of the log is known.
+
+use std::io;
+
+use daybook_disk::Disk;
+use daybook_format::probe::reached;
+
+use super::catch_up::REFILL_DRAFT;
+use super::segment::{Segment, open_if_present, read_span, remove_if_present, sync_folder};
+use super::writer::Active;
+use super::{Scan, chore, sealed};
+use crate::LogError;
+
+/// Ends the name of a segment that is no part of the log. Nothing reads or removes it.
+const ASIDE: &str = ".aside";
+
+/// Makes durable what a scan could read, and clears away all else. Returns the file that appends
+/// may go on in, if there is one.
+pub fn settle(scan: &mut Scan) -> Result<Option<Active>, LogError> {
+    let disk = &*scan.catalog.disk.clone();
+    // After a failed sync the system serves bytes from its cache that never reached the disk,
+    // and syncs them no more. Only the last write can be in that state, so it is written again.
+    if let Some((name, span)) = &scan.last_write
+        && let Some(file) = open_if_present(disk, name)?
+    {
+        let bytes = read_span(&*file, name, span.clone())?;
+        file.write_at(span.start, &bytes).map_err(LogError::io("write", name))?;
+        file.sync().map_err(LogError::sync(name))?;
+    }
+    sync_folder(disk)?;
+    scan.rejected.iter().try_for_each(|segment| set_aside(disk, &segment.name()))?;
+    for segment in &scan.overlapped {
+        if is_retired(scan, segment) {
+            remove_if_present(disk, &segment.name())?;
+        } else {
+            set_aside(disk, &segment.name())?;
+        }
+    }
+    for name in [sealed::DRAFT, REFILL_DRAFT, chore::SPARE] {
+        remove_if_present(disk, name)?;
+    }
+    let last = scan.last.position;
+    // New frames could run into those that were left out, and pass for their beginning.
+    let newest = scan.catalog.open.back().filter(|it| it.last == last && !scan.has_strays);
+    if let Some(name) = newest.map(Segment::name)
+        && let Some(file) = open_if_present(disk, &name)?
+    {
+        return Active::new(file, &name).map(Some);
+    }
+    scan.catalog.cut(last).iter().try_for_each(|name| set_aside(disk, name))?;
+    Ok(None)
+}
+
+/// Whether this is an open segment that was sealed, and that a crash kept from being removed.
+fn is_retired(scan: &Scan, segment: &Segment) -> bool {
+    let copy = scan.catalog.find(segment.after.next());
+    let copy = copy.filter(|it| it.is_sealed() && it.after == segment.after);
+    let is_sound = |it| matches!(sealed::read_summary(&*scan.catalog.disk, &it), Ok(Some(_)));
+    !segment.is_sealed() && scan.is_founded() && copy.is_some_and(is_sound)
+}
+
+/// Syncs each time, so that a crash leaves a shorter log, never one with a gap.
+fn set_aside(disk: &dyn Disk, name: &str) -> Result<(), LogError> {
+    match disk.rename(name, &format!("{name}{ASIDE}")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(LogError::io("rename", name)(error)),
+        Ok(()) => {
+            reached("log-segment-set-aside");
+            sync_folder(disk)
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Which of a folder's segments make up the log, and what the sealed ones amount to.
+//!
+//! Names only propose an order. A folder may also hold files from its own past, or from another
+//! cluster, so marks and footers decide. A file that is left out is kept unless it is known to be spare.
+
+use std::sync::Arc;
+
+use daybook_disk::Disk;
+use daybook_format::ClusterId;
+use daybook_format::probe::reached;
+
+use super::catalog::Catalog;
+use super::sealed::{self, Summary};
+use super::segment::Segment;
+use crate::LogError;
+
+#[derive(Debug)]
+pub struct Survey {
+    /// Its open segments have not been read.
+    pub catalog: Catalog,
+    /// Of the log up to the end of the sealed segments.
+    pub base: Summary,
+    /// Whether that had to be worked out from the newest one's entries.
+    pub is_footer_damaged: bool,
+    /// Segments that are not this log's, or too damaged to tell.
+    pub rejected: Vec<Segment>,
+    /// Segments that begin inside others.
+    pub overlapped: Vec<Segment>,
+}
+
+impl Survey {
+    /// `cluster` is whose log this should be, if that is known.
+    pub fn of(
+        disk: Arc<dyn Disk>,
+        cluster: Option<ClusterId>,
+        is_all_marked: bool,
+    ) -> Result<Self, LogError> {
+        let names = disk.list().map_err(LogError::io("list", "the data folder"))?;
+        let is_foreign = |it: &Segment| {
+            is_all_marked && !it.is_sealed() && cluster.is_some_and(|id| !it.is_marked(id))
+        };
+        let (mut rejected, mut segments): (Vec<_>, Vec<_>) =
+            names.iter().filter_map(|name| Segment::from_name(name)).partition(is_foreign);
+        loop {
+            let (mut catalog, overlapped) = Catalog::of(disk.clone(), &segments);
+            let unfit = match newest_summary(&catalog, cluster)? {
+                Ok((base, is_footer_damaged)) => {
+                    catalog.seal_to(&base);
+                    match usurper(&catalog, &overlapped)? {
+                        Some(usurper) => usurper,
+                        None => {
+                            return Ok(Self {
+                                catalog,
+                                base,
+                                is_footer_damaged,
+                                rejected,
+                                overlapped,
+                            });
+                        }
+                    }
+                }
+                Err(newest) => newest,
+            };
+            reached("log-sealed-segment-rejected");
+            let place = segments.iter().position(|segment| segment.name() == unfit.name());
+            segments.remove(place.expect("only a listed file can be newest, or overlap another"));
+            rejected.push(unfit);
+        }
+    }
+}
+
+/// The summary at the end of the newest sealed segment, and whether its footer is damaged. Or
+/// else that segment, if the log cannot rest on it.
+fn newest_summary(
+    catalog: &Catalog,
+    cluster: Option<ClusterId>,
+) -> Result<Result<(Summary, bool), Segment>, LogError> {
+    let Some(number) = catalog.sealed_count().checked_sub(1) else {
+        return Ok(Ok(Default::default()));
+    };
+    let (disk, newest) = (&*catalog.disk, catalog.sealed(number));
+    let previous = || match number.checked_sub(1) {
+        Some(number) => sealed::read_summary(disk, &catalog.sealed(number)),
+        None => Ok(Some(Summary::default())),
+    };
+    let is_founded =
+        |it: &Summary| cluster.is_some_and(|id| it.incarnations.founded_at(id).is_some());
+    let found = match sealed::read_summary(disk, &newest)? {
+        Some(summary) if is_founded(&summary) => Some((summary, false)),
+        // A restored cluster's first segments come before its genesis. No later one does.
+        Some(summary) => {
+            (!previous()?.is_some_and(|it| is_founded(&it))).then_some((summary, false))
+        }
+        None => {
+            reached("log-footer-damaged-at-start");
+            let summary = previous()?.map(|before| sealed::summarise(disk, &newest, before));
+            summary.transpose()?.flatten().map(|summary| (summary, true))
+        }
+    };
+    Ok(found.ok_or(newest))
+}
+
+/// A sealed file that has taken another's place by its name alone, and whose footer is not sound.
+fn usurper(catalog: &Catalog, overlapped: &[Segment]) -> Result<Option<Segment>, LogError> {
+    let losers = overlapped.iter().filter(|segment| segment.is_sealed());
+    let winners = losers.filter_map(|loser| catalog.find(loser.after.next()));
+    for winner in winners.filter(|winner| winner.last < catalog.sealed_end()) {
+        if sealed::read_summary(&*catalog.disk, &winner)?.is_none() {
+            return Ok(Some(winner));
+        }
+    }
+    Ok(None)
+}
