@@ -9,7 +9,7 @@
 
 **Fix.** `session/src/fate.rs` keeps *unwritten*, *in doubt* or *committed* for the statement, the request and the unsent output,
 each until the client has been given that much. A statement's error, a fatal error and lost output each pass through it, and become
-`40003`. Looking for the same mistake found one more: `INSERT ...; COPY t TO STDOUT (FORCE_QUOTE (absent))` committed, and then gave `42703`.
+`40003`.
 
 **Test.** `crates/wire/tests/wire/endings.rs` ends seven kinds of request in five ways at three steps of the commit, and compares the
 answer with the log. Regressions: `doubt_called_unwritten`, `terminate_after_commit`.

@@ -18,7 +18,7 @@ use crate::caller::Caller;
 use crate::description::stale;
 use crate::engine::Shared;
 use crate::errors::is_transient;
-use crate::host::{HostNames, SessionHost};
+use crate::host::{HostNames, HostReads, HostView, SessionHost};
 use crate::past_insert::Past;
 use crate::plans::{Explain, Planned, ReadPlan, Source};
 use crate::settings::Settings;
@@ -57,6 +57,7 @@ pub struct Sight<'a> {
     pub packer: Option<&'a CopyEncoder>,
     /// The query is going on after a stop and has its record, or will get one if it is confirmed.
     pub is_recorded_apart: bool,
+    pub host_reads: Option<&'a HostReads>,
 }
 
 impl Job {
@@ -157,10 +158,10 @@ impl Job {
     }
 
     /// [`Job::within`], at any pace, and for a plan that may have `kept` its catalog.
-    pub fn within_budget<T>(
+    pub fn within_budget<'v, T>(
         &self,
         budget: &Budget<'_>,
-        (snapshot, today): (&Snapshot, &Catalog),
+        (view, today): (impl Into<HostView<'v>>, &Catalog),
         kept: Option<&Arc<Catalog>>,
         work: impl FnOnce(&daybook_query::Context<'_>) -> Result<T>,
     ) -> Result<T> {
@@ -170,7 +171,14 @@ impl Job {
             limits: budget.limits,
             cancel: budget.cancel,
             deadline: budget.deadline,
-            host: &SessionHost { job: self, snapshot, today, catalog, budget, draws: 0.into() },
+            host: &SessionHost {
+                job: self,
+                view: view.into(),
+                today,
+                catalog,
+                budget,
+                draws: 0.into(),
+            },
         })
     }
 
@@ -192,7 +200,8 @@ impl Job {
             plan.bound.check_explain(sight.today, self.caller.role)?;
         }
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
-        self.within_budget(budget, (sight.snapshot, sight.today), kept, |context| {
+        let view = HostView::new(sight.snapshot, sight.host_reads);
+        self.within_budget(budget, (view, sight.today), kept, |context| {
             let arguments = &self.arguments(planned, context.settings)?;
             let env = Env::new(sight.reader, arguments, context);
             let record = |may_block| match sight.is_recorded_apart {
@@ -251,26 +260,32 @@ impl Job {
     fn write_with<T>(
         &self,
         budget: &Budget<'_>,
-        Target { txn, catalog, drawn, is_alone, .. }: Target<'_>,
+        Target { txn, catalog, drawn, host_reads, is_alone, .. }: Target<'_>,
         params: &[Value],
         past: Option<&Env<'_>>,
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.within_budget(budget, (&txn.snapshot().clone(), catalog), None, |context| {
-            let mut run = Execution {
-                writer: &self.shared().writer,
-                txn,
-                role: self.caller.role,
-                params,
-                context,
-                extensions: &HostNames,
-                drawn,
-                alone: is_alone,
-                waits: &self.caller.waits,
-                past,
-            };
-            context.limits.account().charge(|| work(&mut run))
-        })
+        let snapshot = txn.snapshot().clone();
+        self.within_budget(
+            budget,
+            (HostView::new(&snapshot, Some(host_reads)), catalog),
+            None,
+            |context| {
+                let mut run = Execution {
+                    writer: &self.shared().writer,
+                    txn,
+                    role: self.caller.role,
+                    params,
+                    context,
+                    extensions: &HostNames,
+                    drawn,
+                    alone: is_alone,
+                    waits: &self.caller.waits,
+                    past,
+                };
+                context.limits.account().charge(|| work(&mut run))
+            },
+        )
     }
 
     /// When a statement that starts now must have ended, even if its client is slow to read.
@@ -285,6 +300,7 @@ pub struct Target<'a> {
     pub txn: &'a mut Transaction,
     pub catalog: &'a Catalog,
     pub drawn: &'a Drawn,
+    pub host_reads: &'a HostReads,
     pub is_alone: bool,
     pub past: Option<&'a Past>,
     /// Only a plan that waits for nothing may be brief: a write cannot be declined halfway.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use daybook_value::{Column, Layout, Result, SqlError, SqlState, Value, text};
 use serde::{Deserialize, Serialize};
 
-use crate::{CopyIn, CopyOut, RowStream};
+use crate::{CopyIn, CopyOut, RowStream, TrueAt};
 
 /// The most that a result may take when it has to be kept whole.
 pub const MAX_KEPT_RESULT_BYTES: usize = 256 << 20;
@@ -31,6 +31,8 @@ pub struct Outcome {
     /// `None` for a statement that returns no rows.
     pub table: Option<Arc<Table>>,
     pub notices: Vec<Notice>,
+    /// `None` if it read nothing, or if it comes with its commit.
+    pub at: Option<TrueAt>,
 }
 
 impl Outcome {
@@ -39,7 +41,7 @@ impl Outcome {
     }
 
     pub(crate) fn with_rows(tag: Tag, layout: Layout, rows: Rows) -> Self {
-        Self { tag: Some(tag), table: Some(Arc::new(Table { layout, rows })), notices: Vec::new() }
+        Self { tag: Some(tag), table: Some(Arc::new(Table { layout, rows })), ..Self::default() }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -51,6 +51,11 @@ fn changes(
     let after = start(system.snapshot, &args[0])?;
     let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
     let (feed, view) = (Feed { system, only }, system.snapshot.view());
+    if *bounds.of(0).end() > system.snapshot.position().get() as i64 {
+        let now = feed.state(system.snapshot.clone())?;
+        let shown = now.catalog.tables().filter_map(|table| feed.shown(&now, table.id));
+        shown.for_each(|table| (system.depend_on)(table.space()));
+    }
     system.for_each_entry(after, bounds.of(0), |entry, _, _| {
         let position = entry.header.position;
         let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);

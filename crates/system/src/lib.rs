@@ -80,6 +80,8 @@ pub struct System<'a> {
     pub projection: &'a Projection,
     pub catalogs: &'a CatalogCache,
     pub snapshot: &'a Snapshot,
+    /// Told each space in which a later write would change the answer.
+    pub depend_on: &'a (dyn Fn(daybook_format::Space) + Sync),
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,

@@ -49,6 +49,10 @@ struct Draws {
 }
 
 impl Drawn {
+    pub fn has_drawn(&self, counter: Space) -> bool {
+        self.draws.lock().contains_key(&counter)
+    }
+
     /// Call before each new run of the transaction.
     pub fn rewind(&self) {
         self.draws.lock().values_mut().for_each(|draws| draws.used = 0);
@@ -185,7 +189,7 @@ pub(crate) fn create(txn: &mut Transaction, counter: Space) -> Result<()> {
     write(txn, counter, 0)
 }
 
-fn key(counter: Space) -> Vec<u8> {
+pub fn key(counter: Space) -> Vec<u8> {
     [spaces::IDENTITIES.prefix(), counter.prefix()].concat()
 }
 

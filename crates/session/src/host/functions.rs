@@ -45,7 +45,7 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     SessionFunction {
         schema: "daybook",
         ..function("cluster_version", &[], Type::Int4, |host, _| {
-            Ok(Value::Int(crate::version::version_at(host.snapshot)?.0.into()))
+            Ok(Value::Int(crate::version::version_at(host.view.snapshot())?.0.into()))
         })
     },
     SessionFunction {
@@ -54,7 +54,8 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     },
     function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
         let identity = args[0].as_int().and_then(|oid| host.schema().identity(oid));
-        let last = identity.map(|it| daybook_write::last_reserved(host.snapshot, it));
+        identity.iter().for_each(|it| host.view.depend_on_counter(it.counter));
+        let last = identity.map(|it| daybook_write::last_reserved(host.view.snapshot(), it));
         Ok(last.transpose()?.flatten().into())
     }),
     sessions::CANCEL,
@@ -99,7 +100,7 @@ fn role(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.
 fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
-    let catalog = host.job.shared().catalogs.definitions(host.snapshot)?;
+    let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[0].as_str().and_then(|name| catalog.table(name));
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }
@@ -108,7 +109,9 @@ fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let Some(name) = args[0].as_str() else { return Ok(Value::Null) };
     match host.job.settings.get(name) {
         // Within a query, that is the position which the query itself reads.
-        Ok((POSITION, _)) => Ok(daybook_store::Reader::position(host.snapshot).to_string().into()),
+        Ok((POSITION, _)) => {
+            Ok(daybook_store::Reader::position(host.view.snapshot()).to_string().into())
+        }
         Ok((_, value)) => Ok(value.into()),
         Err(_) if args.get(1).is_some_and(Value::is_true) => Ok(Value::Null),
         Err(error) => Err(error),

@@ -2,6 +2,7 @@
 //! are here, in `TABLES` and `FUNCTIONS`. The rest are passed on to the crates that have them.
 
 mod functions;
+mod reads;
 mod receipt;
 mod requests;
 mod sessions;
@@ -10,17 +11,18 @@ use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
-use daybook_evidence::read_log::{ReadLogNames, ReadLogRows};
+use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_during};
 use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
-use daybook_store::Snapshot;
 use daybook_system::{System, SystemNames};
 use daybook_value::{Result, Type, Value};
 
 use self::functions::FUNCTIONS;
+pub use self::reads::{HostReads, HostView};
 use crate::budget::Budget;
 use crate::job::Job;
+use crate::plans::{ReadPlan, Source};
 
 /// Takes a row, and says whether to go on.
 type Emit<'a> = dyn FnMut(&[Value]) -> Result<bool> + 'a;
@@ -102,6 +104,15 @@ impl Extensions for WatchedNames {
     }
 }
 
+/// Whether a query is such as drivers send unasked: of `pg_catalog` alone, and naming no position.
+pub fn is_drivers_query(source: &Source, plan: &ReadPlan) -> bool {
+    let (bound, is_catalogs) = (&plan.bound, |id| id >= FIRST_ID || id < TABLES.len() as u32);
+    source.parsed.at.is_none()
+        && bound.relations.is_empty()
+        && !bound.virtual_tables.is_empty()
+        && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))
+}
+
 /// What `TABLES` and `FUNCTIONS` declare.
 struct OwnNames;
 
@@ -138,7 +149,7 @@ impl Extensions for OwnNames {
 /// What one statement's system tables and functions may look at.
 pub struct SessionHost<'a> {
     pub job: &'a Job,
-    pub snapshot: &'a Snapshot,
+    pub view: HostView<'a>,
     pub today: &'a Catalog,
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
@@ -158,7 +169,8 @@ impl SessionHost<'_> {
         work(&System {
             projection: &shared.projection,
             catalogs: &shared.catalogs,
-            snapshot: self.snapshot,
+            snapshot: self.view.snapshot(),
+            depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
             context: job.context(),
@@ -199,7 +211,10 @@ impl Host for SessionHost<'_> {
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
             let (catalogs, check) = (&self.job.shared().catalogs, &|| self.check());
-            let rows = ReadLogRows { snapshot: self.snapshot, catalogs, check };
+            // Later reads, its own among them, come after the transaction.
+            self.view
+                .depend_on(keys_during(&(0..=daybook_format::Timestamp::from(self.job.now).0)));
+            let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
             return rows.rows(id, args, bounds, emit);
         }
         if SystemNames::has(id) {

@@ -73,7 +73,7 @@ fn snapshot_for(
         (Some(ReadPoint::AsOfTime(time)), _) => (ReadAt::AsOfTime(time), None),
         (Some(ReadPoint::AtLeast(floor)), None) => (ReadAt::AtLeast(floor), None),
         (Some(ReadPoint::AtLeast(floor)), Some(wanted)) => (ReadAt::AsOf(wanted), Some(floor)),
-        (None, _) => (ReadAt::AsOf(wanted.unwrap_or(host.snapshot.position())), None),
+        (None, _) => (ReadAt::AsOf(wanted.unwrap_or(host.view.snapshot().position())), None),
     };
     let read = host.job.shared().projection.read(at, host.job.settings.wait_limit);
     let snapshot = block_on(read).map_err(read_error)?;

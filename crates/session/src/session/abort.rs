@@ -4,6 +4,7 @@ use std::mem;
 
 use daybook_value::{SqlError, SqlState};
 
+use super::label::may_write;
 use super::{Session, TransactionStatus};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::{Fate, Replaces};
@@ -17,6 +18,9 @@ impl Session {
         self.is_in_script = false;
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
+        if let Some(Refused::Text(script)) = &refused {
+            self.has_tried_to_write |= may_write(script);
+        }
         let mut is_in_block = self.status != TransactionStatus::Idle;
         let mut is_doomed = mem::take(&mut self.has_lost_savepoint);
         if let Some(work) = &mut self.work {
@@ -26,6 +30,7 @@ impl Session {
                 self.untold.note(work.fate());
             }
             if let Some(replaced) = aborted.replaced {
+                self.positions.rewind();
                 if replaced.is_at_fault {
                     (is_in_block, is_doomed) = (replaced.is_in_block, false);
                 } else {
@@ -47,7 +52,7 @@ impl Session {
         if is_in_block {
             self.status = TransactionStatus::Failed;
             if is_doomed || ends_transaction(&error) {
-                self.drop_work();
+                self.work = None;
                 self.doom.get_or_insert_with(|| doom(&error));
             }
         } else if matches!(fate, Fate::Committed(_)) {

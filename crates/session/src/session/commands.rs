@@ -35,7 +35,7 @@ impl Session {
             }
             Command::ResetAll => self.reset_all("RESET")?,
             Command::Show(_) | Command::ShowAll | Command::Settings(_) => {
-                self.show(command, &call)?
+                self.show(command, &call).await?
             }
             _ => return Box::pin(self.rare_command(command, &call, then)).await,
         };
@@ -184,7 +184,7 @@ impl Session {
         }
         self.forget_named_statements();
         self.close(None)?;
-        self.position = None;
+        self.positions.clear();
         self.reset_all("DISCARD ALL")
     }
 }

@@ -116,6 +116,7 @@ impl Session {
             return Ok(Outcome { tag: Some(Tag::counted("MOVE", moved)), ..Outcome::default() });
         }
         let outcome = rows.collect(count).await?;
+        self.note_position(outcome.at);
         let fetched = outcome.table.as_ref().map_or(0, |table| table.rows.len() as u64);
         Ok(Outcome { tag: Some(Tag::counted("FETCH", fetched)), ..outcome })
     }

@@ -69,6 +69,7 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
         has_own_schema: false,
         packer: None,
         is_recorded_apart: true,
+        host_reads: None,
     };
     let mut rows = Rows::default();
     let is_whole =

@@ -11,6 +11,7 @@ mod commands;
 mod copy_in;
 mod cursors;
 mod early;
+mod label;
 mod prepare;
 mod read;
 mod retry;
@@ -37,12 +38,13 @@ use crate::engine::Shared;
 use crate::fate::{Replaces, Untold};
 use crate::job::Job;
 use crate::past_insert::Past;
+use crate::position::Positions;
 use crate::settings::{POSITION, Scopes, Settings};
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
-use crate::{Call, CancelKey, Interrupter, Outcome, Reply, Statement};
+use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, Statement, TrueAt};
 
 /// What the client has asked for after a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,9 +91,8 @@ pub struct Session {
     baseline: Arc<Settings>,
     /// The settings that the client was last told of.
     reported: Option<Arc<Settings>>,
-    position: Option<Position>,
-    is_position_reported: bool,
-    /// The write that gave `position`, until the next transaction takes it.
+    positions: Positions,
+    /// The last write, until the next transaction takes it.
     last_write: Option<LastWrite>,
     statements: HashMap<Text, Statement>,
     /// Invariant: the sum of the memory of `statements`.
@@ -129,8 +130,7 @@ impl Session {
             baseline: scopes.baseline(),
             scopes,
             reported: None,
-            position: None,
-            is_position_reported: true,
+            positions: Positions::default(),
             last_write: None,
             statements: HashMap::default(),
             statement_bytes: 0,
@@ -150,7 +150,7 @@ impl Session {
 
     /// Where the last write landed, or the position that the last answer is true at.
     pub fn position(&self) -> Option<Position> {
-        self.position
+        self.positions.last()
     }
 
     pub fn interrupter(&self) -> Interrupter {
@@ -201,10 +201,25 @@ impl Session {
                 .for_each(|(name, value)| report(name, value));
             self.reported = Some(Arc::clone(current));
         }
-        if let (false, Some(position)) = (self.is_position_reported, self.position) {
+        if let Some(position) = self.positions.take_unreported() {
             report(POSITION, itoa::Buffer::new().format(position.get()));
-            self.is_position_reported = true;
         }
+    }
+
+    /// Call when output has been dropped, since reports may have gone with it.
+    pub fn forget_reports(&mut self) {
+        self.reported = None;
+        self.positions.report_again();
+    }
+
+    /// Call when a held result has been sent with this position.
+    pub fn note_reported(&mut self, position: u64) {
+        self.positions.note_reported(position);
+    }
+
+    /// Call before any of these rows leave.
+    pub fn note_rows(&mut self, rows: &RowStream) {
+        self.note_position(rows.at);
     }
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
@@ -216,6 +231,7 @@ impl Session {
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
         }
+        self.has_tried_to_write |= self.names_write(&call.statement);
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
             _ => self.run(call, then).await?,
@@ -390,7 +406,7 @@ impl Session {
     fn end(&mut self, end_scopes: fn(&mut Scopes)) {
         self.take_position();
         end_scopes(&mut self.scopes);
-        self.drop_work();
+        self.work = None;
         if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();
         }
@@ -399,23 +415,21 @@ impl Session {
         self.close_portals_from(0);
     }
 
-    fn drop_work(&mut self) {
-        self.has_tried_to_write |= self.work.take().is_some_and(|work| work.tried_to_write());
-    }
-
     /// Call when a request comes to a session that was idle. Any later cancel is meant for it.
     pub fn forget_cancel(&self) {
         self.caller().forget_cancel();
     }
 
     fn take_position(&mut self) {
-        if let Some(position) = self.work.as_mut().and_then(Work::take_position) {
-            self.set_position(position);
+        if let Some((at, statement)) = self.work.as_mut().and_then(Work::take_position) {
+            self.positions.note(at, statement.unwrap_or(self.jobs));
         }
     }
 
-    fn set_position(&mut self, position: Position) {
-        (self.position, self.is_position_reported) = (Some(position), false);
+    /// For a result that comes after all that are held.
+    fn note_position(&mut self, at: Option<TrueAt>) {
+        self.jobs += 1;
+        at.into_iter().for_each(|at| self.positions.note(at, self.jobs));
     }
 
     fn job(&mut self, call: Call) -> Job {

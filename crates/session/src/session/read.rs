@@ -12,11 +12,13 @@ use daybook_value::{Context, Result, SqlError};
 
 use super::Session;
 use super::early::{self, Early};
+use crate::host::is_drivers_query;
 use crate::job::{Job, Pace, Sight};
 use crate::plans::{Plan, Planned, ReadPlan, Source};
+use crate::position::Basis;
 use crate::statement::Action;
 use crate::stream::{self, Start};
-use crate::{Call, CopyEncoder, Reply, Rows};
+use crate::{Call, CopyEncoder, Outcome, Reply, Rows, TrueAt};
 
 /// `now()` is the time of the position read. If a query about the present asks for it and the
 /// last entry is older than this, the leader is asked for a new one first.
@@ -51,6 +53,7 @@ impl Query {
             has_own_schema: false,
             packer,
             is_recorded_apart: is_resumed,
+            host_reads: None,
         };
         self.job.read((&self.source, &self.planned, self.plan()), &sight, pace, sink)
     }
@@ -88,7 +91,7 @@ impl Session {
     pub(super) async fn snapshot(&self, point: Option<ReadPoint>) -> Result<Snapshot> {
         let at = match point {
             None => ReadAt::Fresh,
-            Some(ReadPoint::AtLeast(floor)) => ReadAt::AtLeast(floor),
+            Some(ReadPoint::AtLeast(floor)) => ReadAt::AtLeast(floor.max(self.positions.present())),
             Some(ReadPoint::AsOf(position)) => ReadAt::AsOf(position),
             Some(ReadPoint::AsOfTime(time)) => ReadAt::AsOfTime(time),
         };
@@ -103,8 +106,9 @@ impl Session {
             Some(read) => match Box::pin(early::read(&job, read)).await? {
                 Early::Left(snapshot) => snapshot,
                 Early::Answered(outcome, position) => {
-                    self.set_position(position);
-                    return Ok(Reply::Done(outcome));
+                    let at = Some(TrueAt::present(position));
+                    self.note_position(at);
+                    return Ok(Reply::Done(Outcome { at, ..outcome }));
                 }
             },
         };
@@ -119,11 +123,22 @@ impl Session {
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
         let mut rows = Rows::default();
-        let reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row))? {
+        let basis = match point {
+            _ if is_drivers_query(&query.source, query.plan()) => Basis::Catalog,
+            None | Some(ReadPoint::AtLeast(_)) => Basis::Present,
+            Some(_) => Basis::Past,
+        };
+        let mut reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row))? {
             true => Reply::Done(query.plan().outcome(layout, rows)),
             false => Box::pin(self.read_long(query)).await?,
         };
-        self.set_position(position);
+        let at = Some(TrueAt { position, basis });
+        match &mut reply {
+            Reply::Done(outcome) => outcome.at = at,
+            Reply::Streaming(rows) => rows.at = at,
+            _ => unreachable!("a query gives rows"),
+        }
+        self.note_position(at);
         Ok(reply)
     }
 

@@ -6,6 +6,7 @@ use daybook_value::{Result, SqlError, SqlState, Value, text};
 use super::{Session, TransactionStatus};
 use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
+use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
 
 impl Session {
@@ -77,20 +78,29 @@ impl Session {
         Ok(Outcome::of(tag))
     }
 
-    pub(super) fn show(&mut self, command: &Command, call: &Call) -> Result<Outcome> {
+    pub(super) async fn show(&mut self, command: &Command, call: &Call) -> Result<Outcome> {
         let (tag, rows): (_, Rows) = match command {
             Command::Show(name) => {
-                (Tag::new("SHOW", None), [[self.setting(name)?]].iter().collect())
+                (Tag::new("SHOW", None), [[self.setting(name).await?]].iter().collect())
             }
             Command::Settings(calls) => {
                 self.has_queried = true;
-                let row = calls.iter().map(|each| self.setting_call(each, call));
-                (Tag::counted("SELECT", 1), [row.collect::<Result<Vec<_>>>()?].iter().collect())
+                let mut row = Vec::with_capacity(calls.len());
+                for each in calls {
+                    let name = self.setting_call(each, call)?;
+                    row.push(self.setting(&name).await?);
+                }
+                (Tag::counted("SELECT", 1), [row].iter().collect())
             }
             _ => {
                 let mut names: Vec<_> = Settings::names().collect();
                 names.sort_by_key(|name| name.to_ascii_lowercase());
-                let row = |name: &str| Ok([name.into(), self.setting(name)?, Value::Null]);
+                let position = self.shown_position().await?.unwrap_or_default();
+                let row = |name: &str| {
+                    let value = self.settings().get(name)?.1;
+                    let value = if name == POSITION { &*position } else { value };
+                    Ok([name.into(), value.into(), Value::Null])
+                };
                 (Tag::new("SHOW", None), names.into_iter().map(row).collect::<Result<_>>()?)
             }
         };
@@ -98,14 +108,27 @@ impl Session {
         Ok(Outcome::with_rows(tag, Layout { columns, context: self.context() }, rows))
     }
 
-    fn setting(&self, name: &str) -> Result<Value> {
-        match (self.settings().get(name)?, self.position) {
-            ((POSITION, _), Some(position)) => Ok(position.to_string().into()),
-            ((_, value), _) => Ok(value.into()),
+    async fn setting(&mut self, name: &str) -> Result<Value> {
+        if !name.eq_ignore_ascii_case(POSITION) {
+            return Ok(self.settings().get(name)?.1.into());
         }
+        Box::pin(self.shown_position()).await?.map(Value::from).ok_or_else(|| {
+            SqlError::unsupported("daybook.position between a write and its commit")
+                .with_hint("Ask after COMMIT, which may be in the same message.")
+        })
     }
 
-    fn setting_call(&mut self, each: &SettingCall, call: &Call) -> Result<Value> {
+    /// That of the results so far. `None` after a write, which has no position until it commits.
+    async fn shown_position(&mut self) -> Result<Option<String>> {
+        if self.work.as_ref().is_some_and(Work::tried_to_write) {
+            return Ok(None);
+        }
+        self.release().await?;
+        Ok(Some(self.position().map(|position| position.to_string()).unwrap_or_default()))
+    }
+
+    /// Makes any change that the function asks for, and gives the setting's name.
+    fn setting_call(&mut self, each: &SettingCall, call: &Call) -> Result<String> {
         let (context, (types, values)) = (self.context(), call.arguments.given());
         let text_of = |operand: &Operand| match *operand {
             Operand::Constant(ref constant) => Ok(constant.clone()),
@@ -123,6 +146,6 @@ impl Session {
             let is_local = text_of(is_local)?.map_or(Ok(false), |text| boolean(&text))?;
             self.set(&name, text_of(value)?.as_deref(), is_local, "SET")?;
         }
-        self.setting(&name)
+        Ok(name)
     }
 }

@@ -19,7 +19,7 @@ use crate::caller::Caller;
 use crate::holdings::Claim;
 use crate::job::Job;
 use crate::threads::Lane;
-use crate::{Layout, Outcome, Rows, Tag, errors};
+use crate::{Layout, Outcome, Rows, Tag, TrueAt, errors};
 
 struct Batch {
     parcel: Result<Parcel>,
@@ -87,7 +87,7 @@ pub(crate) async fn start(
     let (layout, tag, seen) = (layout.clone(), Tag::counted(command, 0), Arc::clone(&rest.seen));
     let rest = (!is_last).then_some(rest);
     Ok(Start::Long(
-        RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed },
+        RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed, at: None },
         seen,
     ))
 }
@@ -124,6 +124,7 @@ pub struct RowStream {
     shared: Vec<Parcel>,
     /// Each of its rows is one value, which holds several rows of a COPY.
     pub(crate) is_packed: bool,
+    pub(crate) at: Option<TrueAt>,
 }
 
 impl RowStream {
@@ -169,7 +170,8 @@ impl RowStream {
         {
             rows.keep(row)?;
         }
-        Ok(Outcome::with_rows(self.tag(rows.len() as u64), self.layout.clone(), rows))
+        let tag = self.tag(rows.len() as u64);
+        Ok(Outcome { at: self.at, ..Outcome::with_rows(tag, self.layout.clone(), rows) })
     }
 
     /// Counts its rows among what the session holds, now that the client has left it open.
@@ -197,6 +199,7 @@ impl From<Outcome> for RowStream {
             rest: None,
             shared: Vec::new(),
             is_packed: false,
+            at: outcome.at,
         }
     }
 }

@@ -53,6 +53,18 @@ pub fn without_secrets(sql: &str) -> Cow<'_, str> {
     kept.into()
 }
 
+/// Whether text that may not parse is meant as a query.
+pub fn starts_as_query(sql: &str) -> bool {
+    let mut tokens = lexer::Lexer::new(sql);
+    let is_any = |token: lexer::Token<'_>, words: &[&str]| words.iter().any(|word| token.is(word));
+    match tokens.next() {
+        Some(first) if first.is("with") => {
+            !tokens.any(|token| is_any(token, &["insert", "update", "delete"]))
+        }
+        first => first.is_none_or(|it| is_any(it, &["select", "values", "table", "explain", "("])),
+    }
+}
+
 /// The highest `$n` in a statement.
 pub fn count_parameters(sql: &str) -> usize {
     let parameters = lexer::Lexer::new(sql).filter(|token| token.kind == lexer::Kind::Parameter);

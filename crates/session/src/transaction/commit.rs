@@ -56,6 +56,10 @@ impl Work {
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
         let run = self.run.as_mut().expect("a run has begun");
+        let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
+        // Its own inserts move a counter on. That matters only if it may have set the counter too.
+        let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
+        run.host_reads.pass_to(&run.txn, is_checked);
         if !self.request_id.is_empty() {
             let key = request::key(self.caller.role, &self.request_id);
             let mut record = record(&self.steps[..steps]);

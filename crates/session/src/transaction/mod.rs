@@ -27,9 +27,10 @@ use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
+use crate::position::Basis;
 use crate::request::Fingerprint;
 use crate::settings::{Scopes, Settings};
-use crate::{Outcome, RowStream};
+use crate::{Outcome, RowStream, TrueAt};
 
 /// The most that a transaction keeps of its statements and their results.
 const MAX_TRANSCRIPT_BYTES: usize = 320 << 20;
@@ -39,6 +40,15 @@ const LARGE_BYTES: usize = 1 << 20;
 struct Step {
     order: Order,
     result: Result<Effect>,
+}
+
+impl Step {
+    /// `None` for a command, which reads nothing.
+    fn true_at(&self, position: Position) -> Option<TrueAt> {
+        let is_drivers = self.result.as_ref().is_ok_and(|effect| effect.is_drivers);
+        let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
+        self.order.scopes.is_none().then_some(TrueAt { position, basis })
+    }
 }
 
 pub struct Work {
@@ -65,8 +75,10 @@ pub struct Work {
     floor: Position,
     /// The client's last write, which the first run does not wait for unless it has to.
     last_write: Option<LastWrite>,
-    /// The position that the results seen so far are true at, or that the commit took.
+    /// Where its entry, or the record of its error, landed.
     position: Option<Position>,
+    /// Where the latest result that was handed over is true, and its statement's number.
+    last_read: Option<(TrueAt, u64)>,
     /// The catalog, if this transaction has changed it, and the one that it began with.
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
@@ -110,6 +122,7 @@ impl Work {
             floor: Position::ORIGIN,
             last_write,
             position: None,
+            last_read: None,
             own_catalog: None,
             drawn: Arc::default(),
             request_id: Text::default(),
@@ -130,9 +143,11 @@ impl Work {
         self.fate
     }
 
-    /// The position to tell the client, if there is one that it has not been told.
-    pub fn take_position(&mut self) -> Option<Position> {
-        self.position.take()
+    /// The position to tell the client, if there is one that it has not been told. A read's comes
+    /// with the number of its statement.
+    pub fn take_position(&mut self) -> Option<(TrueAt, Option<u64>)> {
+        let read = self.last_read.take().map(|(at, statement)| (at, Some(statement)));
+        self.position.take().map(|position| (TrueAt::present(position), None)).or(read)
     }
 
     /// What a transaction that has committed leaves for its client's next.
@@ -315,18 +330,29 @@ impl Work {
     fn hand_over(&mut self, released: &mut Vec<Outcome>, has_committed: bool) {
         self.attempts.rely_on_locks();
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
+        let position = self.shown_position().filter(|_| !has_committed);
         for step in &self.steps[self.seen..] {
+            let at = position.and_then(|position| step.true_at(position));
+            // A driver's own query does not hide the position of the result before it.
+            if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())
+            {
+                self.last_read = Some((at, step.order.job.number));
+            }
             let Ok(effect) = &step.result else { break };
             if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
                 step.order.job.witness_count(self.read_position());
             }
-            released.extend(effect.streamed.is_none().then(|| effect.outcome.clone()));
+            let outcome = || Outcome { at, ..effect.outcome.clone() };
+            released.extend(effect.streamed.is_none().then(outcome));
             self.seen += 1;
         }
-        if let (None, Some(run)) = (self.position, &self.run) {
-            let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
-            self.position = Some(repeat.map_or(run.position(), |repeat| repeat.position));
-        }
+    }
+
+    /// The position that goes with the results of a transaction that is still open.
+    fn shown_position(&self) -> Option<Position> {
+        let run = self.run.as_ref().or(self.lent.as_deref())?;
+        let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
+        Some(repeat.map_or(run.position(), |repeat| repeat.position))
     }
 
     /// Performs every step once `position` has been applied. The run stays stale.

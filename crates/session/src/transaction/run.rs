@@ -12,6 +12,7 @@ use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
 use crate::engine::Shared;
+use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
@@ -20,7 +21,7 @@ use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
 use crate::syntax::Command;
-use crate::{Notice, Outcome, Rows, Tag};
+use crate::{CopyEncoder, Notice, Outcome, Rows, Tag};
 
 const MAX_SAVEPOINTS: usize = 100_000;
 
@@ -37,6 +38,8 @@ pub struct Effect {
     pub streamed: Option<Prefix>,
     /// `None` unless it is a write that really ran, and may be answered before its commit.
     pub binding: Option<Box<Binding>>,
+    /// It is a query such as drivers send unasked.
+    pub is_drivers: bool,
 }
 
 impl From<Outcome> for Effect {
@@ -129,6 +132,8 @@ pub struct Attempt {
     /// A newer catalog than the snapshot's, whose privileges then apply.
     pub today: Option<Arc<Catalog>>,
     pub drawn: Arc<Drawn>,
+    /// They join the reads of `txn` when it is proposed.
+    pub host_reads: HostReads,
     pub savepoints: Vec<Mark>,
     /// How many locks had been asked for before the last statement.
     pub earlier_locks: usize,
@@ -146,6 +151,7 @@ impl Attempt {
             catalog,
             today: None,
             drawn,
+            host_reads: HostReads::default(),
             savepoints: Vec::new(),
             earlier_locks: 0,
             repeat: None,
@@ -194,7 +200,13 @@ impl Attempt {
                             return Ok(None);
                         }
                         locks.into_iter().for_each(|lock| self.txn.lock(lock));
-                        Ok(Some(plan.outcome(job.layout(&planned), rows).into()))
+                        let (layout, is_drivers) =
+                            (job.layout(&planned), is_drivers_query(source, plan));
+                        // Its options must fit before the commit that may come next.
+                        if let Some(copy) = job.call.copy.as_deref() {
+                            CopyEncoder::new(copy.clone(), layout.clone())?;
+                        }
+                        Ok(Some(Effect { is_drivers, ..plan.outcome(layout, rows).into() }))
                     }
                 }
             }
@@ -236,6 +248,7 @@ impl Attempt {
             committed: Arc::clone(&self.committed),
             today: self.today.clone(),
             drawn: Arc::clone(&self.drawn),
+            host_reads: self.host_reads.fork(),
             savepoints: self.savepoints.clone(),
             earlier_locks: self.earlier_locks,
             // A request with an id streams nothing.
@@ -268,15 +281,17 @@ impl Attempt {
             today,
             packer: None,
             is_recorded_apart: false,
+            host_reads: Some(&self.host_reads),
         }
     }
 
     pub(super) fn target<'a>(&'a mut self, order: &'a Order) -> Target<'a> {
-        let Self { txn, catalog, drawn, .. } = self;
+        let Self { txn, catalog, drawn, host_reads, .. } = self;
         Target {
             txn,
             catalog,
             drawn,
+            host_reads,
             is_alone: order.is_alone,
             past: order.past(),
             pace: Pace::Patient,
@@ -318,6 +333,7 @@ impl Attempt {
             follow_up,
             streamed: None,
             binding,
+            is_drivers: false,
         })
     }
 

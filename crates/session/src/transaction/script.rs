@@ -40,7 +40,10 @@ impl Script for Work {
         let mut run = self.next_run(txn)?;
         let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
         let effects: Option<Vec<Effect>> = effects.collect();
-        let is_plain = run.repeat().is_none() && !self.drawn.deferred.is_pending();
+        let is_plain = run.repeat().is_none()
+            && !self.drawn.deferred.is_pending()
+            // The snapshot lacks the uncommitted rows that this run has read.
+            && !run.host_reads.has_used_snapshot();
         let Some(effects) = effects.filter(|_| is_plain) else { return Ok(false) };
         self.steps.iter_mut().zip(effects).for_each(|(step, effect)| step.result = Ok(effect));
         self.run = Some(run);

@@ -11,10 +11,12 @@ use daybook_value::Result;
 
 use super::run::Attempt;
 use super::{Effect, Work};
+use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
+use crate::position::Basis;
 use crate::stream::{self, Digest, Seen, Source, Start};
-use crate::{Claim, RowStream};
+use crate::{Claim, CopyEncoder, RowStream, TrueAt};
 
 /// A query whose rows are going to the client.
 pub struct Streaming {
@@ -28,8 +30,12 @@ pub struct Streaming {
 impl Work {
     /// A result that turns out to be short is an ordinary one, and can still be replaced.
     pub(super) async fn start_stream(&mut self, job: &Job) -> Result<(Effect, Option<RowStream>)> {
-        let (_, planned) = self.current().query(job)?;
+        let (source, planned) = self.current().query(job)?;
         let Plan::Read(plan) = &planned.plan else { unreachable!("only queries stream") };
+        let is_drivers = is_drivers_query(source, plan);
+        if let Some(copy) = job.call.copy.as_deref() {
+            CopyEncoder::new(copy.clone(), job.layout(&planned))?;
+        }
         let claim = Claim::new(&job.caller, self.current().txn.held_bytes())?;
         let run = Arc::new(self.run.take().expect("a run has begun"));
         let (position, layout) = (run.position(), job.layout(&planned));
@@ -44,17 +50,19 @@ impl Work {
             digest: Some(Digest::new(Arc::clone(&layout.columns))),
         };
         let whole = match stream::start(job, source, &layout, plan.command()).await {
-            Ok(Start::Long(rows, seen)) => {
-                let effect = Effect::of_stream(*seen.lock());
+            Ok(Start::Long(mut rows, seen)) => {
+                let effect = Effect { is_drivers, ..Effect::of_stream(*seen.lock()) };
+                let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
+                rows.at = Some(TrueAt { position, basis });
                 self.streams.push(Streaming { place: self.steps.len(), position, seen });
-                (self.lent, self.position) = (Some(run), Some(position));
+                self.lent = Some(run);
                 return Ok((effect, Some(rows)));
             }
             Ok(Start::Whole(rows)) => Ok(rows),
             Err(error) => Err(error),
         };
         self.run = Some(take_back(run));
-        Ok((plan.outcome(layout, whole?).into(), None))
+        Ok((Effect { is_drivers, ..plan.outcome(layout, whole?).into() }, None))
     }
 
     /// Takes the run back from the last query, if that has it.

@@ -6,6 +6,7 @@ mod copy;
 mod cursors;
 mod early_reads;
 mod groups;
+mod host_reads;
 mod lifting;
 mod limits;
 mod lock_promises;
@@ -18,6 +19,7 @@ mod reruns;
 mod retries;
 mod shared_threads;
 mod stories;
+mod tokens;
 mod views;
 
 use std::time::Duration;

@@ -55,6 +55,16 @@ impl Connection {
     pub(super) fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let name: Text = fields.text()?.into();
         let statement = self.session.statement(fields.text()?)?;
+        let bound = self.open_portal(name, statement.clone(), fields);
+        bound.inspect_err(|_| self.session.note_failure_of(&statement))
+    }
+
+    fn open_portal(
+        &mut self,
+        name: Text,
+        statement: Statement,
+        mut fields: Fields<'_>,
+    ) -> Result<()> {
         let arguments = read_arguments(&mut fields, statement.parameters().len())?;
         let formats = fields.formats()?;
         fields.end()?;
@@ -81,7 +91,11 @@ impl Connection {
     pub(super) async fn describe(&mut self, mut fields: Fields<'_>, input: &Input) -> Result<()> {
         let name = match fields.target()? {
             Target::Portal(name) => name,
-            Target::Statement(name) => return Box::pin(self.describe_statement(name)).await,
+            Target::Statement(name) => {
+                let statement = self.session.statement(name)?;
+                let described = Box::pin(self.describe_statement(name)).await;
+                return described.inspect_err(|_| self.session.note_failure_of(&statement));
+            }
         };
         if let Some(columns) = self.session.cursor_columns(name) {
             self.out.description(Some(columns), &Formats::TEXT);

@@ -5,7 +5,7 @@
 //! only on running again, everything after its gap is forgotten, and the client's later messages
 //! are read a second time, now in a failed transaction.
 
-use daybook_session::{Outcome, Session, Statement};
+use daybook_session::{Outcome, POSITION, Session, Statement, TrueAt};
 
 use super::Flow;
 use super::results::Presentation;
@@ -20,6 +20,8 @@ struct Gap {
     resume: Offset,
     /// How long `Held::replaced` was then.
     replaced: usize,
+    /// A position has been reported since the gap before.
+    follows_position: bool,
 }
 
 #[derive(Default)]
@@ -28,6 +30,7 @@ pub struct Held {
     gaps: Vec<Gap>,
     /// What each statement name meant before a message after the first gap changed it.
     replaced: Vec<(String, Option<Statement>)>,
+    has_new_position: bool,
     scratch: Vec<u8>,
 }
 
@@ -43,7 +46,12 @@ impl Held {
 
     pub fn leave_gap(&mut self, presentation: Presentation, out: &Messages, input: &Input) {
         let (at, resume, replaced) = (out.len_bytes(), input.offset(), self.replaced.len());
-        self.gaps.push(Gap { at, presentation, resume, replaced });
+        let follows_position = std::mem::take(&mut self.has_new_position);
+        self.gaps.push(Gap { at, presentation, resume, replaced, follows_position });
+    }
+
+    pub fn note_parameter(&mut self, name: &str) {
+        self.has_new_position |= name == POSITION;
     }
 
     pub fn note_replaced(&mut self, name: &str, before: Option<Statement>) {
@@ -52,17 +60,28 @@ impl Held {
         }
     }
 
-    /// Fills the first gaps. Any that remain are only good for [`Held::rewind`].
-    pub fn place(&mut self, outcomes: impl ExactSizeIterator<Item = Outcome>, out: &mut Messages) {
+    /// Fills the first gaps. Any that remain are only good for [`Held::rewind`]. Returns the last
+    /// position that it has reported.
+    pub fn place(
+        &mut self,
+        outcomes: impl ExactSizeIterator<Item = Outcome>,
+        out: &mut Messages,
+    ) -> Option<u64> {
         // The statement whose own commit has just failed has a result too, but never had a gap.
         let placed = outcomes.len().min(self.gaps.len());
         if placed == 0 {
-            return;
+            return None;
         }
-        let start = self.gaps[0].at;
+        let (start, mut reported) = (self.gaps[0].at, None);
         out.split_into(start, &mut self.scratch);
         for (place, outcome) in outcomes.take(placed).enumerate() {
             let (gap, next) = (&self.gaps[place], self.gaps.get(place + 1));
+            reported.take_if(|_| gap.follows_position);
+            let position = outcome.at.and_then(TrueAt::reported);
+            if let Some(position) = position.filter(|&position| reported != Some(position)) {
+                out.parameter_status(POSITION, &position.to_string());
+                reported = Some(position);
+            }
             gap.presentation.write(&outcome, out);
             let end = next.map_or(self.scratch.len(), |next| next.at - start);
             out.append(&self.scratch[gap.at - start..end]);
@@ -72,6 +91,7 @@ impl Held {
             Some(failed) => failed.at = out.len_bytes(),
             None => self.replaced.clear(),
         }
+        reported.filter(|_| !self.has_new_position && self.gaps.is_empty())
     }
 
     /// Goes back to just after the statement of the first gap, if there is one.
@@ -88,6 +108,7 @@ impl Held {
             session.replace_statement(&name, before);
         }
         self.discard(out);
+        session.forget_reports();
         Some(flow)
     }
 

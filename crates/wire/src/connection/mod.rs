@@ -300,7 +300,10 @@ impl Connection {
     }
 
     fn report_parameters(&mut self) {
-        self.session.report_parameters(|name, value| self.out.parameter_status(name, value));
+        self.session.report_parameters(|name, value| {
+            self.held.note_parameter(name);
+            self.out.parameter_status(name, value);
+        });
     }
 
     /// Reports an error. If it belongs to an earlier statement, whose result was held back, the
@@ -323,7 +326,9 @@ impl Connection {
     }
 
     fn place_released(&mut self) {
-        self.held.place(self.session.take_released(), &mut self.out);
+        if let Some(position) = self.held.place(self.session.take_released(), &mut self.out) {
+            self.session.note_reported(position);
+        }
     }
 }
 

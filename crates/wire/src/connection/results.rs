@@ -55,7 +55,11 @@ impl Connection {
     ) -> Result<(), Fault> {
         self.place_released();
         match reply {
-            Reply::Held => self.held.leave_gap(presentation, &self.out, input),
+            Reply::Held => {
+                // An earlier statement's position must not come after this one's.
+                self.report_parameters();
+                self.held.leave_gap(presentation, &self.out, input);
+            }
             Reply::Done(outcome) => {
                 // First, so that a driver knows the position by the time it has the result.
                 self.report_parameters();
@@ -79,6 +83,7 @@ impl Connection {
         formats: &Formats,
         limit: Option<u64>,
     ) -> Result<bool, Fault> {
+        self.session.note_rows(rows);
         self.report_parameters();
         let layout = rows.layout().clone();
         let mut sent = 0;

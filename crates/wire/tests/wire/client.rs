@@ -19,6 +19,8 @@ pub struct Client {
     /// Every `daybook.position` that was reported.
     pub positions: Vec<u64>,
     pub copied: Vec<u8>,
+    /// The last `TimeZone` that was reported.
+    pub zone: String,
 }
 
 pub fn opening(body: &[u8]) -> Vec<u8> {
@@ -45,7 +47,14 @@ impl Client {
         config.alpn_protocols.extend(is_direct.then(|| b"postgresql".to_vec()));
         let connector = TlsConnector::from(Arc::new(config));
         let stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
-        Self { stream, out: vec![], cancel_key: vec![], positions: vec![], copied: vec![] }
+        Self {
+            stream,
+            out: vec![],
+            cancel_key: vec![],
+            positions: vec![],
+            copied: vec![],
+            zone: String::new(),
+        }
     }
 
     /// Binds the login to `end_point`, if one is given.
@@ -180,6 +189,9 @@ impl Client {
         match tag {
             b'K' => self.cancel_key = body.to_vec(),
             b'd' => self.copied.extend_from_slice(body),
+            b'S' if let Some(zone) = text.strip_prefix("TimeZone\0") => {
+                self.zone = zone.trim_end_matches('\0').into();
+            }
             b'S' if parts.next() == Some("daybook.position") => {
                 self.positions.push(parts.next()?.parse().unwrap());
             }

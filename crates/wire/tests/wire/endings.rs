@@ -152,9 +152,9 @@ async fn an_error_after_the_commit_is_that_of_the_statement_which_committed() {
         "BEGIN, ready T, CREATE INDEX, ready T, [once], INSERT 0 1, ready T, error 40003, ready I"
     );
     a.script(&format!("{FIRST}; COPY t TO STDOUT (FORMAT csv, FORCE_QUOTE (absent))"));
-    assert_eq!(a.answer().await, "INSERT 0 1, error 40003, ready I");
+    assert_eq!(a.answer().await, "INSERT 0 1, error 42P10, ready I");
     a.script("SELECT k FROM t ORDER BY k");
-    assert_eq!(a.answer().await, "1 columns, [first], [once], SELECT 2, ready I");
+    assert_eq!(a.answer().await, "1 columns, [once], SELECT 1, ready I");
 }
 
 #[tokio::test]

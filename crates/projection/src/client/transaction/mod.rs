@@ -138,6 +138,14 @@ impl Transaction {
         !self.writes.by_key.is_empty()
     }
 
+    /// Records a read of this range that was made through [`Transaction::snapshot`].
+    pub fn depend_on(&self, range: &KeyRange) {
+        match range.as_single() {
+            Some(key) => self.reads.lock().add_key(key, ReadKind::Whole),
+            None => self.record(range, None),
+        }
+    }
+
     /// Notes a lock that must be held before the results so far may leave.
     pub fn lock(&mut self, lock: Lock) {
         self.locks.push(lock);

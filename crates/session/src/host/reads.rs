@@ -1,0 +1,78 @@
+//! Host functions and system tables reach the snapshot only through [`HostView`], which notes for
+//! their transaction what they read.
+
+use std::collections::BTreeSet;
+
+use daybook_format::{KeyRange, Space};
+use daybook_lock::Mutex;
+use daybook_projection::Transaction;
+use daybook_store::Snapshot;
+
+/// Those of one run of a transaction.
+#[derive(Default)]
+pub struct HostReads(Mutex<Notes>);
+
+#[derive(Clone, Default)]
+struct Notes {
+    has_used_snapshot: bool,
+    ranges: BTreeSet<KeyRange>,
+    counters: BTreeSet<Space>,
+}
+
+impl HostReads {
+    pub fn has_used_snapshot(&self) -> bool {
+        self.0.lock().has_used_snapshot
+    }
+
+    pub fn fork(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+
+    /// Makes them reads of `txn`, but for any identity counter that is not to be checked.
+    pub fn pass_to(&self, txn: &Transaction, is_checked: impl Fn(Space) -> bool) {
+        let notes = self.0.lock();
+        notes.ranges.iter().for_each(|range| txn.depend_on(range));
+        for &counter in notes.counters.iter().filter(|&&counter| is_checked(counter)) {
+            txn.depend_on(&KeyRange::single(&daybook_write::counter_key(counter)));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct HostView<'a> {
+    snapshot: &'a Snapshot,
+    /// `None` outside a transaction, and for the past.
+    reads: Option<&'a HostReads>,
+}
+
+impl<'a> From<&'a Snapshot> for HostView<'a> {
+    fn from(snapshot: &'a Snapshot) -> Self {
+        Self::new(snapshot, None)
+    }
+}
+
+impl<'a> HostView<'a> {
+    pub fn new(snapshot: &'a Snapshot, reads: Option<&'a HostReads>) -> Self {
+        Self { snapshot, reads }
+    }
+
+    /// For its position, its schema and its log. Whoever reads any key must say so too.
+    pub(super) fn snapshot(self) -> &'a Snapshot {
+        self.note(|notes| notes.has_used_snapshot = true);
+        self.snapshot
+    }
+
+    pub(super) fn depend_on(self, range: KeyRange) {
+        self.note(|notes| _ = notes.ranges.insert(range));
+    }
+
+    pub(super) fn depend_on_counter(self, counter: Space) {
+        self.note(|notes| _ = notes.counters.insert(counter));
+    }
+
+    fn note(self, change: impl FnOnce(&mut Notes)) {
+        if let Some(reads) = self.reads {
+            change(&mut reads.0.lock());
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! The request id and the reason are for one write, which uses them up however it ends.
+
+use super::Session;
+use crate::Statement;
+use crate::statement::Action;
+use crate::syntax::{self, Command};
+
+impl Session {
+    /// Call when a statement fails before it can run, as at Bind.
+    pub fn note_failure_of(&mut self, statement: &Statement) {
+        self.has_tried_to_write |= self.names_write(statement);
+    }
+
+    pub(super) fn names_write(&self, statement: &Statement) -> bool {
+        match &statement.0.action {
+            Action::Planned(source) => source.is_write,
+            Action::Load { .. } | Action::Command(Command::CopyFrom(_)) => true,
+            Action::Command(Command::Execute { name, .. }) => {
+                let action = self.statements.get(name.as_str()).map(|named| &named.0.action);
+                matches!(action, Some(Action::Planned(source)) if source.is_write)
+            }
+            Action::Command(_) => false,
+        }
+    }
+}
+
+/// For a script that could not be read or bound. It errs toward yes.
+pub(super) fn may_write(script: &str) -> bool {
+    syntax::split(script).any(|sql| match Command::parse(sql) {
+        Ok(Some(command)) => matches!(command, Command::CopyFrom(_)),
+        _ => !syntax::starts_as_query(sql),
+    })
+}

@@ -1,0 +1,25 @@
+//! A token never hides what its session has already been told.
+
+use daybook_format::ProjectionId;
+
+use crate::{Cluster, say};
+
+#[tokio::test]
+async fn a_read_with_an_old_token_sees_the_sessions_last_write() {
+    for (setting, clause) in [("daybook.min_position = 1", ""), ("a.b = 1", "AT LEAST POSITION 1")]
+    {
+        let cluster = Cluster::start();
+        let a = &mut cluster.session(0, "admin").await;
+        a.query("CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0)")
+            .await
+            .unwrap();
+        cluster.running.starve(Some(ProjectionId(0)));
+        a.query("UPDATE t SET v = 1 WHERE k = 1").await.unwrap();
+        a.query(&format!("SET {setting}; SET daybook.wait_limit = 100")).await.unwrap();
+        let read = format!("SELECT v FROM t {clause} WHERE k = 1");
+        assert_eq!(say(a, &read).await, ["error YD003"]);
+        cluster.running.starve(None);
+        a.query("RESET daybook.wait_limit").await.unwrap();
+        assert_eq!(say(a, &read).await, ["| 1"]);
+    }
+}
