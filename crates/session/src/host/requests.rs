@@ -34,21 +34,24 @@ pub(super) const ROWS: SessionFunction = SessionFunction {
 fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Record, Position)>> {
     let Some(id) = id.as_str() else { return Ok(None) };
     let lifetime = host.job.shared().options.request_id_lifetime;
-    Record::find(host.snapshot, &request::key(host.job.caller.role, id), lifetime)
+    let key = request::key(host.job.caller.role, id);
+    host.view.depend_on(KeyRange::single(&key));
+    Record::find(host.view.snapshot(), &key, lifetime)
 }
 
 /// `kept` if a row that the request inserted has never been deleted, or else `emptied` if the
 /// table has since had no rows, or else `unknown`. NULL if the request or the table is missing.
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
-    let catalog = host.job.shared().catalogs.definitions(host.snapshot)?;
+    let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[1].as_str().and_then(|name| catalog.table(name));
     let (Some(table), Some((_, at))) = (table, find(host, &args[0])?) else {
         return Ok(Value::Null);
     };
     host.today.check(host.job.caller.role, table.id, &table.name, Privileges::INSERT)?;
     // Rows that `TRUNCATE` has left behind are in another space.
-    let (range, now) = (table.space().range(), host.snapshot.position());
-    let recent = host.snapshot.history_within(&range, at.previous(), now)?;
+    let (range, now) = (table.space().range(), host.view.snapshot().position());
+    host.view.depend_on(range.clone());
+    let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;
     Ok(Value::text(match () {
         () if any_life(host, recent, |born, died| born == at && died.is_none())? => "kept",
         () if was_emptied(host, &range, at)? => "emptied",
@@ -58,9 +61,9 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
 /// Whether the range had no rows at some retained position from `since` on.
 fn was_emptied(host: &SessionHost<'_>, range: &KeyRange, since: Position) -> Result<bool> {
-    let since = since.max(host.snapshot.horizon());
+    let since = since.max(host.view.snapshot().horizon());
     let mut changes = BTreeMap::from([(since, 0_i64)]);
-    let has_lasting_row = any_life(host, host.snapshot.history(range)?, |born, died| {
+    let has_lasting_row = any_life(host, host.view.snapshot().history(range)?, |born, died| {
         *changes.entry(born.max(since)).or_default() += 1;
         died.inspect(|&died| *changes.entry(died.max(since)).or_default() -= 1);
         born <= since && died.is_none()

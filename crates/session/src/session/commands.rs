@@ -163,7 +163,7 @@ impl Session {
 
     async fn roll_back(&mut self, wanted_commit: bool) -> Result<()> {
         let has_failed = self.status == TransactionStatus::Failed;
-        self.status = TransactionStatus::Idle;
+        self.ending = Some(std::mem::replace(&mut self.status, TransactionStatus::Idle));
         // Saying ROLLBACK here would tell the client that nothing was written.
         let is_doubt = |doom: &SqlError| doom.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
         if let Some(doubt) = self.doom.take().filter(|doom| wanted_commit && is_doubt(doom)) {

@@ -71,7 +71,7 @@ pub struct Session {
     work: Option<Work>,
     /// What `now()` gives in the transaction, once something has asked.
     began: Option<Timestamp>,
-    /// The status that it had when its commit began. Only an error leaves this set.
+    /// The status that it had when its commit or rollback began. Only an error leaves this set.
     ending: Option<TransactionStatus>,
     /// Why the transaction cannot go on, even from a savepoint. Invariant: if set, `status` is
     /// `Failed` and there is no `work`.

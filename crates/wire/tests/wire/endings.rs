@@ -180,3 +180,33 @@ async fn a_cancel_lasts_until_the_request_has_ended() {
     cluster.engine.cancel(key(&a));
     assert_eq!(a.script("SELECT k FROM t").answer().await, "1 columns, SELECT 0, ready I");
 }
+
+#[tokio::test]
+async fn no_statement_of_a_failed_block_runs_on_its_own() {
+    const HELD: &str = "INSERT INTO held VALUES (1)";
+    for (request, is_deaf) in [
+        (&["SELECT 1", "BEGIN", HELD, SYNC, WRITE, SYNC, "COMMIT", SYNC], false),
+        (&["SELECT 1", "BEGIN", FIRST, SYNC, WRITE, "LOCK held", "COMMIT", SYNC], false),
+        (&["SELECT 1", "BEGIN", FIRST, SYNC, WRITE, SYNC, "ROLLBACK", SYNC], true),
+        (&["BEGIN", SYNC, FIRST, SYNC, WRITE, SYNC, "ROLLBACK", SYNC], true),
+    ] {
+        let cluster = Cluster::start().await;
+        let (mut a, mut holder) = (cluster.client().await, cluster.client().await);
+        holder.script("CREATE TABLE t (k TEXT); CREATE TABLE held (k INT)").answer().await;
+        holder.script("BEGIN; LOCK TABLE held").answer().await;
+        a.script("SET daybook.wait_limit = 200").answer().await;
+        let (errors, syncs) = (cluster.engine.stats().errors, send(&mut a, request));
+        cluster.running.deafen(is_deaf);
+        a.flush().await;
+        while cluster.engine.stats().errors == errors {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        cluster.running.deafen(false);
+        let answer = a.until("ready", syncs).await;
+        let left = holder.script("ROLLBACK; INSERT INTO t VALUES ('last')").script("TABLE t");
+        assert!(
+            left.until("ready", 2).await.ends_with("1 columns, [last], SELECT 1, ready I"),
+            "{answer}"
+        );
+    }
+}
