@@ -203,7 +203,8 @@ async fn no_statement_of_a_failed_block_runs_on_its_own() {
         }
         cluster.running.deafen(false);
         let answer = a.until("ready", syncs).await;
-        let left = holder.script("ROLLBACK; INSERT INTO t VALUES ('last')").script("TABLE t");
+        let left =
+            holder.script("ROLLBACK; INSERT INTO t VALUES ('last')").script("SELECT k FROM t");
         assert!(
             left.until("ready", 2).await.ends_with("1 columns, [last], SELECT 1, ready I"),
             "{answer}"
