@@ -12,7 +12,7 @@ entries take the last entry's time, so elections and reads go on.
 
 **Departure from the design.** It would remember a silent peer's bounds for good, widened for drift. They are kept on the leader's own
 clock, so as they widen they come to bear out whatever the leader says, and a leader 10 s slow would win against a right follower. They
-count for 30 s, as before, and then not at all.
+count for less as they age, and after 5 s not at all.
 
 **Cost.** Writes get `YD003` while no majority of the log's clocks agrees.
 

@@ -79,6 +79,8 @@ pub struct Ping {
     /// The sender's monotonic clock.
     pub sent: Time,
     pub clock: Timestamp,
+    /// Whether it knows a time that a majority of the clocks agrees on.
+    pub has_time: bool,
     pub echo: Option<Echo>,
     pub leads: bool,
     pub finds_leader_slow: bool,

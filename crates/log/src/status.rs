@@ -112,7 +112,7 @@ impl fmt::Display for Trouble {
             ),
             Self::ClocksDisagree => write!(
                 f,
-                "writes are refused, since no majority of the log replicas' clocks agrees on the time"
+                "writes are refused, since no majority of the log replicas' clocks is known to agree"
             ),
             Self::DatedAhead { seconds } => write!(
                 f,

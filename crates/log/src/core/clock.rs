@@ -7,12 +7,14 @@ use daybook_format::probe::planted;
 use daybook_format::{LogId, Now, Time, Timestamp};
 use smallvec::SmallVec;
 
-use super::samples::PEAK_PERIOD;
 use crate::MAX_REPLICAS;
 
 /// How far a time may be from a clock that bears it out.
 /// Rounding up to a whole millisecond makes it 100 ms.
 const TOLERANCE_MICROS: i64 = 99_000;
+
+/// Monotonic clocks gain on each other by at most one part in this many.
+pub const DRIFT_DIVISOR: u32 = 50;
 
 /// A wall clock less this process's monotonic one, which cannot jump.
 type Offset = i64;
@@ -29,11 +31,11 @@ struct Bounds {
 }
 
 impl Bounds {
-    /// The offsets that are certainly within the tolerance. If the bounds are further apart than
+    /// The offsets that are certainly within `tolerance`. If the bounds are further apart than
     /// that, all between them too, or a distant clock could overrule one that agrees with it.
-    fn bears_out(self) -> RangeInclusive<Offset> {
-        let low = self.most.saturating_sub(TOLERANCE_MICROS).min(self.least);
-        low..=self.least.saturating_add(TOLERANCE_MICROS).max(self.most)
+    fn bears_out(self, tolerance: i64) -> RangeInclusive<Offset> {
+        let low = self.most.saturating_sub(tolerance).min(self.least);
+        low..=self.least.saturating_add(tolerance).max(self.most)
     }
 }
 
@@ -54,18 +56,30 @@ impl Clock {
         self.0.insert(from, (both.filter(|it| it.least <= it.most).unwrap_or(read), now));
     }
 
+    /// What each peer bears out. A silent one's clock is carried forward on this replica's, which
+    /// may drift. That uses up the tolerance, so after five seconds it has no say.
+    fn ranges(&self, now: Time) -> impl Iterator<Item = RangeInclusive<Offset>> {
+        self.0.values().filter_map(move |&(bounds, heard)| {
+            let tolerance =
+                TOLERANCE_MICROS - (now.since(heard) / DRIFT_DIVISOR).as_micros() as i64;
+            (tolerance >= 0).then(|| bounds.bears_out(tolerance))
+        })
+    }
+
+    /// How many peers' clocks have a say.
+    pub fn witnesses(&self, now: Time) -> usize {
+        self.ranges(now).count()
+    }
+
     /// The time nearest to this replica's own that `majority` clocks bear out, if there is one.
     pub fn read(&self, now: Now, majority: usize) -> Option<Timestamp> {
         if planted("leader-trusts-its-clock") {
             return Some(now.wall);
         }
-        // A silent peer's clock is carried forward on this replica's, so in time it only repeats
-        // that. Counted from the last that was heard, so that being cut off leaves the others a say.
-        let latest = self.0.values().map(|&(_, heard)| heard).max().unwrap_or_default();
-        let live = self.0.values().filter(|&&(_, heard)| latest.since(heard) < PEAK_PERIOD);
         let own = offset(now.wall, now.time);
-        let all = live.map(|&(bounds, _)| bounds).chain([Bounds { least: own, most: own }]);
-        let ranges: SmallVec<[_; MAX_REPLICAS]> = all.map(Bounds::bears_out).collect();
+        let own_range = Bounds { least: own, most: own }.bears_out(TOLERANCE_MICROS);
+        let ranges: SmallVec<[_; MAX_REPLICAS]> =
+            self.ranges(now.time).chain([own_range]).collect();
         let is_agreed = |it: &Offset| ranges.iter().filter(|r| r.contains(it)).count() >= majority;
         let agreed = Some(own).filter(is_agreed).or_else(|| {
             let ends = ranges.iter().flat_map(|range| [*range.start(), *range.end()]);
@@ -106,7 +120,7 @@ mod tests {
         for delay in [0, 1, 49, 50, 99, 200, 5000] {
             let mut clock = Clock::default();
             PEERS.into_iter().for_each(|peer| hear(&mut clock, peer, 1000, delay, 0));
-            assert_eq!(error(&clock, 20_000, 0), Some(0), "{delay}");
+            assert_eq!(error(&clock, 2000 + 2 * delay, 0), Some(0), "{delay}");
         }
     }
 
@@ -130,6 +144,17 @@ mod tests {
             assert!(error(&clock, 2000, own).unwrap().abs() <= 99);
             hear(&mut clock, PEERS[1], 60_000, 0, peers);
             assert_eq!(error(&clock, 60_000, own), None);
+        }
+    }
+
+    #[test]
+    fn a_dead_peer_does_not_bear_out_a_drifting_clock() {
+        let mut clock = Clock::default();
+        hear(&mut clock, PEERS[0], 0, 0, 0);
+        for ms in (0..40_000).step_by(100) {
+            // This machine runs 2% slow, so the live peer's right clock gains on it.
+            hear(&mut clock, PEERS[1], ms, 0, ms / 50);
+            assert!(error(&clock, ms, 0).is_none_or(|it| (it - ms / 50).abs() <= 100), "{ms}");
         }
     }
 

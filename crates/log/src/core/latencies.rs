@@ -9,6 +9,7 @@ use std::time::Duration;
 use daybook_format::{Incarnation, LogId, Term, Time};
 use smallvec::SmallVec;
 
+use super::clock::DRIFT_DIVISOR;
 use super::samples::{Peak, Recent};
 use super::{Core, Member};
 use crate::message::{Echo, Ping, Says};
@@ -162,6 +163,17 @@ impl Latencies {
         self.live(now).filter(complains).map(|it| it.member)
     }
 
+    /// A peer that could lead, and date entries, when this replica cannot for its clock.
+    pub fn better_timekeeper(core: &Core) -> Option<LogId> {
+        let now = core.now.time;
+        // With too few readings, as behind a large entry, nothing says that a clock is wrong.
+        if core.agreed_time().is_some() || core.clock.witnesses(now) + 1 < core.config.majority() {
+            return None;
+        }
+        let is_fit = |it: &&Heard| it.ping.has_time && !it.ping.stalled && core.counts(it.member);
+        core.latencies.live(now).find(is_fit).map(|it| it.member.id)
+    }
+
     /// Makes the next ping go out in this step.
     pub fn hurry(&mut self) {
         self.ping_due = Time::default();
@@ -190,7 +202,12 @@ impl Latencies {
         let echo = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now);
         if let Some(echo) = echo {
             // The peer timed its hold by a clock that may run a little faster than this one.
-            core.clock.hear(id, ping.clock, echo.sent + (echo.held - echo.held / 50), now);
+            core.clock.hear(
+                id,
+                ping.clock,
+                echo.sent + (echo.held - echo.held / DRIFT_DIVISOR),
+                now,
+            );
             let round_trip = now.since(echo.sent).saturating_sub(echo.held);
             latency.round_trips.record(round_trip);
             latency.distance = Some(latency.distance.unwrap_or(LONGEST_DISTANCE).min(round_trip));
@@ -205,6 +222,7 @@ impl Latencies {
         // Half a tick early, or a driver that steps only on ticks would often miss by a hair.
         core.latencies.ping_due = now + (core.config.timing.ping - TICK / 2);
         core.latencies.summary = Self::summarize(core, leads);
+        let has_time = core.agreed_time().is_some();
         for peer in core.config.peers() {
             let echo = core.latencies.latencies[peer.index()].owed.take().map(|owed| Echo {
                 to: owed.member.incarnation,
@@ -214,6 +232,7 @@ impl Latencies {
             let ping = Ping {
                 sent: now,
                 clock: core.now.wall,
+                has_time,
                 echo,
                 leads,
                 finds_leader_slow,

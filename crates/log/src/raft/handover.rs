@@ -8,18 +8,18 @@ use daybook_format::probe::reached;
 use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
-use crate::core::Core;
+use crate::core::{Core, Latencies};
 use crate::message::Says;
 
 #[derive(Debug)]
 pub struct Handover {
     request: Option<Request>,
     attempt: Option<Attempt>,
-    /// Until then, a leader with a failing disk does not try again.
+    /// Until then, a leader with a failing disk or clock does not try again.
     resting_until: Time,
 }
 
-/// An operator's choice of heir.
+/// A chosen heir.
 #[derive(Clone, Copy, Debug)]
 struct Request {
     heir: LogId,
@@ -44,6 +44,16 @@ impl Handover {
     pub fn request(&mut self, core: &Core, heir: LogId) {
         let (needs, expires) = (core.storage.commit(), core.now.time + core.config.timing.election);
         self.request = Some(Request { heir, needs, expires });
+    }
+
+    /// A leader that cannot date entries gives way to a replica that can.
+    pub fn review_clock(&mut self, core: &Core) {
+        if self.request.is_none()
+            && core.now.time >= self.resting_until
+            && let Some(heir) = Latencies::better_timekeeper(core)
+        {
+            self.request(core, heir);
+        }
     }
 
     /// While it is, the log must not grow, or the heir would never have all of it.

@@ -218,6 +218,7 @@ impl Leader {
         self.sequencer.advance_queue(core);
         let is_heartbeat = core.now.time >= self.heartbeat_at;
         if is_heartbeat {
+            self.handover.review_clock(core);
             self.fresh_round();
         }
         if !std::mem::replace(&mut self.is_round_sent, true) {

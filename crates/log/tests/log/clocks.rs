@@ -80,3 +80,17 @@ fn a_leader_says_that_the_last_entry_is_dated_in_the_future() {
     }
     assert_eq!(cluster.status(script.leader).troubles, [Trouble::DatedAhead { seconds: 3599 }]);
 }
+
+#[test]
+fn a_leader_that_cannot_date_entries_gives_way_to_a_replica_that_can() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let (leader, middle, far) = (script.leader, (script.leader + 1) % 3, (script.leader + 2) % 3);
+    for (machine, sides) in [(leader, 1), (middle, 3), (far, 2)] {
+        cluster.machines[machine].sides = sides;
+    }
+    cluster.machines[leader].skew_micros = HOUR_MICROS;
+    cluster.until("it hands over", 7000, |it| it.leader() == Some(middle));
+    cluster.run(10_000);
+    assert_eq!(cluster.leader(), Some(middle));
+    assert_eq!(cluster.status(middle).troubles, []);
+}
