@@ -318,7 +318,7 @@ inBrowser("a login needs TLS and the password, and ends when it should", async (
   assert.equal((await page.goto(plain))?.url(), cluster.url);
   const claim = { role: "admin", peer: null, expires: 2 ** 52 };
   const forged = { pass: { claim, tag: Array(32).fill(0) }, question };
-  assert.equal((await post(page, "cosign", forged, null)).status(), 401);
+  assert.equal((await post(page, "cosign", forged, null)).status(), 404);
 
   await logIn(page, "clinic_7");
   await sees(page, "h2", "prescriptions");

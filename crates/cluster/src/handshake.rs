@@ -107,17 +107,6 @@ pub async fn dial(
     .await
 }
 
-/// Opens an HTTPS connection to a member, whose key today's roster must list.
-pub async fn dial_web(membership: &Membership, peer: Peer) -> Result<Stream, HandshakeError> {
-    let roster = membership.roster();
-    let address = &roster.member(peer).ok_or(ClusterError::NotMember(peer))?.address;
-    within_limit(async {
-        let connection = secure(membership, peer, Lane::Bulk, connect(address).await?).await?;
-        Ok(connection.stream)
-    })
-    .await
-}
-
 async fn secure(
     membership: &Membership,
     peer: Peer,

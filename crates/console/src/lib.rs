@@ -23,7 +23,7 @@ use axum::routing::post;
 use daybook_session::Engine;
 
 use self::logins::Logins;
-pub use self::receipts::COSIGN_PATH;
+pub use self::receipts::cosign;
 
 /// The server puts this extension on every request that came over TLS.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +42,7 @@ pub trait Surroundings: Send + Sync + 'static {
     /// The names of the other projections, the likeliest to answer first.
     fn peers(&self) -> Vec<String>;
 
-    /// Posts JSON to a peer's [`COSIGN_PATH`]. Returns its answer, or why there is none.
+    /// Has a peer give this JSON to [`cosign`]. Returns its answer, or why there is none.
     fn ask(&self, peer: &str, json: Vec<u8>)
     -> impl Future<Output = Result<String, String>> + Send;
 }
@@ -67,7 +67,6 @@ pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
         .route("/api/csv", post(answers::csv))
         .route("/api/health", post(answers::health))
         .route("/api/receipt", post(receipts::receipt))
-        .route(COSIGN_PATH, post(receipts::cosign))
         .route_layer(from_fn_with_state(Arc::clone(&console), pages::guard))
         .with_state(console)
 }

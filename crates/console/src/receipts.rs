@@ -15,17 +15,13 @@ use crate::error::Answer;
 use crate::logins::Visitor;
 use crate::{Console, Surroundings};
 
-/// Where a projection takes another's request to sign.
-pub const COSIGN_PATH: &str = "/api/cosign";
-
 /// As `daybook receipt` asks for.
 const WANTED_SIGNERS: usize = 3;
 /// As `daybook receipt verify` demands. A cluster with one projection gives one.
 const LEAST_SIGNERS: usize = 2;
 
-/// Browsers are never given a pass, so only a projection can make one of these.
 #[derive(Serialize, Deserialize)]
-pub struct Request {
+struct Request {
     pass: Pass,
     question: Question,
 }
@@ -63,11 +59,11 @@ pub async fn receipt<S: Surroundings>(
     Ok(serde_json::to_string_pretty(&receipt).expect("a receipt always encodes") + "\n")
 }
 
-pub async fn cosign<S: Surroundings>(
-    State(console): State<Arc<Console<S>>>,
-    Json(request): Json<Request>,
-) -> Answer<String> {
-    Ok(testify(&console.engine, &request).await?)
+/// Answers another projection's request to sign. The caller must have proved that it comes from a
+/// present member: the pass in it proves nothing against someone who has held a projection's files.
+pub async fn cosign(engine: &Engine, json: &[u8]) -> Result<String> {
+    let request = serde_json::from_slice(json);
+    testify(engine, &request.map_err(|error| SqlError::internal(error.to_string()))?).await
 }
 
 fn parse(json: &str) -> Result<Receipt> {

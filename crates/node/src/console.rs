@@ -3,22 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
-use daybook_cluster::{Peer, handshake};
-use daybook_console::{COSIGN_PATH, Surroundings};
-use http_body_util::Full;
-use hyper::{Request, header};
+use daybook_cluster::Peer;
+use daybook_console::Surroundings;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::advice::{advise, all_clear};
-use crate::survey::{Cause, exchange};
-use crate::{Node, Survey};
+use crate::{Node, Survey, cosign};
 
 /// Beyond the time that the query itself may take.
 const COSIGN_MARGIN: Duration = Duration::from_secs(30);
-const MAX_RECEIPT_BYTES: usize = 256 << 20;
 
 pub(crate) struct Outlook(pub Arc<Node>);
 
@@ -46,20 +41,8 @@ impl Surroundings for Outlook {
     async fn ask(&self, peer: &str, json: Vec<u8>) -> Result<String, String> {
         let membership = &self.0.membership;
         let limit = Duration::from_secs(membership.first_config().settings.query_limit_seconds);
-        let asking = async {
-            let name = peer.parse().map_err(|_| "it is not a node's name")?;
-            let stream = handshake::dial_web(membership, name).await?;
-            let request = Request::post(COSIGN_PATH)
-                .header(header::HOST, peer)
-                .header(header::CONTENT_TYPE, "application/json")
-                .body(Full::new(Bytes::from(json)))?;
-            let (status, body) = exchange(stream, request, MAX_RECEIPT_BYTES).await?;
-            if !status.is_success() {
-                let refusal: Value = serde_json::from_slice(&body).unwrap_or_default();
-                Err(refusal["message"].as_str().unwrap_or(status.as_str()))?;
-            }
-            Ok::<_, Cause>(String::from_utf8(body.into())?)
-        };
+        let name = peer.parse().map_err(|_| "it is not a node's name")?;
+        let asking = cosign::ask(membership, name, &json);
         let answer = timeout(limit + COSIGN_MARGIN, asking).await.map_err(|_| "no answer")?;
         answer.map_err(|why| why.to_string())
     }

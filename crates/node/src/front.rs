@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use daybook_cluster::handshake::{self, HandshakeError};
-use daybook_cluster::{Address, Peer};
+use daybook_cluster::{Address, Lane, Peer};
 use daybook_lock::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptors::{Acceptor, Slot};
 use crate::node::Role;
-use crate::{Node, control, http};
+use crate::{Node, control, cosign, http};
 
 /// Thousands of clients may reconnect at once.
 const BACKLOG: u32 = 8192;
@@ -107,6 +107,9 @@ impl Front {
 
     async fn member(&self, socket: TcpStream, from: SocketAddr) {
         match handshake::accept(&self.node.membership, socket).await {
+            Ok(connection) if connection.lane == Lane::Cosign => {
+                cosign::serve(&self.node, connection).await;
+            }
             Ok(connection) if connection.peer == Peer::Operator => {
                 control::serve(&self.node, connection.stream).await;
             }

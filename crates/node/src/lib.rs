@@ -9,6 +9,7 @@ mod client_threads;
 mod clock;
 mod console;
 mod control;
+mod cosign;
 mod create;
 mod descriptors;
 mod driver;

@@ -16,7 +16,8 @@ use crate::login::{check_serving, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 
 /// Opens sessions on any projection of the cluster, until it expires or the role's password
-/// changes. It is as secret as that password.
+/// changes. It is as secret as that password. A projection's files are enough to make one, so take
+/// none from the network but from a present member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
     claim: Claim,

@@ -3,6 +3,7 @@
 mod backups;
 mod busy_rows;
 mod commands;
+mod cosigning;
 mod crashes;
 mod evidence;
 mod files;

@@ -43,6 +43,8 @@ pub enum Lane {
     Main,
     /// Old entries and files, which must not hold up a heartbeat.
     Bulk,
+    /// One request for a receipt's signature, on a connection of its own that no network keeps.
+    Cosign,
 }
 
 #[derive(Debug, PartialEq, Eq)]
