@@ -94,7 +94,7 @@ pub async fn get(address: &Address, path: &str) -> Result<Bytes, Cause> {
 }
 
 /// One request on a new connection, and its whole answer.
-pub(crate) async fn exchange(
+async fn exchange(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     request: Request<Full<Bytes>>,
     max_bytes: usize,

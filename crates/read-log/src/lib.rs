@@ -123,7 +123,7 @@ impl ReadLog {
     }
 
     pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
-        let ticket = self.enqueue(&mut self.queue.lock(), record).0.last;
+        let ticket = record.without_passwords(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
         match (&self.spool, outlive) {
             (Some(spool), Outlive::Process) => spool.write(),
             (Some(spool), Outlive::PowerCut) => spool.start_sync(),

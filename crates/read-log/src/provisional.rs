@@ -20,12 +20,12 @@ pub struct Provisional<'a> {
 impl ReadLog {
     /// Adds a record to outlive a power cut. It counts only once it is [kept](Provisional::keep).
     pub fn add_provisional(&self, record: &Record<'_>) -> Provisional<'_> {
-        let mut queue = self.queue.lock();
-        let (batch, offset) = self.enqueue(&mut queue, record);
-        batch.provisional.push(offset);
-        let provisional =
-            Provisional { log: self, batch: batch.number, offset, ticket: batch.last };
-        drop(queue);
+        let provisional = record.without_passwords(|record| {
+            let mut queue = self.queue.lock();
+            let (batch, offset) = self.enqueue(&mut queue, record);
+            batch.provisional.push(offset);
+            Provisional { log: self, batch: batch.number, offset, ticket: batch.last }
+        });
         self.spool.iter().for_each(|spool| spool.start_sync());
         provisional
     }

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
-use daybook_evidence::read_log::{Kind, Record, put_parameter};
+use daybook_evidence::read_log::{Kind, Record, end_of_password_word, put_parameter};
 use daybook_format::{Actor, Position};
 use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
@@ -91,7 +91,8 @@ impl Refused {
         };
         match call.action() {
             Action::Planned(source) => {
-                let parameters = source.is_shared.then(|| call.asking(source).parameters(context));
+                let is_plain = source.is_shared && end_of_password_word(&source.sql).is_none();
+                let parameters = is_plain.then(|| call.asking(source).parameters(context));
                 let parameters = parameters.filter(|packed| packed.len() <= MAX_REFUSED_BYTES);
                 (fit_to_record(&source.sql), parameters.unwrap_or_default())
             }
@@ -347,7 +348,7 @@ impl Job {
             statement: asked.sql,
             parameters,
             position: Some(at),
-            ..caller.record(if asked.is_of_own_schema { Kind::ReadOfOwnSchema } else { Kind::Read })
+            ..caller.record(if asked.is_of_own_schema { Kind::UnexplainedRead } else { Kind::Read })
         })
     }
 }

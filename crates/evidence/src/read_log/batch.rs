@@ -29,17 +29,18 @@ pub enum Kind {
     Refusal = 1,
     Login = 2,
     FailedLogin = 3,
-    /// In a transaction that had changed the schema, so that no catalog in the log explains it.
-    ReadOfOwnSchema = 4,
+    /// Its text does not say what it read: its transaction had changed the schema, or its strings
+    /// were withheld.
+    UnexplainedRead = 4,
 }
 
 impl Kind {
     const ALL: [Self; 5] =
-        [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin, Self::ReadOfOwnSchema];
+        [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin, Self::UnexplainedRead];
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Read | Self::ReadOfOwnSchema => "read",
+            Self::Read | Self::UnexplainedRead => "read",
             Self::Refusal => "refusal",
             Self::Login => "login",
             Self::FailedLogin => "failed login",

@@ -3,6 +3,7 @@
 //! Both tables depend on the store alone, so a receipt may ask them, and a replay gives the same.
 
 mod batch;
+mod passwords;
 mod reach;
 mod readers;
 
@@ -16,6 +17,7 @@ pub use batch::{
     COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
     keys_during, put_parameter,
 };
+pub use passwords::{BLANK, end_of_password_word};
 use readers::Sieve;
 
 /// Above the ids of a session's own tables, and below those of `pg_catalog`.
@@ -157,7 +159,17 @@ impl ReadLogRows<'_> {
 
 impl Found<'_> {
     fn row(&self, columns: &[(&str, Type)], certainty: &str) -> Result<Vec<Value>> {
-        let (record, actor) = (&self.record, Actor::decode(self.record.actor));
+        // Releases up to 0.3.0 stored some.
+        self.record.without_passwords(|record| self.row_of(record, columns, certainty))
+    }
+
+    fn row_of(
+        &self,
+        record: &Record<'_>,
+        columns: &[(&str, Type)],
+        certainty: &str,
+    ) -> Result<Vec<Value>> {
+        let actor = Actor::decode(record.actor);
         let text = |text: &str| Value::from((!text.is_empty()).then_some(text));
         let position = |position: Position| Value::Int(position.get() as i64);
         let value = |&(name, _): &(&str, Type)| {

@@ -92,7 +92,7 @@ impl<'a> Sieve<'a> {
     pub fn judge(&mut self, record: &Record<'_>) -> Result<Option<Certainty>> {
         let version = match (record.kind, record.position) {
             (Kind::Read, Some(position)) => self.version_at(position)?,
-            (Kind::Read | Kind::ReadOfOwnSchema, _) => None,
+            (Kind::Read | Kind::UnexplainedRead, _) => None,
             _ => return Ok(None),
         };
         // Without the catalog that it was read under, its names could mean anything.

@@ -9,6 +9,7 @@ mod words;
 
 use std::borrow::Cow;
 
+use daybook_evidence::read_log::{BLANK, end_of_password_word};
 use daybook_value::SqlError;
 
 pub use command::{Command, Operand, SettingCall, SettingUse};
@@ -30,27 +31,24 @@ pub fn draws_on_tables(sql: &str) -> bool {
 }
 
 /// Text that may be recorded. Anything but one query or change of rows may hold a password,
-/// however it is misspelt, so it loses its comments, its strings and what follows `PASSWORD`.
+/// however it is misspelt, so it loses its comments and its strings. So does any text with
+/// `password` in it, which also ends there.
 pub fn without_secrets(sql: &str) -> Cow<'_, str> {
     use lexer::Kind::{FancyString, String as Plain, Unterminated};
-    let mut tokens = lexer::Lexer::new(sql);
-    let is_one = split(sql).nth(1).is_none();
-    if is_one && is_shareable(sql) && !tokens.clone().any(|token| token.is("password")) {
+    let cut = end_of_password_word(sql);
+    if cut.is_none() && split(sql).nth(1).is_none() && is_shareable(sql) {
         return sql.into();
     }
     let (mut kept, mut end) = (String::new(), 0);
-    for token in &mut tokens {
+    for token in lexer::Lexer::new(&sql[..cut.unwrap_or(sql.len())]) {
         if token.start > end && end > 0 {
             kept.push(' ');
         }
         end = token.end();
         let is_string = matches!(token.kind, Plain | FancyString | Unterminated);
-        kept.push_str(if is_string { "'...'" } else { token.text });
-        if token.is("password") {
-            return (kept + " ...").into();
-        }
+        kept.push_str(if is_string { BLANK } else { token.text });
     }
-    kept.into()
+    (kept + if cut.is_some() { " ..." } else { "" }).into()
 }
 
 /// Whether text that may not parse is meant as a query.

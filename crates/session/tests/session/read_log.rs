@@ -137,6 +137,43 @@ async fn no_password_reaches_the_log() {
 }
 
 #[tokio::test]
+async fn no_password_reaches_the_log_wherever_its_quotes_fall() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let create = "CREATE ROLE bob PASSWORD 'hunter2'";
+    for script in [
+        format!("INSERT INTO rx VALUES ('O'Brien'); {create}"),
+        format!("BEGIN; INSERT INTO rx VALUES ('O'Brien'); {create}"),
+        format!("BEGIN; INSERT INTO rx VALUES ('O'Brien'); {create}; SELECT 'O'Hara'"),
+        "BEGIN; INSERT INTO rx VALUES ('open); CREATE ROLE bob PASWORD 'hunter2'".into(),
+        format!("SELECT $${create}$$ WHERE NOT EXISTS (SELECT FROM pg_roles WHERE false)"),
+        format!("SELECT 1 / 0 WHERE 'x' <> $${create}$$"),
+        format!("SELECT 1 FROM rx WHERE id = '{}'", create.replace('\'', "''")),
+        format!("-- {create}\nSELECT 1"),
+        "SELECT format('ALTER ROLE bob PASSWORD %L', 'hunter2')".into(),
+        "WITH p(it) AS (VALUES ('hunter2')) SELECT 'ALTER USER bob' || ' PASSWORD' || it FROM p"
+            .into(),
+    ] {
+        _ = ann.query(&script).await;
+        _ = ann.query_with(&script, &[]).await;
+        // Each batch stays too small to be compressed.
+        cluster.flush().await;
+    }
+    for sql in [
+        "SELECT 'ALTER ROLE bob PASSWORD ' || $1",
+        "SELECT 'ALTER ROLE bob PASSWORD ' || $1::text::int",
+    ] {
+        _ = ann.query_with(sql, &[Some("hunter2")]).await;
+    }
+    cluster.flush().await;
+    let leaks =
+        "SELECT count(*) FROM daybook.log WHERE encode(bytes, 'hex') LIKE '%68756e74657232%'";
+    assert_eq!(say(&mut admin, leaks).await, ["| 0"]);
+    let hidden = "SELECT DISTINCT certainty FROM daybook.readers('rx', 'a') WHERE statement LIKE '%FROM rx%withheld%'";
+    assert_eq!(say(&mut admin, hidden).await, ["| possible"]);
+}
+
+#[tokio::test]
 async fn filters_on_time_and_position_lose_no_record() {
     let (cluster, mut admin, mut ann) = start(Options::default()).await;
     cluster.deliver();
