@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use daybook_format::Position;
+use daybook_format::{Position, Timestamp};
 use daybook_query::ReadPoint;
 use daybook_session::{Moment, Session};
 use daybook_value::{Result, SqlError, SqlState};
@@ -49,7 +49,10 @@ pub async fn moment<S: Surroundings>(
 
 /// A point outside the records is refused with where they begin or end.
 async fn locate(session: &Session, point: Option<ReadPoint>, time: Option<&str>) -> Result<Moment> {
+    // A new cluster's first entry has no date, so every earlier time would lead to it.
+    let undated = Timestamp(0);
     let code = match session.locate(point).await {
+        Ok(moment) if time.is_some() && moment.time == undated => SqlState::BEFORE_HORIZON,
         Ok(moment) if moment.position > Position::ORIGIN => return Ok(moment),
         Ok(_) => SqlState::BEFORE_HORIZON,
         Err(error) if [SqlState::BEFORE_HORIZON, SqlState::BEYOND_COMMIT].contains(&error.code) => {
@@ -58,13 +61,14 @@ async fn locate(session: &Session, point: Option<ReadPoint>, time: Option<&str>)
         Err(error) => return Err(error),
     };
     let (now, that) = (session.locate(None).await?, time.unwrap_or("That position"));
-    let first = Some(ReadPoint::AsOf(now.horizon.max(Position::new(1))));
+    let at = |position| session.locate(Some(ReadPoint::AsOf(position)));
     let (words, end) = match code {
         SqlState::BEYOND_COMMIT => ("has not come yet. The latest entry is", now),
         _ if now.horizon == Position::ORIGIN => {
-            ("is too early. The records begin", session.locate(first).await?)
+            let before = session.locate(Some(ReadPoint::AsOfTime(undated))).await?.position;
+            ("is too early. The records begin", at(before.next().min(now.position)).await?)
         }
-        _ => ("has expired. The records that are kept begin", session.locate(first).await?),
+        _ => ("has expired. The records that are kept begin", at(now.horizon).await?),
     };
     let message =
         format!("{that} {words} at {}, position {}.", times::show(end.time), end.position);
