@@ -11,7 +11,9 @@ use daybook_store::StoreError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
-    #[error("{0:?} is neither a folder nor s3://BUCKET/PREFIX")]
+    #[error(
+        "{0:?} is neither a folder nor s3://BUCKET/PREFIX; start a folder of that name with ./"
+    )]
     BadPlace(String),
 
     #[error("set {0} to reach S3; credentials are taken from the environment only")]
@@ -73,6 +75,22 @@ pub enum BackupError {
 
     #[error("there is no {0}; --keys names a folder with the old cluster.toml and keys/operator/")]
     NoKeys(PathBuf),
+
+    #[error(
+        "the backup's file head {damage}, so nothing shows whether later parts are lost. To restore \
+         those that are there, add --position {last}"
+    )]
+    Headless { damage: Damage, last: Position },
+
+    #[error("{0} is not this backup's: it opens none of its passwords, so nobody could log in")]
+    OtherClusterKey(PathBuf),
+
+    #[error(
+        "the backup is of cluster {backup}, and the cluster.toml in --keys is of {config}. It may \
+         lack the keys that the backup's receipts verify by. Give that of {backup}, or if it is \
+         lost, add --accept-other-config"
+    )]
+    OtherConfig { backup: ClusterId, config: ClusterId },
 
     #[error("cannot write the restored log: {0}")]
     Build(#[from] LogError),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use daybook_cluster::{Config, Home, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
@@ -36,11 +36,19 @@ struct Replica {
 
 impl Replica {
     async fn ask(&mut self, operator: &Membership, query: Query) -> Result<Answer, ControlError> {
+        self.exchange(operator, async |control| control.query(query).await).await
+    }
+
+    async fn exchange<T>(
+        &mut self,
+        operator: &Membership,
+        work: impl AsyncFnOnce(&mut Control) -> Result<T, ControlError>,
+    ) -> Result<T, ControlError> {
         let mut control = match self.control.take() {
             Some(control) => control,
             None => Control::connect(operator, self.name).await?,
         };
-        let answer = control.query(query).await?;
+        let answer = work(&mut control).await?;
         self.control = Some(control);
         Ok(answer)
     }
@@ -86,10 +94,15 @@ impl LiveLog {
         })
     }
 
-    /// Whether the last commit point came from a leader, with a majority of replicas in sight.
+    /// Whether the last commit point came from a leader that a quorum had just confirmed.
     /// If not, the cluster may have acknowledged later writes.
     pub fn is_current(&self) -> bool {
         *self.is_current.lock()
+    }
+
+    /// When the operator's certificate, without which no backup runs, expires.
+    pub fn expires(&self) -> SystemTime {
+        self.operator.credentials().expires
     }
 
     fn ask_in_turn<T>(
@@ -135,11 +148,19 @@ impl LiveLog {
                 answered.push(replica.name);
             }
         }
-        let leader = survey.leader().filter(|leader| answered.contains(leader));
+        // What a leader reports may be older than what the one before it acknowledged.
+        let (mut leader, leads) =
+            (None, |name| survey.node(name).and_then(|it| it.log()).is_some_and(|it| it.leader));
+        for replica in replicas.iter_mut().filter(|replica| leads(replica.name)) {
+            let asking = replica.exchange(&self.operator, async |it| it.fresh_commit().await);
+            if let Ok(Some(commit)) = asking.await {
+                (highest, leader) = (highest.max(commit), Some(replica.name));
+            }
+        }
         // Followers go first, to leave the leader's time to the writers.
         let rank = |it: &Replica| (!answered.contains(&it.name), Some(it.name) == leader);
         replicas.make_contiguous().sort_by_key(rank);
-        (survey, highest, leader.is_some() && answered.len() > replicas.len() / 2)
+        (survey, highest, leader.is_some())
     }
 }
 

@@ -35,8 +35,13 @@ pub(crate) fn failed<E: ToString>(
     move |cause| BackupError::Storage { action, what: what.to_string(), cause: cause.to_string() }
 }
 
+/// `s3:/bucket` is a slip, and must not become a local folder.
 fn url_of(place: &Path) -> Option<&str> {
-    place.to_str().filter(|text| text.contains("://"))
+    let is_scheme = |word: &str| {
+        word.starts_with(char::is_alphabetic) && word.chars().all(|c| c.is_ascii_alphanumeric())
+    };
+    let has_scheme = |text: &str| text.split_once(':').is_some_and(|(word, _)| is_scheme(word));
+    place.to_str().filter(|text| text.contains("://") || has_scheme(text))
 }
 
 impl Place {
@@ -49,7 +54,8 @@ impl Place {
 
     /// `place` is a folder that exists, or `s3://BUCKET/PREFIX`.
     pub fn open(place: &Path) -> Result<Self, BackupError> {
-        let name = place.display().to_string();
+        let full = std::path::absolute(place).ok().filter(|_| url_of(place).is_none());
+        let name = full.as_deref().unwrap_or(place).display().to_string();
         let store = match url_of(place) {
             Some(url) => s3::open(url)?,
             None if !place.is_dir() => return Err(BackupError::NoBackup(name)),

@@ -8,7 +8,7 @@ use std::sync::mpsc::sync_channel;
 use bytes::Bytes;
 use daybook_evidence::LogCopy;
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Position};
+use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 use parking_lot::Mutex;
 
@@ -21,6 +21,9 @@ use crate::{BackupError, Damage, PART_BYTES, Place};
 const MAX_READERS: usize = 12;
 /// A backup that is run often has millions of small parts.
 const GROUP_BYTES: u64 = 8 << 20;
+/// Each run of a backup reads older parts until it has passed one of these.
+const SAMPLE_BYTES: u64 = 32 << 20;
+const SAMPLE_PARTS: usize = 100;
 
 /// The parts that were there when it was opened. A writer may add more meanwhile.
 pub(crate) struct Parts {
@@ -38,6 +41,24 @@ impl Parts {
     pub fn open(place: Place) -> Result<Self, BackupError> {
         // Read before the listing, so that the head never speaks of a part too new to be listed.
         let head = read_head(&place)?;
+        Self::list(place, head)
+    }
+
+    /// As [`Parts::open`], but a lost or damaged head is made up from the first part, and the
+    /// fault is returned too. Nothing then shows whether later parts have been lost.
+    pub fn open_headless(place: Place) -> Result<(Self, Option<Damage>), BackupError> {
+        let damage = match read_head(&place) {
+            Ok(None) => Damage::Missing,
+            Err(BackupError::Damaged { damage, .. }) => damage,
+            head => return Ok((Self::list(place, head?)?, None)),
+        };
+        let name = part_name(Position::ORIGIN);
+        let first = place.get(&name)?.map(|it| file::decode::<Header>(&name, &it).map(|it| it.0));
+        let head = first.transpose()?.map(|it| Head { cluster: it.cluster, reached: Tip::ORIGIN });
+        Ok((Self::list(place, head)?, Some(damage)))
+    }
+
+    fn list(place: Place, head: Option<Head>) -> Result<Self, BackupError> {
         let files = place.list()?.into_iter();
         let listed: BTreeMap<_, _> =
             files.filter_map(|(name, size)| Some((part_after(&name)?, size))).collect();
@@ -185,6 +206,23 @@ impl Parts {
             return Err(Damage::Missing.of(part_name(end)));
         }
         Ok(())
+    }
+
+    /// Tests the checksums of some parts before the last, going round from the one that `draw`
+    /// picks. Returns the size of the others.
+    pub fn check_some(&self, draw: u64) -> Result<u64, BackupError> {
+        let older: Vec<_> = self.listed.iter().rev().skip(1).collect();
+        let (before, from) =
+            older.split_at(draw.checked_rem(older.len() as u64).unwrap_or(0) as usize);
+        let (mut round, mut bytes) = (from.iter().chain(before), 0);
+        for &(&after, size) in round.by_ref().take(SAMPLE_PARTS) {
+            self.header(after)?;
+            bytes += size;
+            if bytes >= SAMPLE_BYTES {
+                break;
+            }
+        }
+        Ok(round.map(|(_, size)| **size).sum())
     }
 
     /// The size of the listed parts.

@@ -6,11 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use daybook_catalog::{ClusterKey, is_key_of_genesis};
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Position, Time, Tip};
+use daybook_format::{ClusterId, Entry, Position, Time, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
+use daybook_node::HeldHome;
 use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
 
@@ -39,7 +41,8 @@ pub struct Restored {
 }
 
 impl Restore {
-    /// `position` defaults to the backup's end. Parts wholly after it may be damaged or missing.
+    /// `position` defaults to the backup's end. Parts wholly after it may be damaged or missing,
+    /// and if it is given, so may the head.
     pub fn prepare(
         place: Place,
         old_home: Home,
@@ -48,7 +51,7 @@ impl Restore {
         if !old_home.config_path().exists() {
             return Err(BackupError::NoKeys(old_home.config_path().into()));
         }
-        let (parts, old) = (Parts::open(place)?, old_home.config()?);
+        let ((parts, head_damage), old) = (Parts::open_headless(place)?, old_home.config()?);
         // The signatures are checked by the very key that the new cluster will sign with.
         let checkpoint_key = old_home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key();
         let keys = checkpoint_keys(&Config { checkpoint_key, ..old.clone() });
@@ -57,6 +60,9 @@ impl Restore {
             (position, last) => {
                 let last = last?.ok_or_else(|| BackupError::NoBackup(parts.place.to_string()))?;
                 let last = last.after.position;
+                if let (None, Some(damage)) = (position, head_damage) {
+                    return Err(BackupError::Headless { damage, last });
+                }
                 let requested = position.unwrap_or(last);
                 if requested == Position::ORIGIN || requested > last {
                     return Err(BackupError::Outside { requested, last });
@@ -64,8 +70,17 @@ impl Restore {
                 requested
             }
         };
-        parts.header(Position::ORIGIN)?.check_signature(&keys)?;
+        let first = parts.load(Position::ORIGIN)?;
+        first.header.check_signature(&keys)?;
+        check_cluster_key(&first, &old_home)?;
         Ok(Self { parts, old_home, old, keys, position })
+    }
+
+    /// Refuses another cluster's `cluster.toml`, such as that of the one from which the backup's
+    /// own was restored. The keys of the backup's projections are in no other file.
+    pub fn check_config(&self) -> Result<(), BackupError> {
+        let (backup, config) = (self.parts.head.cluster, self.old.cluster);
+        (backup == config).then_some(()).ok_or(BackupError::OtherConfig { backup, config })
     }
 
     pub fn position(&self) -> Position {
@@ -77,11 +92,11 @@ impl Restore {
     }
 
     /// Writes the new cluster, calling `progress` as it goes. The first `replayed` projections
-    /// get their stores too. After an error `home` has no `cluster.toml`, and the next attempt
+    /// get their stores too. After an error the folder has no `cluster.toml`, and the next attempt
     /// clears what is left.
     pub fn run(
         self,
-        home: &Home,
+        held: &HeldHome,
         (layout, replayed): (&Layout, usize),
         settings: Settings,
         progress: impl FnMut(Position),
@@ -89,7 +104,7 @@ impl Restore {
         let (from, mut tip) = (self.parts.head.cluster, Tip::ORIGIN);
         let folders = |logs: bool| {
             let nodes = layout.nodes().filter(move |(name, _)| name.is_log() == logs);
-            nodes.map(|(name, _)| home.data_folder(name))
+            nodes.map(|(name, _)| held.home.data_folder(name))
         };
         let logs: Vec<_> = folders(true).collect();
         let stores: Vec<_> = folders(false).take(replayed.max(1)).collect();
@@ -101,7 +116,7 @@ impl Restore {
             tip = self.make(log, genesis, &stores[0], progress)?;
             copy::spread(&[&logs, &stores])
         };
-        let config = daybook_node::found(home, layout, settings, Some(&self.old_home), write)?;
+        let config = daybook_node::found(held, layout, settings, Some(&self.old_home), write)?;
         Ok(Restored { config, from, tip })
     }
 
@@ -144,5 +159,15 @@ impl Restore {
         let after = |position| (position < last).then(|| part.read(position, last));
         let first = after(part.header.before.position);
         std::iter::successors(first, |stretch| after(stretch.after.position)).collect()
+    }
+}
+
+fn check_cluster_key(first: &Part, home: &Home) -> Result<(), BackupError> {
+    let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
+    let stretch = first.read(Position::ORIGIN, Position::ORIGIN.next());
+    let genesis = stretch.entries.entries().next().and_then(|it| it.and_then(Entry::decode).ok());
+    match is_key_of_genesis(&key, &genesis.expect("a part's entries have been decoded").body) {
+        true => Ok(()),
+        false => Err(BackupError::OtherClusterKey(home.key_path(Peer::Operator, KeyFile::Cluster))),
     }
 }

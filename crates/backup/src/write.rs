@@ -43,6 +43,8 @@ pub struct Added {
     pub goal: Position,
     /// The size of the parts from `after` to `tip`.
     pub file_bytes: u64,
+    /// The size of the earlier parts that this run did not read.
+    pub unchecked_bytes: u64,
 }
 
 /// Copies whatever `source` has committed and `place` lacks, calling `progress` after each part.
@@ -57,13 +59,14 @@ pub fn back_up(
     claim(&place, source.cluster())?;
     let parts = Parts::open(place)?;
     let start = resume(&parts, source)?;
+    let unchecked_bytes = parts.check_some(rand::random())?;
     let goal = source.commit_point()?;
     if goal < start.tip.position {
         return Err(BackupError::ClusterBehind { backup: start.tip.position, cluster: goal });
     }
     let added = |end: &Audit| {
         let file_bytes = end.file_bytes - start.file_bytes;
-        Added { after: start.tip.position, tip: end.tip, goal, file_bytes }
+        Added { after: start.tip.position, tip: end.tip, goal, file_bytes, unchecked_bytes }
     };
 
     let mut end = start.clone();
@@ -113,7 +116,7 @@ fn claim(place: &Place, cluster: ClusterId) -> Result<(), BackupError> {
     Ok(())
 }
 
-/// The backup's end. Earlier parts are read only if their sizes do not add up.
+/// The backup's end. All earlier parts are audited only if their sizes do not add up.
 fn resume(parts: &Parts, source: &dyn Source) -> Result<Audit, BackupError> {
     let Some(last) = parts.last()? else { return Ok(Audit::default()) };
     last.header.check_signature(source.keys())?;

@@ -1,8 +1,10 @@
 //! `daybook backup`.
 
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use daybook_backup::{Added, LiveLog, PART_BYTES, Place, back_up};
+use daybook_node::advice::RENEW_WITHIN_SECONDS;
 
 use crate::common::{ConfigArg, say};
 
@@ -30,15 +32,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A backup holds every record, and its folder may be one that others can read.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let log = LiveLog::open(&args.config.home()?)?;
+    if log.expires() < SystemTime::now() + Duration::from_secs(RENEW_WITHIN_SECONDS) {
+        eprintln!(
+            "warning: keys/operator/tls.crt expires within {} days, and backups then stop; run \
+             `daybook renew`, and copy that file here",
+            RENEW_WITHIN_SECONDS / 86_400
+        );
+    }
+    let place = Place::create(&args.to)?;
+    let name = place.to_string();
     let progress = |Added { tip, goal, .. }| {
         if tip.position < goal {
             say!("saved up to position {} of {goal}", tip.position);
         }
     };
-    let Added { after, tip, file_bytes, .. } =
-        back_up(&log, Place::create(&args.to)?, PART_BYTES, progress)?;
+    let Added { after, tip, file_bytes, unchecked_bytes, .. } =
+        back_up(&log, place, PART_BYTES, progress)?;
     say!("added {} entries in {file_bytes} bytes", tip.position.since(after));
-    say!("{} reaches position {}\n  chain hash  {}", args.to.display(), tip.position, tip.hash);
+    say!("{name} reaches position {}\n  chain hash  {}", tip.position, tip.hash);
+    if unchecked_bytes > 0 {
+        say!("{unchecked_bytes} bytes of older parts were not read; `daybook verify` reads all");
+    }
     anyhow::ensure!(
         log.is_current(),
         "the backup is good, but may lack the latest writes: no leader with a majority of log \

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use daybook_cluster::{Address, Config, Home, Layout, Settings};
-use daybook_node::bundle;
+use daybook_node::{Founder, HeldHome, bundle};
 
 use crate::common::say;
 
@@ -29,7 +29,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = Home::in_folder(&args.dir)?;
     let layout = Layout { logs: args.logs, projections: args.projections };
-    let config = daybook_node::create(&home, &layout, Settings::default())?;
+    let held = HeldHome::take(&home, Founder::Init)?;
+    let config = daybook_node::create(&held, &layout, Settings::default())?;
     hand_out(&home, &config)
 }
 

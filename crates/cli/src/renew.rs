@@ -24,7 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
     let config = home.config()?;
     let authority = Authority::open(&home, config.cluster)?;
-    authority.renew_operator()?;
+    authority.renew_operator(args.days)?;
     authority.save_browser_certificate(&config.roster)?;
     let operator = Membership::load(&home, Peer::Operator)?;
     let members = &config.roster.node;
@@ -43,6 +43,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Err(error) => say!("{name}: not installed ({error}); copy {} to it", file.display()),
         }
     }
+    let own = home.key_path(Peer::Operator, KeyFile::Certificate);
+    say!(
+        "operator: renewed for {} days; copy {} to wherever `backup` runs",
+        args.days,
+        own.display()
+    );
     ensure!(outcomes.iter().all(Result::is_ok), "some nodes still have their old certificates");
     Ok(())
 }

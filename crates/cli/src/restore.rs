@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use daybook_backup::{Place, Restore, Restored};
 use daybook_cluster::{Address, Home, Layout};
 use daybook_format::Position;
+use daybook_node::{Founder, HeldHome};
 
 use crate::backup::S3_HELP;
 use crate::common::say;
@@ -31,6 +32,9 @@ pub struct Args {
     /// The last position to keep [default: the backup's last]
     #[arg(long, value_name = "P")]
     position: Option<u64>,
+    /// Go on with another cluster's cluster.toml, though receipts may then fail to verify
+    #[arg(long)]
+    accept_other_config: bool,
     #[command(flatten)]
     local: LocalArgs,
     /// For separate machines: the addresses of log1, log2...
@@ -44,8 +48,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let held = HeldHome::take(&Home::in_folder(&args.local.dir)?, Founder::Restore)?;
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
     let restore = Restore::prepare(place, old, args.position.map(Position::new))?;
+    if !args.accept_other_config {
+        restore.check_config()?;
+    }
     let (goal, is_local) = (restore.position(), args.log.is_empty());
     let (layout, settings) = if is_local {
         let layout = args.local.layout()?;
@@ -57,17 +65,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     // On separate machines, the others copy the first one's store over the network.
     let replayed = if is_local { layout.projections.len() } else { 1 };
-    let home = Home::in_folder(&args.local.dir)?;
+    let home = &held.home;
     let Restored { config, from, tip } =
-        restore.run(&home, (&layout, replayed), settings, |position| {
+        restore.run(&held, (&layout, replayed), settings, |position| {
             if position < goal {
                 say!("restored up to position {position} of {goal}");
             }
         })?;
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     say!("No history expires until a superuser calls daybook.set_retention again.");
+    say!("Keep a copy of the new cluster.toml: a restore of this cluster needs it.");
     if !is_local {
-        return hand_out(&home, &config);
+        return hand_out(home, &config);
     }
     say!("created cluster {} in {}", config.cluster, home.folder().display());
     say!("Start it with\n  daybook up --dir {}", args.local.dir.display());

@@ -112,9 +112,9 @@ impl Authority {
         self.certify(member.name, Some(&member.address), &key, days)
     }
 
-    pub fn renew_operator(&self) -> Result<(), ClusterError> {
+    pub fn renew_operator(&self, days: u16) -> Result<(), ClusterError> {
         let key = KeyPair::from_pem(&self.home.key_text(Peer::Operator, KeyFile::Tls)?)?;
-        self.certify(Peer::Operator, None, &key, CERTIFICATE_DAYS).map(drop)
+        self.certify(Peer::Operator, None, &key, days).map(drop)
     }
 
     /// Returns the public half of the TLS key, and the signing key.

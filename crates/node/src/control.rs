@@ -7,15 +7,17 @@ use std::time::Duration;
 use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
 use daybook_cluster::{ClusterError, Lane, Membership, Peer, Roster};
-use daybook_format::LogId;
 use daybook_format::protocol::{Answer, Query};
+use daybook_format::{LogId, Position};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
 use crate::Node;
 use crate::node::Role;
 
-const REPLY_LIMIT: Duration = Duration::from_secs(10);
+/// A reply may take any time, so long as its bytes keep coming.
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Request {
@@ -23,10 +25,18 @@ enum Request {
     InstallCertificate(String),
     Query(Query),
     HandOver(LogId),
+    AskCommit,
 }
 
-/// Only a query has an answer. An error is the node's reason, in words.
-type Reply = Result<Option<Answer>, String>;
+#[derive(Debug, Serialize, Deserialize)]
+enum Outcome {
+    Nothing,
+    Answer(Answer),
+    Commit(Position),
+}
+
+/// An error is the node's reason, in words.
+type Reply = Result<Outcome, String>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControlError {
@@ -58,7 +68,15 @@ impl Control {
 
     /// Asks a log replica about committed entries.
     pub async fn query(&mut self, query: Query) -> Result<Answer, ControlError> {
-        Ok(self.ask(Request::Query(query)).await?.unwrap_or(Answer::Unavailable))
+        let outcome = self.ask(Request::Query(query)).await?;
+        Ok(if let Outcome::Answer(answer) = outcome { answer } else { Answer::Unavailable })
+    }
+
+    /// At least every position that was acknowledged before this call. Only a leader that has
+    /// committed in its term, and has since heard from a quorum, gives one.
+    pub async fn fresh_commit(&mut self) -> Result<Option<Position>, ControlError> {
+        let outcome = self.ask(Request::AskCommit).await?;
+        Ok(if let Outcome::Commit(position) = outcome { Some(position) } else { None })
     }
 
     /// Asks the leader to pass the lead to `heir`. The reply does not wait for the outcome.
@@ -66,14 +84,26 @@ impl Control {
         self.ask(Request::HandOver(heir)).await.map(drop)
     }
 
-    async fn ask(&mut self, request: Request) -> Result<Option<Answer>, ControlError> {
-        let exchange = async {
-            frame::send(&mut self.0, &request).await?;
-            frame::receive::<Reply>(&mut self.0, MAX_FRAME_BYTES).await
-        };
-        let reply = timeout(REPLY_LIMIT, exchange).await.map_err(io::Error::from)??;
-        reply.map_err(ControlError::Refused)
+    async fn ask(&mut self, request: Request) -> Result<Outcome, ControlError> {
+        let sending = timeout(SILENCE_LIMIT, frame::send(&mut self.0, &request));
+        sending.await.map_err(io::Error::from)??;
+        receive_reply(&mut self.0).await?.map_err(ControlError::Refused)
     }
+}
+
+async fn receive_reply(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Reply> {
+    let length = timeout(SILENCE_LIMIT, stream.read_u32_le()).await?? as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let (mut bytes, mut filled) = (vec![0; length], 0);
+    while filled < length {
+        match timeout(SILENCE_LIMIT, stream.read(&mut bytes[filled..])).await?? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            count => filled += count,
+        }
+    }
+    frame::decode(&bytes)
 }
 
 pub(crate) async fn serve(node: &Node, mut stream: Stream) {
@@ -89,11 +119,19 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
             Request::InstallCertificate(pem) => {
                 change(node, |me| me.install_certificate(pem)).await
             }
-            Request::Query(query) => Ok(node.role.query(query).await),
+            Request::Query(query) => {
+                Ok(node.role.query(query).await.map_or(Outcome::Nothing, Outcome::Answer))
+            }
+            Request::AskCommit => match &node.role {
+                Role::Log(log) => {
+                    Ok(log.fresh_commit().await.map_or(Outcome::Nothing, Outcome::Commit))
+                }
+                Role::Projection(_) => Err("it is not a log replica".into()),
+            },
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {
                     log.hand_over_to(heir);
-                    Ok(None)
+                    Ok(Outcome::Nothing)
                 }
                 Role::Projection(_) => Err("it is not a log replica".into()),
             },
@@ -111,5 +149,30 @@ async fn change(
 ) -> Reply {
     let membership = Arc::clone(&node.membership);
     let outcome = tokio::task::spawn_blocking(move || change(&membership)).await;
-    outcome.map_err(|error| error.to_string())?.map(|()| None).map_err(|error| error.to_string())
+    outcome
+        .map_err(|error| error.to_string())?
+        .map(|()| Outcome::Nothing)
+        .map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_silence_ends_the_wait_for_a_reply() {
+        for (gap, arrives) in [(SILENCE_LIMIT / 5, true), (SILENCE_LIMIT * 2, false)] {
+            let ((mut near, mut far), mut bytes) = (tokio::io::duplex(1), Vec::new());
+            frame::put(&mut bytes, &Reply::Err("long".repeat(10)));
+            tokio::spawn(async move {
+                for byte in bytes {
+                    _ = far.write_u8(byte).await;
+                    tokio::time::sleep(gap).await;
+                }
+            });
+            assert_eq!(receive_reply(&mut near).await.is_ok(), arrives);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Founding a cluster. Nothing else ever writes a first entry.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -7,19 +8,114 @@ use daybook_catalog::ClusterKey;
 use daybook_cluster::{
     ADMIN_ROLE, Authority, ClusterError, Config, Home, KeyFile, Layout, Peer, Settings,
 };
-use daybook_disk::Disk;
+use daybook_disk::{Disk, RealDisk};
 use daybook_format::Body;
 use daybook_log::{Genesis, Sizes};
 
 use crate::{NodeError, folder};
 
-/// Present from the first write until the cluster is whole. It lists what may be cleared away.
+/// Present from the first write until the cluster is whole. It names the command that left it, and
+/// lists what may be cleared away.
 const UNFINISHED: &str = "unfinished";
+
+/// The commands that make a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Founder {
+    Init,
+    Up,
+    Restore,
+}
+
+impl Founder {
+    fn command(self) -> &'static str {
+        match self {
+            Self::Init => "daybook init",
+            Self::Up => "daybook up",
+            Self::Restore => "daybook restore",
+        }
+    }
+}
+
+/// A cluster's folder, which no other [`Founder`] can use until this is dropped.
+pub struct HeldHome {
+    pub home: Home,
+    founder: Founder,
+    _lock: RealDisk,
+}
+
+impl HeldHome {
+    /// Creates the folder if it is missing. Only `up` takes one that has a cluster.
+    pub fn take(home: &Home, founder: Founder) -> Result<Self, NodeError> {
+        let (path, is_whole) = (home.folder(), || home.config_path().exists());
+        let lock = RealDisk::new(path).and_then(|folder| folder.lock().map(|()| folder));
+        if founder != Founder::Up && is_whole() {
+            return Err(NodeError::Occupied(home.config_path().into()));
+        }
+        let _lock = lock.map_err(|cause| match cause.kind() {
+            io::ErrorKind::WouldBlock => NodeError::Held(path.into()),
+            _ => ClusterError::file("use", path)(cause).into(),
+        })?;
+        let held = Self { home: home.clone(), founder, _lock };
+        // A restore may fail before it has written anything, and `up` is the next command.
+        if founder == Founder::Restore && !held.flag().exists() {
+            held.set_flag(&[])?;
+        }
+        Ok(held)
+    }
+
+    fn flag(&self) -> PathBuf {
+        self.home.folder().join(UNFINISHED)
+    }
+
+    fn set_flag(&self, names: &[String]) -> Result<(), ClusterError> {
+        let text = format!("{}\n{}", self.founder.command(), names.join("\n"));
+        Home::write(&self.flag(), text.as_bytes())
+    }
+
+    /// Removes what an interrupted run left, unless it may have been a restore and this is not.
+    fn clear(&self) -> Result<(), NodeError> {
+        let remains = match fs::read_to_string(self.flag()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            read => read.map_err(ClusterError::file("read", &self.flag()))?,
+        };
+        let first = remains.lines().next().unwrap_or_default();
+        if self.founder != Founder::Restore && first != self.founder.command() {
+            // Releases before 0.4.0 did not name the command.
+            let command = if first.starts_with("daybook ") { first } else { "a command" };
+            let (path, command) = (self.home.folder().into(), command.into());
+            return Err(NodeError::Unfinished { path, command });
+        }
+        for name in remains.lines().filter(|name| *name == "keys" || name.parse::<Peer>().is_ok()) {
+            let path = self.home.folder().join(name);
+            match fs::remove_dir_all(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                outcome => outcome.map_err(ClusterError::file("remove", &path))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn claim(&self, layout: &Layout) -> Result<(), NodeError> {
+        if self.home.config_path().exists() {
+            return Err(NodeError::Occupied(self.home.config_path().into()));
+        }
+        self.clear()?;
+        let nodes = layout.nodes().map(|(name, _)| name.to_string());
+        let names: Vec<_> = nodes.chain(["keys".into()]).collect();
+        for path in names.iter().map(|name| self.home.folder().join(name)) {
+            if fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some()) {
+                return Err(NodeError::Occupied(path));
+            }
+        }
+        Ok(self.set_flag(&names)?)
+    }
+}
 
 /// Writes a new cluster's keys, first data folders, `admin.url` and `cluster.toml`.
 /// It overwrites nothing but the remains of an earlier call that was interrupted.
-pub fn create(home: &Home, layout: &Layout, settings: Settings) -> Result<Config, NodeError> {
-    found(home, layout, settings, None, |disks, genesis| {
+pub fn create(held: &HeldHome, layout: &Layout, settings: Settings) -> Result<Config, NodeError> {
+    let home = &held.home;
+    found(held, layout, settings, None, |disks, genesis| {
         let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
         let password = home.key_text(Peer::Operator, KeyFile::AdminPassword)?;
         let body = &daybook_catalog::genesis(ADMIN_ROLE, password.trim_end(), &key);
@@ -34,14 +130,15 @@ pub fn create(home: &Home, layout: &Layout, settings: Settings) -> Result<Config
 /// As [`create`], with the shared keys of `heir_of`. `write_logs` gets the log replicas' empty
 /// folders, and the genesis to end each log with, less its body.
 pub fn found<E: From<NodeError> + From<ClusterError>>(
-    home: &Home,
+    held: &HeldHome,
     layout: &Layout,
     settings: Settings,
     heir_of: Option<&Home>,
     write_logs: impl FnOnce(Vec<Arc<dyn Disk>>, Genesis<'_>) -> Result<(), E>,
 ) -> Result<Config, E> {
     layout.check()?;
-    claim(home, layout)?;
+    held.claim(layout)?;
+    let home = &held.home;
     let config = Config { settings, ..Authority::found(home, layout, heir_of)? };
 
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
@@ -57,32 +154,8 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     home.save_admin_url(&config)?;
     // In this order, a crash can leave a folder that is refused, but never one that is cleared
     // after it has been used.
-    let flag = home.folder().join(UNFINISHED);
+    let flag = held.flag();
     fs::remove_file(&flag).map_err(ClusterError::file("remove", &flag))?;
     home.save_config(&config)?;
     Ok(config)
-}
-
-fn claim(home: &Home, layout: &Layout) -> Result<(), NodeError> {
-    if home.config_path().exists() {
-        return Err(NodeError::Occupied(home.config_path().into()));
-    }
-    let flag = home.folder().join(UNFINISHED);
-    let remains = fs::read_to_string(&flag).unwrap_or_default();
-    for name in remains.lines().filter(|name| *name == "keys" || name.parse::<Peer>().is_ok()) {
-        let path = home.folder().join(name);
-        match fs::remove_dir_all(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            outcome => outcome.map_err(ClusterError::file("remove", &path))?,
-        }
-    }
-
-    let nodes = layout.nodes().map(|(name, _)| name.to_string());
-    let names: Vec<_> = nodes.chain(["keys".into()]).collect();
-    for path in names.iter().map(|name| home.folder().join(name)) {
-        if fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some()) {
-            return Err(NodeError::Occupied(path));
-        }
-    }
-    Ok(Home::write(&flag, names.join("\n").as_bytes())?)
 }

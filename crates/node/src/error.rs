@@ -41,6 +41,12 @@ pub enum NodeError {
     #[error("{0} already exists; a new cluster needs a folder of its own")]
     Occupied(PathBuf),
 
+    #[error("another `daybook up`, `init` or `restore` is using {0}; end it first")]
+    Held(PathBuf),
+
+    #[error("{command} did not finish in {path}; run it again, or delete the folder")]
+    Unfinished { path: PathBuf, command: String },
+
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: Address, cause: io::Error },
 

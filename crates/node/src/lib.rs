@@ -31,7 +31,7 @@ pub mod survey;
 mod upgrade;
 
 pub use control::{Control, ControlError};
-pub use create::{create, found};
+pub use create::{Founder, HeldHome, create, found};
 pub use error::NodeError;
 pub use life::{Options, run};
 use node::Node;

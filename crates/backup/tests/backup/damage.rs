@@ -16,6 +16,7 @@ const CONTENT_START: usize = 23;
 fn named<T>(outcome: Result<T, BackupError>) -> (String, Damage) {
     match outcome.map(drop) {
         Err(BackupError::Damaged { file, damage }) => (file, damage),
+        Err(BackupError::Headless { damage, .. }) => ("head".into(), damage),
         other => panic!("no file was named: {other:?}"),
     }
 }
@@ -54,6 +55,33 @@ fn what_comes_before_the_damage_still_restores() {
     }
     assert_eq!(named(site.restore("new", Some(31))), (part(31), Damage::Unreadable));
     assert_eq!(site.restore("new", Some(30)).unwrap().tip, log.tips[30]);
+}
+
+#[test]
+fn without_its_head_a_backup_restores_to_a_position_that_is_named() {
+    let (site, log) = Site::filled();
+    fs::write(site.file("head"), "").unwrap();
+    for name in ["damaged", "missing"] {
+        assert!(site.restore(name, None).unwrap_err().to_string().ends_with("--position 50"));
+        assert_eq!(site.restore(name, Some(50)).unwrap().tip, log.tips[50]);
+        _ = fs::remove_file(site.file("head"));
+    }
+}
+
+#[test]
+fn the_next_backup_names_an_older_part_with_a_flipped_bit() {
+    let (site, _) = Site::filled();
+    for first in [1, 11, 21, 31] {
+        let (path, log) = (site.file(&part(first)), site.log(60));
+        let sound = fs::read(&path).unwrap();
+        let mut bytes = sound.clone();
+        bytes[sound.len() / 2] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(named(site.back_up(&log)), (part(first), Damage::Unreadable));
+        fs::write(&path, sound).unwrap();
+    }
+    assert_eq!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes, 0);
+    assert!(site.back_up(&site.log(1500)).unwrap().unchecked_bytes > 0);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use daybook_format::protocol::Stretch;
 use daybook_format::{
     BatchBuilder, Body, ClusterId, Hash, Header, Kind, Label, Position, Term, Timestamp, Tip,
 };
+use daybook_node::{Founder, HeldHome};
 use daybook_proof::{Checkpoint, Entries, EntriesError, Frontier, Name, NoteKey, PublicKeys};
 use tempfile::TempDir;
 
@@ -148,6 +149,7 @@ impl Site {
     pub fn restore(&self, name: &str, position: Option<u64>) -> Result<Restored, BackupError> {
         let restore =
             Restore::prepare(self.place(), self.old.clone(), position.map(Position::new))?;
-        restore.run(&self.new_home(name), (&layout(), 1), Settings::default(), |_| {})
+        let held = HeldHome::take(&self.new_home(name), Founder::Restore)?;
+        restore.run(&held, (&layout(), 1), Settings::default(), |_| {})
     }
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use daybook_cluster::{
     Address, Authority, CERTIFICATE_DAYS, Config, Home, Layout, Membership, Peer, Settings,
 };
+use daybook_node::HeldHome;
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
 
 use crate::common::DEFAULT_DIR;
@@ -53,13 +54,14 @@ impl LocalArgs {
         }
     }
 
-    pub(super) fn open(&self, home: &Home) -> anyhow::Result<Config> {
+    pub(super) fn open(&self, held: &HeldHome) -> anyhow::Result<Config> {
+        let home = &held.home;
         if home.config_path().exists() {
             return self.reopen(home);
         }
         let layout = self.layout()?;
         let settings = shared_settings(Settings::default(), layout.projections.len());
-        Ok(daybook_node::create(home, &layout, settings)?)
+        Ok(daybook_node::create(held, &layout, settings)?)
     }
 
     fn reopen(&self, home: &Home) -> anyhow::Result<Config> {
@@ -114,7 +116,7 @@ fn renew_if_due(home: &Home, authority: &Authority, config: &Config) -> anyhow::
         for member in &config.roster.node {
             authority.renew(member, CERTIFICATE_DAYS)?;
         }
-        authority.renew_operator()?;
+        authority.renew_operator(CERTIFICATE_DAYS)?;
     }
     Ok(())
 }

@@ -1,17 +1,16 @@
 //! A whole cluster on this machine, with each node a child of this process.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File, TryLockError};
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, bail, ensure};
 use daybook_cluster::{ADMIN_ROLE, Config, Home, KeyFile, Peer};
 use daybook_node::advice::advise;
 use daybook_node::report::NodeState;
-use daybook_node::{Survey, process};
+use daybook_node::{Founder, HeldHome, NodeError, Survey, process};
 use futures_util::future::{join_all, select_all};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
@@ -36,7 +35,7 @@ pub struct LocalCluster {
     pub config: Config,
     /// Those not yet seen to have ended.
     children: BTreeMap<Peer, Child>,
-    _lock: File,
+    _held: HeldHome,
 }
 
 impl LocalCluster {
@@ -49,9 +48,9 @@ impl LocalCluster {
         let signalled = process::stop_signal(false)?;
         process::raise_open_file_limit();
         let home = Home::in_folder(&args.dir)?;
-        let _lock = lock(&home).await?;
-        let config = args.open(&home)?;
-        let mut cluster = Self { home, config, children: BTreeMap::new(), _lock };
+        let _held = hold(&home).await?;
+        let config = args.open(&_held)?;
+        let mut cluster = Self { home, config, children: BTreeMap::new(), _held };
         let life = async {
             cluster.start_all().await?;
             cluster.await_ready().await?;
@@ -70,8 +69,33 @@ impl LocalCluster {
         Survey::take(self.config.cluster, &self.config.roster).await
     }
 
+    /// Refuses if a node answers from another folder, as the original of a copy does.
+    async fn survey_own(&self) -> anyhow::Result<Survey> {
+        let deadline = Instant::now() + PREDECESSOR_WAIT;
+        let is_held = |name| {
+            let folder = File::open(self.home.data_folder(name));
+            folder.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+        };
+        loop {
+            let survey = self.survey().await;
+            let other = survey.nodes.iter().find(|it| it.process.is_some() && !is_held(it.name));
+            match other {
+                None => return Ok(survey),
+                // It may have ended since it answered.
+                Some(_) if Instant::now() < deadline => sleep(POLL_GAP).await,
+                Some(other) => bail!(
+                    "{} already runs from another folder than {}, so this one may be a copy of a \
+                     running cluster's. To make a separate cluster, use `daybook backup` and \
+                     `daybook restore`",
+                    other.name,
+                    self.home.folder().display()
+                ),
+            }
+        }
+    }
+
     async fn start_all(&mut self) -> anyhow::Result<()> {
-        for node in self.survey().await.nodes {
+        for node in self.survey_own().await?.nodes {
             match node.process {
                 Some(process) => say!("{} already runs, as process {}", node.name, process.pid),
                 None => self.start(node.name)?,
@@ -224,18 +248,12 @@ async fn stop_child(child: &mut Child) {
     }
 }
 
-/// Keeps a second `up` out of the folder, creating it if need be.
-async fn lock(home: &Home) -> anyhow::Result<File> {
-    let path = home.folder();
-    let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    let folder = created.and_then(|()| File::open(path));
-    let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
-    let wait = async {
-        while folder.try_lock().is_err() {
-            sleep(POLL_GAP).await;
+async fn hold(home: &Home) -> Result<HeldHome, NodeError> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    loop {
+        match HeldHome::take(home, Founder::Up) {
+            Err(NodeError::Held(_)) if Instant::now() < deadline => sleep(POLL_GAP).await,
+            taken => return taken,
         }
-    };
-    let busy = |_| anyhow!("another `daybook up` is running the cluster in {}", path.display());
-    timeout(PREDECESSOR_WAIT, wait).await.map_err(busy)?;
-    Ok(folder)
+    }
 }

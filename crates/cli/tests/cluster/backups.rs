@@ -3,8 +3,10 @@
 use std::fs;
 
 use daybook_client::Rows;
+use daybook_cluster::{Home, Membership, Peer};
+use daybook_node::{Control, Founder, HeldHome};
 
-use crate::harness::{Cluster, Ledger, Record, Signal};
+use crate::harness::{Cluster, Ledger, Record, Signal, until};
 
 const PROJECTIONS: [&str; 3] = ["proj1", "proj2", "proj3"];
 
@@ -129,4 +131,111 @@ async fn without_a_majority_what_is_committed_is_saved_and_the_command_says_so()
     cluster.expect_refusal("restore --from saved --keys daybook-data --dir new", named).await;
     cluster.expect_refusal("restore --from saved --keys nowhere --dir new", "--keys names").await;
     cluster.expect_refusal("backup --to gs://bucket", "neither a folder nor s3").await;
+}
+
+fn layout(cluster: &Cluster) -> String {
+    format!("--logs 1 --projections 1 --base-port {}", cluster.base_port + 10)
+}
+
+#[tokio::test]
+async fn only_a_leader_that_hears_a_quorum_gives_a_backup_its_commit_point() {
+    let cluster = Cluster::up(3, 1).await;
+    let client = cluster.connect("proj1").await;
+    daybook_client::run(&client, "CREATE TABLE rx (id INT)").await.unwrap();
+    let saved = daybook_client::position(&client).await.unwrap().unwrap();
+    let operator = Membership::load(&cluster.home(), Peer::Operator).unwrap();
+    let ask = async |name: &str| {
+        let control = Control::connect(&operator, name.parse().unwrap()).await;
+        control.ok()?.fresh_commit().await.ok()?
+    };
+    let (leader, commit) = until("a fresh commit point", async || {
+        let leader = cluster.leader().await;
+        ask(&leader).await.map(|commit| (leader, commit))
+    })
+    .await;
+    assert!(commit.get() >= saved);
+    for name in ["log1", "log2", "log3"].into_iter().filter(|name| *name != leader) {
+        cluster.signal(name, Signal::KILL).await;
+    }
+    assert_eq!(ask(&leader).await, None);
+}
+
+#[tokio::test]
+async fn a_mistyped_bucket_is_refused_and_an_expiring_certificate_is_named() {
+    let cluster = Cluster::up(1, 1).await;
+    for place in ["s3:/records/pharmacy", "s3:records"] {
+        cluster.expect_refusal(&format!("backup --to {place}"), "neither a folder nor s3").await;
+    }
+    for (days, is_warned) in [(5, true), (3650, false)] {
+        cluster.run(&format!("renew --days {days}")).await;
+        let output = cluster.command("backup --to saved").output().await.unwrap();
+        assert!(output.status.success() && output.stderr.is_empty() != is_warned, "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_restore_refuses_another_clusters_key_or_configuration() {
+    let cluster = Cluster::up(1, 1).await;
+    let layout = layout(&cluster);
+    cluster.run("backup --to saved").await;
+    cluster.run(&format!("restore --from saved --keys daybook-data --dir heir {layout}")).await;
+    let restore = format!("restore --from saved --keys heir --dir new {layout}");
+    cluster.expect_refusal(&restore, "the cluster.toml in --keys is of").await;
+    cluster.run(&format!("{restore} --accept-other-config")).await;
+
+    cluster.run("init --dir other --log localhost:1 --projection localhost:2").await;
+    let key = |folder| cluster.scratch().join(folder).join("keys/operator/cluster.key");
+    fs::copy(key("other"), key("daybook-data")).unwrap();
+    let restore = format!("restore --from saved --keys daybook-data --dir newer {layout}");
+    cluster.expect_refusal(&restore, "cluster.key is not this backup's").await;
+}
+
+#[tokio::test]
+async fn a_folder_has_one_founder_and_an_unfinished_restore_stays_one() {
+    let mut cluster = Cluster::up(1, 1).await;
+    let layout = layout(&cluster);
+    let restore = format!("restore --from saved --keys daybook-data --dir new {layout}");
+    let (up, init) =
+        (format!("up --dir new {layout}"), "init --dir new --log a:1 --projection b:1");
+    cluster.expect_refusal(&restore, "holds no backup").await;
+    cluster.expect_refusal(&up, "daybook restore did not finish").await;
+
+    for table in ["a", "b", "c"] {
+        cluster.sql("proj1", &format!("CREATE TABLE {table} (id INT)")).await;
+        cluster.run("backup --to saved").await;
+    }
+    let files = fs::read_dir(cluster.scratch().join("saved")).unwrap();
+    let mut files: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    files.sort();
+    let aside = cluster.scratch().join("aside");
+    fs::rename(&files[2], &aside).unwrap();
+    cluster.expect_refusal(&restore, "is missing").await;
+    for words in [&up, init] {
+        cluster.expect_refusal(words, "daybook restore did not finish").await;
+    }
+    fs::rename(aside, &files[2]).unwrap();
+
+    let new = Home::in_folder(&cluster.scratch().join("new")).unwrap();
+    let stalled = HeldHome::take(&new, Founder::Restore).unwrap();
+    for words in [&restore, &up, init] {
+        cluster.expect_refusal(words, "end it first").await;
+    }
+    drop(stalled);
+    // A child that another test is starting holds the lock too, until its `exec`.
+    until("the lock to be free", async || {
+        cluster.command(&restore).output().await.unwrap().status.success().then_some(())
+    })
+    .await;
+    cluster.start_up("--dir new").await;
+    cluster.run("sql --config new SELECT/**/id/**/FROM/**/c").await;
+}
+
+#[tokio::test]
+async fn up_does_not_take_a_running_cluster_for_its_copy() {
+    let cluster = Cluster::up(1, 1).await;
+    let mut copy = std::process::Command::new("cp");
+    fs::create_dir_all(cluster.scratch().join("copy/log1")).unwrap();
+    copy.current_dir(cluster.dir()).args(["-rp", "cluster.toml", "keys", "../copy"]);
+    assert!(copy.status().unwrap().success());
+    cluster.expect_refusal("up --dir copy", "already runs from another folder").await;
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
 use daybook_cluster::{Event, Peer, frame};
+use daybook_format::Position;
 use daybook_format::protocol::{Answer, Query, ToLog};
 use daybook_lock::Mutex;
 use daybook_log::{ClientId, Effect, Input};
@@ -22,6 +23,8 @@ const LONG_TO_DECODE_BYTES: usize = 512 << 10;
 pub(super) enum Arrival {
     Input(Input),
     Query(Query, oneshot::Sender<Answer>),
+    /// For a commit point that a quorum has confirmed. Only a leader replies.
+    AskCommit(oneshot::Sender<Position>),
     /// One of the tree's answers.
     Effect(Effect),
 }

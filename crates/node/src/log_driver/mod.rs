@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use daybook_cluster::{Event, KeyFile, Membership, Network};
 use daybook_disk::Disk;
-use daybook_format::LogId;
 use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
+use daybook_format::{LogId, Position};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
 use tokio::sync::{mpsc, oneshot};
@@ -125,6 +125,13 @@ impl LogHandle {
 
     pub async fn query(&self, query: Query) -> Option<Answer> {
         ask(self.inbox.clone(), query).await
+    }
+
+    /// At least every position that was acknowledged before this call. `None` unless it leads.
+    pub async fn fresh_commit(&self) -> Option<Position> {
+        let (reply, commit) = oneshot::channel();
+        self.inbox.leave(Arrival::AskCommit(reply));
+        timeout(OWN_WAIT_LIMIT, commit).await.ok()?.ok()
     }
 
     pub fn hand_over_to(&self, heir: LogId) {

@@ -7,8 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use daybook_cluster::Network;
-use daybook_format::ProjectionId;
 use daybook_format::protocol::{Answer, FromLog, ToLog};
+use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
 use daybook_log::{ClientId, Effect, Input, Job, Lane, LogError, Replica, Role, Status, TICK};
 use tokio::sync::oneshot;
@@ -36,6 +36,7 @@ pub(super) struct Orderer {
     reads: mpsc::Sender<Job>,
     chores: mpsc::Sender<Job>,
     queries: BTreeMap<u64, oneshot::Sender<Answer>>,
+    commit_asks: BTreeMap<u64, oneshot::Sender<Position>>,
     last_ask: u64,
     failure: Option<oneshot::Sender<LogError>>,
     told: Option<Status>,
@@ -69,6 +70,7 @@ impl Orderer {
             reads: workers("read", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
             chores: workers("seal", 1, Priority::Background, inbox, Inbox::leave),
             queries: BTreeMap::new(),
+            commit_asks: BTreeMap::new(),
             last_ask: 0,
             failure: Some(failure),
             told: None,
@@ -115,6 +117,13 @@ impl Orderer {
                 let message = ToLog::Query { ask: self.last_ask, query };
                 self.admit(Arrival::Input(Input::Client { from: OPERATOR, message }));
             }
+            Arrival::AskCommit(reply) => {
+                self.last_ask += 1;
+                self.commit_asks.retain(|_, reply| !reply.is_closed());
+                self.commit_asks.insert(self.last_ask, reply);
+                let message = ToLog::AskCommit { ask: self.last_ask };
+                self.inputs.push(Input::Client { from: OPERATOR, message });
+            }
             Arrival::Effect(effect) => self.perform(effect),
         }
     }
@@ -159,13 +168,20 @@ impl Orderer {
         self.owes_busy_notice |= !matches!(effect, Effect::Run(_));
         match effect {
             Effect::SendPeer { to, message } => self.sender.send(Letter::Peer(to, message)),
-            Effect::SendClient { to: OPERATOR, message } => {
-                if let FromLog::Answer { ask, answer } = message
-                    && let Some(reply) = self.queries.remove(&ask)
-                {
-                    _ = reply.send(answer);
+            Effect::SendClient { to: OPERATOR, message } => match message {
+                FromLog::Answer { ask, answer } => {
+                    if let Some(reply) = self.queries.remove(&ask) {
+                        _ = reply.send(answer);
+                    }
                 }
-            }
+                FromLog::Commit { ask, commit, .. } => {
+                    if let Some(reply) = self.commit_asks.remove(&ask) {
+                        _ = reply.send(commit.position);
+                    }
+                }
+                FromLog::NotLeader(_) => self.commit_asks.clear(),
+                _ => {}
+            },
             Effect::SendClient { to, message } => {
                 let to = ProjectionId(to.0.try_into().expect("only projections are other clients"));
                 self.sender.send(Letter::Projection(to, message));
