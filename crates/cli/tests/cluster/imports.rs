@@ -213,6 +213,26 @@ async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
 }
 
 #[tokio::test]
+async fn past_the_horizon_a_file_counts_as_loaded_only_if_a_row_shows_it() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (n INT)").await;
+    save(&cluster, "t.csv", "n\n1\n2\n");
+    cluster.run("import --table t t.csv").await;
+    let change_and_expire = async |change| {
+        cluster.sql("proj1", change).await;
+        let last = &column(&cluster, "SELECT position FROM daybook.applied").await[0];
+        cluster.sql("proj1", &format!("SELECT daybook.advance_horizon({last})")).await;
+    };
+    change_and_expire("UPDATE t SET n = 3 WHERE n = 1").await;
+    assert!(cluster.run("import --table t t.csv").await.contains("already loaded"));
+    change_and_expire("TRUNCATE t; INSERT INTO t VALUES (4)").await;
+    cluster.expect_refusal("import --table t t.csv", "cannot be found").await;
+    change_and_expire("DELETE FROM t").await;
+    cluster.run("import --table t t.csv").await;
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2"]);
+}
+
+#[tokio::test]
 async fn no_text_in_a_dump_ends_the_imports_transaction() {
     let cluster = Cluster::up(1, 1).await;
     cluster.sql("proj1", "CREATE TABLE live (n INT); INSERT INTO live VALUES (1)").await;
