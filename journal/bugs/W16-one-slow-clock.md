@@ -23,5 +23,8 @@ the regression script `one_slow_clock`. The simulator let any one slow clock exc
 
 - The simulator and the log's random test set a bare majority of the log's clocks right when they heal. The others stay wrong.
 - The simulator's wall clocks drifted by up to 0.5% without end, so after 20 s no two need agree. 2 of 1,500 fresh seeds (7100701 and
-  7101054) then waited for ever, rightly. A wall clock is now stepped back each time that it has drifted 50 ms. Monotonic clocks drift as
-  before, and jumps are unchanged.
+  7101054) then waited for ever, rightly. A bare majority of the log's wall clocks is now stepped back each time that it has drifted 50 ms.
+  All other clocks drift as before, and jumps are unchanged.
+
+The `clocks` tester, a model, reviewed both. The first version stepped back every clock, which it rightly called looser than needed. It also
+noted that healing never leaves a wrong clock inside the leader's only quorum. The log's `clocks.rs` now tests that case.

@@ -16,7 +16,8 @@ several. `since` returned the first, which was an older write.
 of `KeyHash` are filters, or take an equal hash for a conflict. None has an empty value that a key can take.
 
 **Tests.** `a_key_whose_hash_starts_with_zeros_conflicts_with_its_last_write` and `keys_that_share_a_tag_miss_no_conflict`, in the
-log's tests, and the regression script `zero_tag_loses_updates`. Random seeds of the simulator now run with tags of three bits.
+log's tests, and the regression script `zero_tag_loses_updates`. About half of the simulator's random seeds now run with tags of three bits.
+At first all did, until the `clocks` tester, a model, pointed out that none then ran with the real tags.
 With the bit and the assertion taken out, both tests and `fixed_seeds_keep_every_promise` fail.
 
 **What failed.** Weak tags were first given to the named scenarios too. The one that crashes in a 10,000-entry batch then got only

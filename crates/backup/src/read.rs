@@ -237,7 +237,7 @@ impl Parts {
     }
 
     /// The part that holds `position`, which must be from 1 to the last.
-    fn holding(&self, position: Position) -> Result<Arc<Part>, BackupError> {
+    pub fn holding(&self, position: Position) -> Result<Arc<Part>, BackupError> {
         let listed = self.listed.range(..position).next_back();
         let mut part = self.load(listed.map_or(Position::ORIGIN, |(&after, _)| after))?;
         while part.header.after.position < position {

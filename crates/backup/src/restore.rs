@@ -10,7 +10,7 @@ use daybook_catalog::{ClusterKey, is_key_of_genesis};
 use daybook_cluster::{Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Entry, Position, Time, Tip};
+use daybook_format::{ClusterId, Entry, Position, Time, Timestamp, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_node::HeldHome;
 use daybook_proof::PublicKeys;
@@ -150,8 +150,22 @@ impl Restore {
             progress(tip.position);
             Ok(())
         })?;
+        if let Some(time) = self.time_of_next() {
+            builder.date_genesis(time);
+        }
         builder.finish(genesis)?;
         Ok(tip)
+    }
+
+    /// When the state that is restored stopped being true, if the backup can say. With that time
+    /// on the genesis, `AS OF TIME` finds the last old position whenever it did before.
+    fn time_of_next(&self) -> Option<Timestamp> {
+        let part = self.parts.holding(self.position.next()).ok()?;
+        part.header.check_signature(&self.keys).ok()?;
+        let stretch = part.read(self.position, self.position.next());
+        let time = Entry::decode(stretch.entries.entries().next()?.ok()?).ok()?.header.time;
+        // The restore may be meant to leave behind an entry that was dated in the future.
+        Some(time).filter(|&time| time <= daybook_node::clock::now().wall)
     }
 
     fn wanted_of(&self, part: &Part) -> Vec<Stretch> {

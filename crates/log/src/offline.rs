@@ -6,7 +6,7 @@ use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
 use daybook_format::{
     Batch, BatchBuilder, Body, ClusterId, DecodeError, Entry, Header, Kind, LogId, Position, Term,
-    Tip,
+    Timestamp, Tip,
 };
 
 use crate::incarnations::Incarnations;
@@ -132,6 +132,11 @@ impl LogBuilder {
             Some((draft, _)) => draft.finish(self.summary.incarnations.clone()),
             None => Ok(()),
         }
+    }
+
+    /// Gives the genesis a later time than the last entry's. It must be one that a cluster agreed on.
+    pub fn date_genesis(&mut self, time: Timestamp) {
+        self.summary.time = self.summary.time.max(time);
     }
 
     /// Appends the genesis, makes everything durable and returns the tip.

@@ -6,7 +6,7 @@
 pub mod advice;
 pub mod bundle;
 mod client_threads;
-mod clock;
+pub mod clock;
 mod console;
 mod control;
 mod cosign;

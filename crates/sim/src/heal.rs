@@ -96,7 +96,8 @@ impl World {
         // Writes are refused until a majority of the clocks agrees. The others stay wrong.
         let first = Vec::from_iter(&replicas[..=replicas.len() / 2]);
         for &&index in core.unwrap_or(&first) {
-            self.logs[index].machine.wall_offset_micros = 0;
+            let machine = &mut self.logs[index].machine;
+            (machine.wall_offset_micros, machine.has_time_service) = (0, true);
         }
         if let Some(core) = core {
             let rest = replicas.iter().filter(|index| !core.contains(index));

@@ -118,6 +118,8 @@ impl Profile {
 
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mixed = Self::mixed(rng);
+        // About half of the seeds, by a choice that is already drawn and has no bearing on keys.
+        let weak_tags = mixed.projections % 2 == 1;
         let drawn = match rng.random_range(0..11) {
             10 if rng.random_ratio(1, 10) => Self { plot: Plot::Overload, ..Self::calm(1) },
             10 if rng.random_ratio(1, 3) => Self::contention(rng),
@@ -126,7 +128,7 @@ impl Profile {
             1..3 => mixed.into_storm(rng),
             _ => mixed,
         };
-        Self { weak_tags: true, ..drawn }
+        Self { weak_tags, ..drawn }
     }
 
     fn mixed(rng: &mut impl Rng) -> Self {

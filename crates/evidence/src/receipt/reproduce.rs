@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
-use daybook_format::{ClusterVersion, Header, Timestamp, key};
+use daybook_format::{ClusterVersion, Header, Kind, Timestamp, key};
 use daybook_proof::{Checkpoint, Walk};
 use daybook_query::{Context, ReadPoint};
 use daybook_store::{Reader, Snapshot, View};
@@ -59,10 +59,24 @@ fn is_corrected(snapshot: &Snapshot) -> bool {
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
 }
 
+/// When the state at `view` stopped being the present.
 fn next_time(log: &dyn LogCopy, view: &View) -> Result<Timestamp, ReplayError> {
-    let (last, wanted) = (log.last(), view.tip().position.next());
-    let stretch = Walk::new(log, view.tip()).next(wanted.min(last))?.unwrap_or_default();
-    let header =
-        stretch.entries.entries().next().and_then(|entry| Header::decode(entry.ok()?).ok());
-    header.map(|(header, _)| header.time).ok_or(ReplayError::Short { last, wanted })
+    let (last, mut tip) = (log.last(), view.tip());
+    loop {
+        let wanted = tip.position.next();
+        let stretch = Walk::new(log, tip).next(wanted.min(last))?.unwrap_or_default();
+        let first = stretch.entries.entries().next();
+        let header = first.and_then(|entry| Header::decode(entry.ok()?).ok());
+        let (header, _) = header.ok_or(ReplayError::Short { last, wanted })?;
+        // A restore's genesis changes no row, and may only repeat the time before it.
+        if !matches!(header.kind, Kind::Genesis { .. })
+            || header.time > view.time().whole_millisecond()
+        {
+            return Ok(header.time);
+        }
+        if wanted == last {
+            return Ok(Timestamp(i64::MAX));
+        }
+        tip = stretch.after;
+    }
 }

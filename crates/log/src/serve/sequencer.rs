@@ -7,6 +7,7 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
     Body, Header, Kind, LinkName, Position, Proposals, Proposed, Refusal, Salt, Timestamp, WriteAt,
+    key,
 };
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -23,7 +24,7 @@ use crate::{ClientId, Counters};
 pub struct Appender {
     /// For the next entries. Never below the last entry's.
     pub time: Timestamp,
-    /// If not, `time` is only the last entry's, and no transaction may be given it.
+    /// If not, `time` is only the last entry's, and no client's transaction may be given it.
     pub is_time_agreed: bool,
     header: Vec<u8>,
     salts: ChaCha12Rng,
@@ -206,7 +207,10 @@ impl Sequencer {
             if is_held {
                 reached("log-bulk-held");
             }
-            let verdict = if is_open && appender.is_time_agreed && !is_held && has_room(core) {
+            // Readers wait for the cluster's version, so that entry must not wait for the clocks.
+            let can_date = appender.is_time_agreed
+                || proposal.writes.iter().any(|write| write.key(proposal.body) == key::VERSION);
+            let verdict = if is_open && can_date && !is_held && has_room(core) {
                 self.judge(core, appender, link, &proposal)
             } else {
                 Err(Refusal::Busy)

@@ -1,7 +1,7 @@
 //! The times that entries get, under wrong clocks and late messages.
 
 use daybook_format::protocol::ToLog;
-use daybook_format::{Op, Refusal, Timestamp};
+use daybook_format::{Op, Refusal, Timestamp, key};
 use daybook_log::{Input, Sizes, Trouble};
 
 use crate::cluster::{Cluster, EPOCH_MICROS};
@@ -60,6 +60,9 @@ fn two_clocks_that_differ_refuse_writes_until_a_third_decides() {
         let write = writing(Op::Insert, &full_key(b"rx"), b"", script.link);
         assert_eq!(script.propose(cluster, write.clone()), Err(Refusal::Busy));
         assert_eq!(cluster.status(leader).troubles, [Trouble::ClocksDisagree]);
+        let last = cluster.history.time;
+        script.propose(cluster, writing(Op::Insert, key::VERSION, &[4], script.link)).unwrap();
+        assert_eq!(cluster.history.time, last);
 
         cluster.start(third);
         cluster.run(1000);

@@ -87,7 +87,7 @@ async fn past(waits: &mut Waits, time: Timestamp) -> Result<View, ReadError> {
     }
     let point = waits.commit_point(None).await?;
     view = waits.applied(point.position).await?;
-    if let Some(clock) = point.clock.filter(|&clock| view.time() <= time && clock < time) {
+    if let Some(clock) = point.clock.filter(|&clock| clock.max(view.time()) < time) {
         return Err(ReadError::FutureTime { requested: time, clock, commit: point.position });
     }
     while view.time() <= time {

@@ -42,7 +42,9 @@ pub struct LogNode {
 impl LogNode {
     /// A machine with an empty disk.
     pub fn blank(rng: &mut impl Rng, profile: &Profile, id: LogId) -> Self {
-        let (machine, marker) = (Machine::new(rng, profile.disk_time), SimDisk::new(0));
+        let (mut machine, marker) = (Machine::new(rng, profile.disk_time), SimDisk::new(0));
+        // Writes need a majority of right clocks, and get no more.
+        machine.has_time_service = id.0 <= profile.logs / 2;
         let boot: u128 = rng.random();
         Self {
             id,

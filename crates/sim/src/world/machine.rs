@@ -11,7 +11,7 @@ use super::Work;
 /// The simulation's wall clock at its start: 2026-01-01.
 pub const EPOCH: Timestamp = Timestamp(1_767_225_600_000_000);
 
-/// A wall clock that has drifted this far is stepped back. Only a fault takes it further.
+/// A time service steps a wall clock back once it has drifted this far.
 const TIME_SERVICE_STEP_MICROS: i64 = 50_000;
 
 pub struct Machine {
@@ -41,6 +41,8 @@ pub struct Machine {
     /// When the last message that it has sent arrives.
     pub heard_until: Time,
     pub wall_offset_micros: i64,
+    /// Without one, the wall clock drifts for good.
+    pub has_time_service: bool,
     drift_per_million: i64,
 }
 
@@ -61,6 +63,7 @@ impl Machine {
             crash_cuts_power: false,
             kept_down: false,
             heard_until: Time::default(),
+            has_time_service: false,
             wall_offset_micros: rng.random_range(-2000..=2000),
             drift_per_million: rng.random_range(-5000..=5000),
         }
@@ -69,8 +72,8 @@ impl Machine {
     /// What this machine's clocks show at a true time.
     pub fn clocks(&self, now: Time) -> Now {
         let drift = now.0 as i64 * self.drift_per_million / 1_000_000;
-        let error = drift % TIME_SERVICE_STEP_MICROS + self.wall_offset_micros;
-        let wall = Timestamp(EPOCH.0 + now.0 as i64 + error);
+        let kept = if self.has_time_service { drift % TIME_SERVICE_STEP_MICROS } else { drift };
+        let wall = Timestamp(EPOCH.0 + now.0 as i64 + kept + self.wall_offset_micros);
         Now { time: Time((now.0 as i64 + drift) as u64), wall }
     }
 
