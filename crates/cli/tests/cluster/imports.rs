@@ -221,7 +221,7 @@ async fn past_the_horizon_a_file_counts_as_loaded_only_if_a_row_shows_it() {
     let change_and_expire = async |change| {
         cluster.sql("proj1", change).await;
         let last = &column(&cluster, "SELECT position FROM daybook.applied").await[0];
-        cluster.sql("proj1", &format!("SELECT daybook.advance_horizon({last})")).await;
+        cluster.sql("proj1", &format!("CALL daybook.advance_horizon({last})")).await;
     };
     change_and_expire("UPDATE t SET n = 3 WHERE n = 1").await;
     assert!(cluster.run("import --table t t.csv").await.contains("already loaded"));
