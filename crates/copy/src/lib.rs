@@ -6,6 +6,6 @@ mod options;
 
 pub use decoder::{Decoder, take_binary_field};
 pub use encoder::{CopyEncoder, unpack};
-pub use options::{CopyOptions, Direction, Format, OptionValue};
+pub use options::{Chosen, CopyOptions, Direction, Format, OptionValue};
 
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";

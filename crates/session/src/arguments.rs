@@ -32,6 +32,8 @@ pub(crate) struct Arguments {
     origin: Origin,
     /// `Unknown` stands for text that waits for a plan.
     given: Reading,
+    /// The expressions of `EXECUTE` that have read the clock, each with its place.
+    clock_texts: Vec<(usize, Value)>,
 }
 
 /// The arguments, in one list of types.
@@ -51,7 +53,24 @@ impl Reading {
 
 impl Arguments {
     pub fn new(origin: Origin, types: Vec<Type>, values: Vec<Value>) -> Self {
-        Self { origin, given: Reading::new(types, values) }
+        Self { origin, given: Reading::new(types, values), clock_texts: Vec::new() }
+    }
+
+    pub fn with_clock_texts(self, clock_texts: Vec<(usize, Value)>) -> Self {
+        Self { clock_texts, ..self }
+    }
+
+    /// A reading, with the text of each expression that gives another value each time.
+    pub fn without_clock<'a>(
+        &self,
+        types: &'a [Type],
+        values: &'a [Value],
+    ) -> (Cow<'a, [Type]>, Cow<'a, [Value]>) {
+        let (mut types, mut values) = (Cow::from(types), Cow::from(values));
+        for (place, text) in &self.clock_texts {
+            (types.to_mut()[*place], values.to_mut()[*place]) = (Type::Text, text.clone());
+        }
+        (types, values)
     }
 
     pub fn given(&self) -> (&[Type], &[Value]) {
@@ -162,4 +181,9 @@ fn assign(value: &Value, (from, to): (Type, Type), context: &Context) -> Result<
 
 pub(crate) fn about_parameter(error: SqlError, place: usize) -> SqlError {
     error.with_context(format!("parameter ${}", place + 1))
+}
+
+/// Whether an argument could not be read, so that its statement never ran.
+pub(crate) fn is_about_parameter(error: &SqlError) -> bool {
+    error.context.as_ref().is_some_and(|context| context.starts_with("parameter $"))
 }

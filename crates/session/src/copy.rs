@@ -46,6 +46,7 @@ pub(crate) struct Invited {
     statement: Arc<CopyFrom>,
     /// The columns that the data is for.
     binding: Binding,
+    width: usize,
 }
 
 impl Deref for Invited {
@@ -72,6 +73,26 @@ impl Invited {
 }
 
 impl CopyFrom {
+    /// `committed` is `catalog` without the transaction's own changes.
+    pub fn invite(
+        self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
+        committed: &Catalog,
+    ) -> Result<Invited> {
+        let loader = self.loader(catalog)?;
+        let binding = Binding::of_rows(loader.target(), committed);
+        Ok(Invited { statement: Arc::clone(self), binding, width: loader.columns().len() })
+    }
+
+    /// For data that will only be compared with the first try's.
+    pub fn invite_repeat(self: &Arc<Self>) -> Invited {
+        Invited {
+            statement: Arc::clone(self),
+            binding: Binding::default(),
+            width: self.columns.len(),
+        }
+    }
+
     fn loader(&self, catalog: &Arc<Catalog>) -> Result<Loader> {
         let quoted = |names: &[String]| -> Vec<_> {
             names.iter().map(|name| Ident::with_quote('"', name)).collect()
@@ -140,7 +161,6 @@ pub(crate) fn advise_parts(error: SqlError) -> SqlError {
 /// A `COPY ... FROM` that waits for its data.
 pub struct CopyIn {
     copy: Arc<Invited>,
-    width: usize,
     data: Vec<u8>,
     /// Covers `data`, within the second figure.
     memory: (Held, usize),
@@ -151,21 +171,15 @@ pub struct CopyIn {
 
 impl CopyIn {
     /// `job` is that of the `COPY` statement.
-    pub(crate) fn new(
-        statement: Arc<CopyFrom>,
-        (catalog, committed): (&Arc<Catalog>, &Catalog),
-        job: Job,
-    ) -> Result<Self> {
-        let (timeout, loader) = (job.settings.statement_timeout, statement.loader(catalog)?);
-        let binding = Binding::of_rows(loader.target(), committed);
-        Ok(Self {
-            width: loader.columns().len(),
-            copy: Arc::new(Invited { statement, binding }),
+    pub(crate) fn new(copy: Invited, job: Job) -> Self {
+        let timeout = job.settings.statement_timeout;
+        Self {
+            copy: Arc::new(copy),
             data: Vec::new(),
             memory: (Held::default(), job.shared().options.limits.process_memory_bytes),
             caller: job.caller,
             deadline: (!timeout.is_zero()).then(|| Instant::now() + timeout),
-        })
+        }
     }
 
     pub fn is_binary(&self) -> bool {
@@ -174,7 +188,7 @@ impl CopyIn {
 
     /// The number of columns.
     pub fn width(&self) -> usize {
-        self.width
+        self.copy.width
     }
 
     /// Takes the next bytes, which may end anywhere.

@@ -8,7 +8,7 @@ use daybook_store::{Cursor, Reader};
 use daybook_value::{Result, Type, Value};
 
 use super::{SessionFunction, SessionHost};
-use crate::request::{self, Record};
+use crate::request::{self, Stored};
 
 pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
     schema: "daybook",
@@ -17,8 +17,8 @@ pub(super) const SUCCEEDED: SessionFunction = SessionFunction {
     result: Type::Bool,
     may_block: false,
     call: |host, args| {
-        let is_sound = |record: Record| record.steps.iter().all(|(_, result)| result.is_ok());
-        Ok(find(host, &args[0])?.map_or(Value::Null, |(record, _)| is_sound(record).into()))
+        let is_sound = |stored| matches!(stored, Stored::Record(record) if record.has_succeeded());
+        Ok(find(host, &args[0])?.map_or(Value::Null, |(stored, _)| is_sound(stored).into()))
     },
 };
 
@@ -31,12 +31,12 @@ pub(super) const ROWS: SessionFunction = SessionFunction {
     call: rows,
 };
 
-fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Record, Position)>> {
+fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>> {
     let Some(id) = id.as_str() else { return Ok(None) };
     let lifetime = host.job.shared().options.request_id_lifetime;
     let key = request::key(host.job.caller.role, id);
     host.view.depend_on(KeyRange::single(&key));
-    Record::find(host.view.snapshot(), &key, lifetime)
+    request::find(host.view.snapshot(), &key, lifetime)
 }
 
 /// `kept` if a row that the request inserted has never been deleted, or else `emptied` if the

@@ -2,14 +2,19 @@
 
 use std::borrow::Cow;
 
+use daybook_copy::{Chosen, CopyOptions};
 use daybook_value::{Context, Type, Value, text};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use super::put_row;
+use crate::copy::CopyFrom;
+use crate::engine::Shared;
 use crate::job::Job;
+use crate::plans::Source;
 use crate::statement::Action;
-use crate::syntax;
+use crate::syntax::{self, Command, Outline};
+use crate::table_lock::TableLock;
 
 /// A hash of a statement and its arguments. It is keyed, since a statement may hold a password
 /// and the log is shown to outsiders.
@@ -17,38 +22,74 @@ use crate::syntax;
 pub struct Fingerprint([u8; 12]);
 
 impl Fingerprint {
-    /// Stands for the commit, in the record of one that failed.
-    pub const COMMIT: Self = Self([0; 12]);
+    /// Stood for the commit, before version 3, in the record of one that failed.
+    pub(super) const COMMIT: Self = Self([0; 12]);
 
+    /// Statements are taken apart field by field, so that a new one cannot be left out.
     pub fn of(job: &Job) -> Self {
-        let (call, mut hash) = (&job.call, Hasher::new(job));
-        match call.action() {
+        let mut hash = Hasher::new(job.shared());
+        match job.call.action() {
             Action::Planned(source) => {
-                let (types, arguments) = call.arguments.given();
-                source.outline.fill(types, arguments, |part| hash.0.update(part));
-                return hash.finish();
+                let (types, arguments) = job.call.arguments.given();
+                return Self::of_planned(job, source, types, arguments);
             }
             Action::Load { copy, data } => {
-                copy.table.iter().chain(&copy.columns).for_each(|name| hash.part(name.as_bytes()));
+                let CopyFrom { table, columns, options } = &***copy;
+                hash.names(table);
+                hash.names(columns);
+                hash.options(options);
                 hash.part(data);
             }
-            // Savepoints. Drivers number their names, so a repeat may use others.
-            Action::Command(command) => {
-                hash.part(command.savepoint_verb().unwrap_or("").as_bytes())
+            Action::Command(Command::Lock(TableLock { tables, mode, may_wait })) => {
+                tables.iter().for_each(|table| hash.names(table));
+                hash.part(&[*mode as u8, (*may_wait).into()]);
             }
+            // No record has a command about a savepoint.
+            Action::Command(_) => {}
         }
-        let (types, arguments) = call.arguments.given();
-        hash.finish_with(types, arguments)
+        hash.finish()
     }
 
     /// The same, once the arguments have been read as `types`. `None` if they cannot be.
     pub fn read_as(job: &Job, types: &[Type]) -> Option<Self> {
-        let (Action::Planned(source), mut hash) = (job.call.action(), Hasher::new(job)) else {
-            return None;
-        };
+        let Action::Planned(source) = job.call.action() else { return None };
         let (types, arguments) = read_as(job, types)?;
+        Some(Self::of_planned(job, source, &types, &arguments))
+    }
+
+    fn of_planned(job: &Job, source: &Source, types: &[Type], arguments: &[Value]) -> Self {
+        let mut hash = Hasher::new(job.shared());
+        let (types, arguments) = job.call.arguments.without_clock(types, arguments);
         source.outline.fill(&types, &arguments, |part| hash.0.update(part));
-        Some(hash.finish())
+        job.settings.as_of.iter().for_each(|past| hash.part(&past.get().to_le_bytes()));
+        hash.finish()
+    }
+
+    /// The same for any values of a statement.
+    pub fn shape(shared: &Shared, outline: &Outline) -> Self {
+        let mut hash = Hasher::new(shared);
+        outline.without_values(|part| hash.0.update(part));
+        hash.finish()
+    }
+
+    pub(super) fn shape_of(job: &Job) -> Option<Self> {
+        let Action::Planned(source) = job.call.action() else { return None };
+        Some(Self::shape(job.shared(), &source.outline))
+    }
+
+    /// Whether a record from before version 3 could have this for a `COPY` or a `LOCK`. Those hashed
+    /// no options, and nothing of a lock.
+    pub(super) fn fits_version_2(self, job: &Job) -> bool {
+        let mut hash = Hasher::new(job.shared());
+        match job.call.action() {
+            Action::Planned(_) => return false,
+            Action::Load { copy, data } => {
+                copy.table.iter().chain(&copy.columns).for_each(|name| hash.part(name.as_bytes()));
+                hash.part(data);
+            }
+            Action::Command(_) => hash.part(b""),
+        }
+        hash.finish_with(&[], &[]) == self
     }
 
     /// Whether a record of version 1 could have this for the job. Those hashed a statement's exact
@@ -59,7 +100,7 @@ impl Fingerprint {
             return false;
         };
         let fits = |sql: &str, types: &[Type], arguments: &[Value]| {
-            let mut hash = Hasher::new(job);
+            let mut hash = Hasher::new(job.shared());
             hash.part(sql.as_bytes());
             hash.finish_with(types, arguments) == self
         };
@@ -99,13 +140,40 @@ fn unlifted(mut lifted: &str, types: &[Type], arguments: &[Value]) -> Option<Str
 struct Hasher(hmac::Context);
 
 impl Hasher {
-    fn new(job: &Job) -> Self {
-        Self(hmac::Context::with_key(&job.shared().secret))
+    fn new(shared: &Shared) -> Self {
+        Self(hmac::Context::with_key(&shared.secret))
     }
 
     fn part(&mut self, bytes: &[u8]) {
         self.0.update(&(bytes.len() as u64).to_le_bytes());
         self.0.update(bytes);
+    }
+
+    fn names(&mut self, names: &[String]) {
+        self.part(&(names.len() as u64).to_le_bytes());
+        names.iter().for_each(|name| self.part(name.as_bytes()));
+    }
+
+    fn options(&mut self, options: &CopyOptions) {
+        let CopyOptions {
+            format,
+            header,
+            delimiter,
+            quote,
+            escape,
+            null,
+            force_quote,
+            force_not_null,
+            force_null,
+        } = options;
+        self.part(&[*format as u8, *header as u8, *delimiter, *quote, *escape]);
+        self.part(null.as_bytes());
+        for chosen in [force_quote, force_not_null, force_null] {
+            match chosen {
+                Chosen::Named(names) => self.names(names),
+                Chosen::All => self.part(b""),
+            }
+        }
     }
 
     fn finish_with(mut self, types: &[Type], arguments: &[Value]) -> Fingerprint {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_query::{Binder, Env, ast};
-use daybook_value::{Result, SqlError, Type, Value, binary, text};
+use daybook_value::{Dependence, Result, SqlError, Type, Value, binary, text};
 
 use super::Session;
 use crate::arguments::{Argument, Arguments, Origin, about_parameter};
@@ -101,7 +101,9 @@ fn evaluate(job: &Job, texts: &[String], pace: Pace) -> Option<Result<Arguments>
         let values = job.within_budget(&budget, (&snapshot, &nothing), None, |context| {
             daybook_query::Expr::eval_all(&exprs, &[], &Env::new(&snapshot, &[], context))
         })?;
-        Ok(Arguments::new(Origin::Execute(job.context()), types, values))
+        let clocked = (0..exprs.len()).filter(|&it| exprs[it].dependence() == Dependence::Clock);
+        let clocked = clocked.map(|place| (place, Value::text(&texts[place]))).collect();
+        Ok(Arguments::new(Origin::Execute(job.context()), types, values).with_clock_texts(clocked))
     })
 }
 

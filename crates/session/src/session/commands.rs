@@ -169,9 +169,8 @@ impl Session {
         if let Some(doubt) = self.doom.take().filter(|doom| wanted_commit && is_doubt(doom)) {
             return Err(doubt);
         }
-        match &mut self.work {
-            Some(work) if has_failed => work.give_up().await?,
-            _ => self.release().await?,
+        if !has_failed {
+            self.release().await?;
         }
         self.end(Scopes::roll_back);
         Ok(())

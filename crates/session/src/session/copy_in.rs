@@ -15,7 +15,11 @@ impl Session {
         let catalog = self.catalog(false).await?;
         let job = self.job(call.clone());
         let committed = self.work.as_ref().and_then(Work::committed_catalog).unwrap_or(&catalog);
-        let copy = CopyIn::new(Arc::clone(copy), (&catalog, committed), job)?;
-        Ok(Reply::CopyIn(Box::new(copy)))
+        let invited = match copy.invite(&catalog, committed) {
+            // Its record will answer it, whatever has become of the table.
+            Err(_) if self.repeated_request()?.is_some() => copy.invite_repeat(),
+            invited => invited?,
+        };
+        Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))
     }
 }

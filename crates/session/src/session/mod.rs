@@ -14,6 +14,7 @@ mod early;
 mod label;
 mod prepare;
 mod read;
+mod requests;
 mod retry;
 mod savepoints;
 mod set_show;
@@ -108,6 +109,8 @@ pub struct Session {
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
     retry: retry::Retry,
+    /// Where the first part of a batch had committed, if the session has just repeated that part.
+    repeated_batch: Option<Position>,
 }
 
 impl Session {
@@ -141,6 +144,7 @@ impl Session {
             has_queried: false,
             is_in_script: false,
             retry: Default::default(),
+            repeated_batch: None,
         }
     }
 
@@ -280,6 +284,9 @@ impl Session {
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
+        if call.is_write() {
+            self.check_not_rest_of_batch()?;
+        }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
         }
@@ -290,7 +297,10 @@ impl Session {
             // Its refusal must not be taken for the error of an earlier statement.
             Box::pin(self.release()).await?;
         } else if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
-            return Box::pin(self.read(call, point)).await;
+            return match is_alone || self.settings().request_id.is_empty() {
+                true => Box::pin(self.read(call, point)).await,
+                false => Box::pin(self.read_in_request(call, point)).await,
+            };
         }
         self.add(call, floor.unwrap_or_default(), (is_alone, is_last), None).await
     }
@@ -348,12 +358,13 @@ impl Session {
 
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
-        (self.at_fault, self.is_in_script) = (None, false);
+        self.at_fault = None;
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
             (TransactionStatus::Idle, None) => self.end_committed(),
             _ => {}
         }
+        self.is_in_script = false;
         if self.work.is_none() || !self.is_last_held {
             self.renew_wait_limit();
         }
@@ -393,6 +404,9 @@ impl Session {
             self.untold.note(work.fate());
             committed?;
             self.last_write = work.as_last_write();
+            if status == TransactionStatus::Idle && !self.is_in_script {
+                self.notice_repeated_batch();
+            }
         }
         self.end_committed();
         Ok(())

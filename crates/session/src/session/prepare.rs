@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
@@ -11,7 +10,6 @@ use super::Session;
 use crate::engine::Shared;
 use crate::job::Pace;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
-use crate::request::{self, Record};
 use crate::statement::{Action, Prepared};
 use crate::syntax::{self, Command, Operand, SettingUse};
 use crate::witness::Refused;
@@ -41,7 +39,10 @@ impl Session {
         freshness: Freshness,
     ) -> Result<Statement> {
         let statement = self.statement_of(sql, declared, freshness).await;
-        statement.inspect_err(|_| self.at_fault = Some(Refused::text(sql)))
+        statement.inspect_err(|error| {
+            self.note_unprepared(sql, error);
+            self.at_fault = Some(Refused::text(sql));
+        })
     }
 
     async fn statement_of(
@@ -88,16 +89,19 @@ impl Session {
         }
         let is_described = freshness == Freshness::Current;
         let has_rows = planned.as_ref().is_ok_and(|planned| planned.columns.is_some());
-        let repeated = match planned.is_err() || is_described && has_rows && !names_position {
+        let needs_columns = is_described && has_rows && self.would_join_request(&source);
+        let repeated = match planned.is_err() || needs_columns && !names_position {
             true => self.repeated_request()?,
             false => None,
         };
         // The first try's record will answer for this one, with the columns of its day.
-        let mut columns = None;
-        for position in repeated.into_iter().flat_map(|first| [first.previous(), first]) {
+        let step = repeated.as_ref().and_then(|(record, _)| self.likely_step(record, &source));
+        let stored = step.and_then(|step| step.result.as_ref().ok());
+        let mut columns = stored.map(|stored| Arc::from(stored.columns()));
+        for position in repeated.iter().flat_map(|&(_, first)| [first.previous(), first]) {
             let past = Box::pin(self.plan_at(&source, Some(ReadPoint::AsOf(position))));
             if let Ok(past) = past.await {
-                columns.clone_from(&past.columns);
+                columns = columns.or_else(|| past.columns.clone().filter(|_| source.is_write));
                 planned = planned.or(Ok(past));
                 break;
             }
@@ -123,10 +127,14 @@ impl Session {
                 })
             }
             Err(error) if repeated.is_some() || may_fit_later(&error) => {
-                let parameters = source.declared_types();
+                let (declared, description) =
+                    (source.declared_types(), columns.map(Some).ok_or(error));
+                let recorded = step.map(|step| step.statement.argument_types.clone());
+                let parameters =
+                    recorded.filter(|it| it.len() == declared.len()).unwrap_or(declared);
                 Ok(Prepared {
                     freshness,
-                    ..Prepared::new(Action::Planned(source), parameters, Err(error))
+                    ..Prepared::new(Action::Planned(source), parameters, description)
                 })
             }
             Err(error) => Err(error),
@@ -163,18 +171,6 @@ impl Session {
             Action::Command(command) => self.columns_of(command),
             _ => statement.0.description.clone(),
         }
-    }
-
-    /// Where the session's request id has been recorded, if it has.
-    fn repeated_request(&self) -> Result<Option<Position>> {
-        let (shared, id) = (self.shared(), self.next_request_id());
-        if id.is_empty() {
-            return Ok(None);
-        }
-        let (latest, key) =
-            (shared.projection.view().latest(), request::key(self.caller().role, id));
-        let found = Record::find(&latest, &key, shared.options.request_id_lifetime)?;
-        Ok(found.map(|(_, position)| position))
     }
 
     /// The plan at the position that a statement reads, if that is known without its arguments.

@@ -51,6 +51,17 @@ impl Outline {
         }
         emit(&self.bytes[from..]);
     }
+
+    /// Gives `emit` the tokens that are neither literals nor parameters.
+    pub fn without_values(&self, mut emit: impl FnMut(&[u8])) {
+        let mut rest = &self.bytes[..];
+        while let &[kind, length, ..] = rest {
+            let token = rest.split_off(..2 + usize::from(length)).expect("a token is whole");
+            if !kind.eq_ignore_ascii_case(&b'v') {
+                emit(token);
+            }
+        }
+    }
 }
 
 fn put_token(out: &mut Vec<u8>, token: &Token<'_>) {

@@ -4,11 +4,12 @@
 //! takes the place of the first of them, and all the rest are forgotten.
 
 use daybook_projection::Script;
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, SqlState};
 
-use super::Work;
+use super::{Order, Work};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
+use crate::request::{Fingerprint, Part, Recorded};
 use crate::{Call, Outcome};
 
 pub struct Aborted {
@@ -52,6 +53,13 @@ impl Work {
             is_at_fault,
             loses_savepoint: self.holds_savepoint_command(),
         });
+        // A repeat is given the same error, so that it goes on in the same way.
+        let held = self.steps.get(self.seen).map(|step| step.order.clone());
+        let taken_back = self.taken_back.take();
+        let failed = held
+            .or(taken_back)
+            .filter(|it| is_transient(&error) && !it.job.settings.request_id.is_empty());
+        self.asides.forget_after(self.seen);
         if is_at_fault {
             self.seen += 1;
         } else if replaced.is_some() {
@@ -59,6 +67,12 @@ impl Work {
         }
         self.steps.truncate(self.seen);
         self.is_ending = false;
+        if let Some(Order { job, .. }) = &failed {
+            self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
+        }
+        if error.code == SqlState::SERIALIZATION_FAILURE {
+            self.take_refusal_back().await;
+        }
         Aborted { error, replaced }
     }
 

@@ -15,36 +15,26 @@ use tokio::task::JoinError;
 use super::{LARGE_BYTES, Step, Work};
 use crate::Outcome;
 use crate::fate::Fate;
-use crate::request::{self, Fingerprint, Record, StoredEffect};
+use crate::request::{self, Stored};
 use crate::settings::Settings;
 
 /// A speculative run never yields, and others wait for it.
 const MAX_SPECULATIVE_STEPS: usize = 32;
 
 impl Work {
-    /// Writes the request's record and nothing else. Returns false if the run has gone stale.
-    pub(super) async fn record_failure(&mut self, place: usize) -> Result<bool> {
-        if self.steps[place].result.as_ref().is_err_and(crate::is_stale) {
-            return Ok(true);
-        }
-        self.settings = self.steps[place].order.job.settings.clone();
-        self.record_only(place + 1).await
-    }
-
-    /// The same, for the first `steps` and any error of the commit.
+    /// Writes the record of the first `steps` and any error of the commit, and nothing else.
+    /// Returns false if the run has gone stale.
     pub(super) async fn record_only(&mut self, steps: usize) -> Result<bool> {
-        let is_repeat = self.run.as_ref().is_some_and(|run| run.repeat().is_some());
-        if self.request_id.is_empty() || !self.tried_to_write || self.is_recorded || is_repeat {
+        if self.request_id.is_empty() {
             return Ok(true);
         }
         self.current().txn.discard_writes();
         let finish = self.propose(steps).await;
         // Without its writes, the run no longer matches the steps.
         self.run = None;
-        if let Finish::Committed(position) = finish? {
-            (self.is_recorded, self.position) = (true, Some(position));
-        }
-        Ok(self.is_recorded)
+        let Finish::Committed(position) = finish? else { return Ok(false) };
+        self.position = Some(position);
+        Ok(true)
     }
 
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
@@ -55,15 +45,15 @@ impl Work {
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
+        self.check_fence()?;
+        let record = (!self.request_id.is_empty()).then(|| Stored::Record(self.record(steps)));
         let run = self.run.as_mut().expect("a run has begun");
         let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
         // Its own inserts move a counter on. That matters only if it may have set the counter too.
         let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
         run.host_reads.pass_to(&run.txn, is_checked);
-        if !self.request_id.is_empty() {
+        if let Some(record) = record {
             let key = request::key(self.caller.role, &self.request_id);
-            let mut record = record(&self.steps[..steps]);
-            record.steps.extend(self.commit_error.take().map(|it| (Fingerprint::COMMIT, Err(it))));
             run.txn.put(key, record.encode()).map_err(write_error)?;
         }
         *self.attempts.wait_left() = self.caller.waits.left();
@@ -148,9 +138,9 @@ impl Work {
         let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
         attempts.finish_locks(label).await.map_err(commit_error)?;
         self.release(released).await?;
-        match self.run.as_ref().and_then(|run| run.repeat()) {
+        match self.repeat() {
             // Its reads were answered from the record of a transaction that went on to write.
-            Some(repeat) if repeat.answered > 0 => {
+            Some(repeat) if repeat.has_answered => {
                 Err(request::reused(&self.request_id, repeat.position))
             }
             _ => Ok(()),
@@ -234,22 +224,6 @@ impl Work {
         }
         Ok(())
     }
-
-    /// Ends a transaction that has failed. If a savepoint kept its error from being recorded,
-    /// that is done now.
-    pub async fn give_up(&mut self) -> Result<()> {
-        let Some(last) = self.steps.len().checked_sub(1) else { return Ok(()) };
-        if self.request_id.is_empty() || self.is_recorded || self.steps[last].result.is_ok() {
-            return Ok(());
-        }
-        while self.run.is_none() || !self.record_failure(last).await? {
-            self.run_again().await?;
-            if self.failure.is_some() {
-                return Err(commit_error(CommitError::Changed));
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Whether a statement has work left for when its entry has committed.
@@ -279,22 +253,4 @@ fn unreadable(position: Position, cause: &SqlError) -> SqlError {
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
         .with_detail(cause.to_string())
         .with_hint("Do not repeat the transaction.")
-}
-
-fn record(steps: &[Step]) -> Record {
-    let stored = |step: &Step| {
-        let result = step.result.as_ref().map(StoredEffect::new).map_err(Clone::clone);
-        let (job, as_given) = (&step.order.job, step.order.fingerprint?);
-        let types = job.call.arguments.types_to_record();
-        let as_read = (!types.is_empty()).then(|| Fingerprint::read_as(job, &types)).flatten();
-        Some(((as_read.unwrap_or(as_given), result), types))
-    };
-    let (stored, argument_types) = steps.iter().filter_map(stored).unzip();
-    let has_follow_up = |step: &Step| step.result.as_ref().is_ok_and(|e| e.follow_up.is_some());
-    Record {
-        steps: stored,
-        argument_types,
-        has_follow_up: steps.iter().any(has_follow_up),
-        is_version_1: false,
-    }
 }

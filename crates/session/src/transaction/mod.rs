@@ -5,6 +5,8 @@ mod binding;
 mod budget;
 mod commit;
 mod deferred;
+mod recording;
+mod refusal;
 mod run;
 mod script;
 mod streaming;
@@ -20,6 +22,7 @@ use daybook_write::{Drawn, read_error};
 pub use self::binding::Binding;
 pub use self::budget::Budget;
 use self::budget::Share;
+use self::recording::Asides;
 use self::run::Attempt;
 pub use self::run::{Effect, Order};
 use self::streaming::Streaming;
@@ -84,8 +87,13 @@ pub struct Work {
     drawn: Arc<Drawn>,
     request_id: Text,
     tried_to_write: bool,
-    /// The request's record has committed, or another attempt's had.
-    is_recorded: bool,
+    asides: Asides,
+    /// The statement that has just failed with a transient error, if its request has an id.
+    taken_back: Option<Order>,
+    /// The position of the refusal that its client was given.
+    refusal: Option<Position>,
+    /// Once a result of its request has left: a refusal after this position overtakes it.
+    fence: Option<Position>,
     /// Its commit has been asked for.
     is_ending: bool,
     /// Invariant: once this is not `Unwritten`, no step runs again.
@@ -127,7 +135,10 @@ impl Work {
             drawn: Arc::default(),
             request_id: Text::default(),
             tried_to_write: false,
-            is_recorded: false,
+            asides: Asides::default(),
+            taken_back: None,
+            refusal: None,
+            fence: None,
             is_ending: false,
             fate: Fate::Unwritten,
             transcript_bytes: 0,
@@ -170,7 +181,15 @@ impl Work {
     }
 
     /// Runs one more statement. An error that this returns is final, or transient.
-    pub async fn add(&mut self, mut order: Order, floor: Position) -> Result<Added> {
+    pub async fn add(&mut self, order: Order, floor: Position) -> Result<Added> {
+        let is_recorded = order.is_in_block && !order.job.settings.request_id.is_empty();
+        let copy = (is_recorded && !order.changes_savepoints()).then(|| order.clone());
+        let added = self.add_step(order, floor).await;
+        self.taken_back = copy.filter(|_| added.as_ref().is_err_and(is_transient));
+        added
+    }
+
+    async fn add_step(&mut self, mut order: Order, floor: Position) -> Result<Added> {
         let job = &order.job;
         self.attempts.set_wait_limit(job.settings.wait_limit);
         self.name_request(&job.settings)?;
@@ -188,6 +207,10 @@ impl Work {
         {
             Box::pin(self.catch_up(job)).await?;
         }
+        // A repeat must find its record before any statement whose error it could go on from.
+        if order.fingerprint.is_some() && !self.attempts.is_fresh() && self.has_savepoint() {
+            Box::pin(self.confirm()).await?;
+        }
         let result = match self.current().perform(&order, Pace::Brief).transpose() {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
@@ -200,6 +223,7 @@ impl Work {
                 Err(error) => Err(error),
             },
         };
+        let result = self.or_refused(&order, self.steps.len(), result);
         match &result {
             Ok(effect) => self.charge(effect.outcome.memory_bytes())?,
             Err(error) if is_transient(error) => return Err(error.clone()),
@@ -337,6 +361,9 @@ impl Work {
             if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())
             {
                 self.last_read = Some((at, step.order.job.number));
+            }
+            if step.order.fingerprint.is_some() && self.fence.is_none() {
+                self.fence = self.run.as_ref().map(Attempt::position);
             }
             let Ok(effect) = &step.result else { break };
             if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {

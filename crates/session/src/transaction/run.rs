@@ -16,7 +16,7 @@ use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
-use crate::request::{self, Fingerprint, Record};
+use crate::request::{self, Fingerprint, Refusal, Repeat, Stored};
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
@@ -103,14 +103,14 @@ impl Order {
     }
 }
 
-/// An earlier attempt's record, which this run answers from.
-pub struct Repeat {
-    pub record: Record,
-    pub position: Position,
-    /// How many of its statements have been answered.
-    pub answered: usize,
-    /// The transaction began with another query. It may go on for as long as it only reads.
-    pub has_strayed: bool,
+/// What a run has found under its request id.
+#[derive(Default)]
+pub enum Earlier {
+    #[default]
+    NotLookedUp,
+    Nothing,
+    Refusal(Box<Refusal>, Position),
+    Repeat(Box<Repeat>),
 }
 
 /// What a savepoint returns to.
@@ -119,6 +119,8 @@ pub struct Mark {
     name: String,
     writes: Savepoint,
     modes: DeferredModes,
+    /// How much a repeat had been given.
+    answers: usize,
     catalog: Arc<Catalog>,
     pub scopes: Arc<Scopes>,
 }
@@ -137,8 +139,11 @@ pub struct Attempt {
     pub savepoints: Vec<Mark>,
     /// How many locks had been asked for before the last statement.
     pub earlier_locks: usize,
-    /// The outer `None` means that the request id has not been looked up yet.
-    pub repeat: Option<Option<Box<Repeat>>>,
+    pub earlier: Earlier,
+    /// It is performing statements that an earlier run has.
+    pub is_again: bool,
+    /// A statement that succeeded was given the error of an earlier try instead.
+    pub has_borrowed_error: bool,
 }
 
 impl Attempt {
@@ -154,21 +159,32 @@ impl Attempt {
             host_reads: HostReads::default(),
             savepoints: Vec::new(),
             earlier_locks: 0,
-            repeat: None,
+            earlier: Earlier::default(),
+            is_again: false,
+            has_borrowed_error: false,
         })
     }
 
     pub fn repeat(&self) -> Option<&Repeat> {
-        self.repeat.as_ref()?.as_deref()
+        if let Earlier::Repeat(repeat) = &self.earlier { Some(repeat) } else { None }
     }
 
     /// `None` if the statement is too long for this pace.
     pub fn perform(&mut self, order: &Order, pace: Pace) -> Result<Option<Effect>> {
         self.earlier_locks = self.txn.lock_count();
-        if let Some(fingerprint) = order.fingerprint
-            && let Some(effect) = self.answer_from_record(&order.job, fingerprint)?
-        {
-            return Ok(Some(effect));
+        if let Some(fingerprint) = order.fingerprint {
+            self.look_up(&order.job)?;
+            // What changes the session really runs, even in a repeat.
+            if let Earlier::Repeat(repeat) = &mut self.earlier
+                && !order.changes_savepoints()
+            {
+                if let Some(answer) = repeat.answer(&order.job, fingerprint, self.is_again) {
+                    return answer.map(Some);
+                }
+                if !self.admit_unrecorded(order, pace)? {
+                    return Ok(None);
+                }
+            }
         }
         let job = &order.job;
         match job.call.action() {
@@ -252,7 +268,9 @@ impl Attempt {
             savepoints: self.savepoints.clone(),
             earlier_locks: self.earlier_locks,
             // A request with an id streams nothing.
-            repeat: None,
+            earlier: Earlier::default(),
+            is_again: false,
+            has_borrowed_error: false,
         }
     }
 
@@ -348,6 +366,7 @@ impl Attempt {
                 name: name.clone(),
                 writes: self.txn.savepoint(),
                 modes: self.drawn.deferred.modes(),
+                answers: self.repeat().map_or(0, Repeat::savepoint),
                 catalog: Arc::clone(&self.catalog),
                 scopes: order.scopes.clone().expect("a savepoint comes with the settings"),
             }),
@@ -360,7 +379,10 @@ impl Attempt {
             Command::RollbackTo(name) => {
                 let place = self.find_savepoint(name)?;
                 self.savepoints.truncate(place + 1);
-                let Mark { writes, modes, catalog, .. } = &self.savepoints[place];
+                let Mark { writes, modes, catalog, answers, .. } = &self.savepoints[place];
+                if let Earlier::Repeat(repeat) = &mut self.earlier {
+                    repeat.roll_back_to(*answers);
+                }
                 self.drawn.deferred.set_modes(modes.clone());
                 self.txn.roll_back_to(writes);
                 self.catalog = Arc::clone(catalog);
@@ -377,35 +399,39 @@ impl Attempt {
         })
     }
 
-    /// What an earlier attempt at this request got for this statement. `None` to run it.
-    fn answer_from_record(
-        &mut self,
-        job: &Job,
-        fingerprint: Fingerprint,
-    ) -> Result<Option<Effect>> {
-        let id = &job.settings.request_id;
-        if self.repeat.is_none() {
+    pub fn look_up(&mut self, job: &Job) -> Result<()> {
+        if let Earlier::NotLookedUp = self.earlier {
+            let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
-            let found = Record::find(&self.txn, &request::key(job.caller.role, id), lifetime)?;
-            self.repeat = Some(found.map(|(record, position)| {
-                Box::new(Repeat { record, position, answered: 0, has_strayed: false })
-            }));
+            self.earlier = match request::find(&self.txn, &key, lifetime)? {
+                None => Earlier::Nothing,
+                Some((Stored::Refusal(refusal), at)) => Earlier::Refusal(Box::new(refusal), at),
+                Some((Stored::Record(record), at)) => {
+                    Earlier::Repeat(Box::new(Repeat::new(record, at)))
+                }
+            };
         }
-        let Some(Some(repeat)) = &mut self.repeat else { return Ok(None) };
-        match repeat.record.result_of(repeat.answered, job, fingerprint) {
-            Some(result) if !repeat.has_strayed => {
-                result.iter().try_for_each(|stored| job.call.expected.check(stored.columns()))?;
-                repeat.answered += 1;
-                result.as_ref().map_err(Clone::clone)?.restore(job.context()).map(Some)
-            }
-            _ if repeat.answered > 0 || job.call.is_write() => {
-                Err(request::reused(id, repeat.position))
-            }
-            _ => {
-                repeat.has_strayed = true;
-                Ok(None)
-            }
+        Ok(())
+    }
+
+    /// Refuses a statement that the request's record lacks, unless it may run all the same.
+    /// Returns false if it takes too long for this pace to tell.
+    fn admit_unrecorded(&mut self, order: &Order, pace: Pace) -> Result<bool> {
+        let (job, mut is_drivers) = (&order.job, false);
+        if let Action::Planned(source) = job.call.action()
+            && !source.is_write
+            && let Ok(planned) = job.plan(source, &self.catalog, pace)
+        {
+            let Some(planned) = planned else { return Ok(false) };
+            is_drivers =
+                matches!(&planned.plan, Plan::Read(plan) if is_drivers_query(source, plan));
         }
+        let Earlier::Repeat(repeat) = &mut self.earlier else { return Ok(true) };
+        if !is_drivers && (repeat.has_answered || job.call.is_write()) {
+            return Err(request::reused(&job.settings.request_id, repeat.position));
+        }
+        repeat.has_strayed |= !is_drivers;
+        Ok(true)
     }
 
     pub fn position(&self) -> Position {

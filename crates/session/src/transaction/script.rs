@@ -7,7 +7,7 @@ use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
-use super::run::Attempt;
+use super::run::{Attempt, Earlier};
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
 use crate::fate::Fate;
@@ -40,7 +40,7 @@ impl Script for Work {
         let mut run = self.next_run(txn)?;
         let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
         let effects: Option<Vec<Effect>> = effects.collect();
-        let is_plain = run.repeat().is_none()
+        let is_plain = matches!(run.earlier, Earlier::NotLookedUp | Earlier::Nothing)
             && !self.drawn.deferred.is_pending()
             // The snapshot lacks the uncommitted rows that this run has read.
             && !run.host_reads.has_used_snapshot();
@@ -57,8 +57,7 @@ impl Script for Work {
     /// If the request has an id, the error is recorded first.
     async fn fail(&mut self) -> Result<()> {
         let place = self.failure.expect("the run has failed");
-        // With a savepoint to return to, an error is not yet the transaction's outcome.
-        if self.has_savepoint() || self.record_failure(place).await? {
+        if Box::pin(self.record_failure(place)).await? {
             return self.steps[place].result.as_ref().map(drop).map_err(Clone::clone);
         }
         Ok(())
@@ -66,11 +65,14 @@ impl Script for Work {
 
     async fn finish(&mut self) -> Result<Finish> {
         if let Some(repeat) = self.run.as_ref().and_then(Attempt::repeat) {
-            if let Some(error) = repeat.record.error_of_commit(repeat.answered).cloned() {
-                return Err(self.fail_commit(error));
-            }
-            if repeat.answered < repeat.record.steps.len() {
-                return Err(request::reused(&self.request_id, repeat.position));
+            match repeat.commit() {
+                None => {
+                    return Err(
+                        self.fail_commit(request::reused(&self.request_id, repeat.position))
+                    );
+                }
+                Some(Err(error)) => return Err(self.fail_commit(error.clone())),
+                Some(Ok(())) => {}
             }
             let mut effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
             if let Some(effect) = effects.next().filter(|_| repeat.record.has_follow_up) {
@@ -119,11 +121,15 @@ impl Work {
     }
 
     async fn perform_steps(&mut self) -> Result<()> {
+        self.current().is_again = true;
         for place in 0..self.steps.len() {
             if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
                 tokio::task::yield_now().await;
             }
-            let result = self.perform_again(place).await;
+            let mut result = self.perform_again(place).await;
+            if self.run.as_ref().is_some_and(|run| matches!(run.earlier, Earlier::Refusal(..))) {
+                result = self.or_refused(&self.steps[place].order.clone(), place, result);
+            }
             let step = &mut self.steps[place];
             let is_same = match (&step.result, &result) {
                 (_, Err(error)) if is_transient(error) => return Err(error.clone()),
@@ -139,6 +145,7 @@ impl Work {
                 break;
             }
         }
+        self.current().is_again = false;
         self.note_catalog();
         Ok(())
     }

@@ -15,6 +15,7 @@ mod long_work;
 mod past;
 mod read_log;
 mod readers;
+mod repeats;
 mod reruns;
 mod retries;
 mod shared_threads;

@@ -1,5 +1,6 @@
 //! A schema change between any two steps of a write. It commits as it was answered, or not at all.
 
+use daybook_format::ProjectionId;
 use daybook_session::{Reply, Session, Then};
 
 use crate::{Cluster, say};
@@ -16,15 +17,24 @@ const SWAP: &str = "ALTER TABLE dose RENAME am TO x; ALTER TABLE dose RENAME pm 
 const REPLACE_FILL: &str = "DROP TABLE fill; CREATE TABLE fill (dose INT REFERENCES dose)";
 const NEW_TABLE: &str = "CREATE TABLE other (dose INT REFERENCES dose)";
 
+/// The commit's answer, which must be the same if its projection has yet to hear of the change.
 async fn commit_after(write: &str, change: &str) -> Vec<String> {
+    let answer = commit_with_lag(write, change, None).await;
+    assert_eq!(commit_with_lag(write, change, Some(ProjectionId(0))).await, answer, "{write}");
+    answer
+}
+
+async fn commit_with_lag(write: &str, change: &str, lagging: Option<ProjectionId>) -> Vec<String> {
     let cluster = Cluster::start();
     let (a, b) = (&mut cluster.session(0, "admin").await, &mut cluster.session(1, "admin").await);
     a.query(TABLES).await.unwrap();
     a.query(&format!("SET client_min_messages = error; BEGIN; {write}; DELETE FROM intake"))
         .await
         .unwrap();
+    cluster.running.starve(lagging);
     b.query(change).await.unwrap();
-    say(a, "COMMIT").await
+    // The commit is polled first, and so is proposed before the feed goes on.
+    tokio::join!(biased; say(a, "COMMIT"), async { cluster.running.starve(None) }).0
 }
 
 #[tokio::test]

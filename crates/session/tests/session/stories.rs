@@ -65,6 +65,7 @@ stories!(
     past_inserts,
     positions,
     privileges,
+    refusals,
     requests,
     savepoints,
     settings,

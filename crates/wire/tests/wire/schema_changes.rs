@@ -221,10 +221,11 @@ async fn a_repeat_is_read_by_the_types_and_columns_of_its_first_try() {
     }
     assert!(send(&mut scene, ["8", "today"]).await.ends_with("error 22023, ready I"));
 
-    // Without that day's schema, the columns cannot be described, but the outcome is known.
+    // The record has the columns, even once that day's schema has expired.
     let position = scene.change("INSERT INTO t VALUES (2)", false).await;
     scene.change(&format!("CALL daybook.advance_horizon({position})"), false).await;
-    assert!(send(&mut scene, ["007", "today"]).await.ends_with(STALE));
+    assert_eq!(send(&mut scene, ["007", "today"]).await, first);
+    scene.say("SET daybook.request_id = 'r'").await;
     scene.client.parse("", &insert).bind("", &["007", "today"]).describe("P").execute(0);
     assert!(first.ends_with(&scene.answer().await));
 }

@@ -1,0 +1,190 @@
+//! What is stored under a request id, and its bytes.
+
+use daybook_format::{DecodeError, Position};
+use daybook_value::{Result, SqlError, SqlState, Type};
+use serde::{Deserialize, Serialize};
+
+use super::Fingerprint;
+use super::effect::{StoredEffect, Wording};
+use crate::job::Job;
+use crate::transaction::Effect;
+
+const VERSION: u8 = 3;
+
+#[derive(Serialize, Deserialize)]
+pub enum Stored {
+    /// The request has ended, with a commit or an error.
+    Record(Record),
+    Refusal(Refusal),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    /// Every statement that was answered, but for commands about savepoints.
+    pub steps: Vec<Recorded>,
+    /// An error that no step has, such as the commit's.
+    pub error: Option<SqlError>,
+    /// Its acknowledgement waited for more than its entry, so a repeat's must too.
+    pub has_follow_up: bool,
+}
+
+/// An error that has left while its request could still go on: from a savepoint, or to its first
+/// write. No try that began before it may commit, and each later one gets it at that statement.
+#[derive(Serialize, Deserialize)]
+pub struct Refusal {
+    /// How many of the application's statements came before.
+    pub place: usize,
+    pub statement: Identity,
+    pub error: SqlError,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    fingerprint: Fingerprint,
+    /// The types that its arguments were read as.
+    pub argument_types: Vec<Type>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recorded {
+    pub statement: Identity,
+    /// For a statement that gave rows, so that a repeat can be described before it has arguments.
+    pub shape: Option<Fingerprint>,
+    pub part: Part,
+    pub result: Result<StoredEffect>,
+    pub wording: Wording,
+    #[serde(skip, default = "version")]
+    version: u8,
+}
+
+fn version() -> u8 {
+    VERSION
+}
+
+/// What a statement is to its transaction. Two tries are the same if they keep the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    Kept,
+    /// By `ROLLBACK TO`.
+    Undone,
+    /// One of the two. Versions before 3 did not say what `ROLLBACK TO` undid.
+    Either,
+    /// A driver's own query, or an error that is no outcome. A repeat need not send it.
+    Aside,
+    /// The same, for a query `AS OF` this position.
+    Past(Position),
+}
+
+impl Identity {
+    /// Call it once the job has run, and so has read its arguments.
+    pub fn of(job: &Job, as_given: Fingerprint) -> Self {
+        let argument_types = job.call.arguments.types_to_record();
+        let as_read =
+            (!argument_types.is_empty()).then(|| Fingerprint::read_as(job, &argument_types));
+        Self { fingerprint: as_read.flatten().unwrap_or(as_given), argument_types }
+    }
+
+    pub fn fits(&self, job: &Job, as_given: Fingerprint) -> bool {
+        // The first try may have had literals, or be older than recorded types.
+        let prepared = job.call.statement.parameters();
+        let has_types = self.argument_types.len() == prepared.len();
+        let types = if has_types { &self.argument_types } else { prepared };
+        self.fingerprint == as_given || Fingerprint::read_as(job, types) == Some(self.fingerprint)
+    }
+}
+
+impl Recorded {
+    pub fn new(
+        job: &Job,
+        as_given: Fingerprint,
+        part: Part,
+        result: Result<&Effect, &SqlError>,
+    ) -> Self {
+        let has_rows = result.is_ok_and(|effect| effect.outcome.table.is_some());
+        Self {
+            statement: Identity::of(job, as_given),
+            shape: has_rows.then(|| Fingerprint::shape_of(job)).flatten(),
+            part,
+            result: result.map(StoredEffect::new).map_err(Clone::clone),
+            wording: result.map(|effect| Wording::of(&effect.outcome)).unwrap_or_default(),
+            version: VERSION,
+        }
+    }
+
+    /// For a statement that failed before it had arguments.
+    pub fn unprepared(shape: Fingerprint, error: SqlError) -> Self {
+        Self { shape: Some(shape), ..Self::bare(shape, Part::Aside, Err(error), VERSION) }
+    }
+
+    fn bare(
+        fingerprint: Fingerprint,
+        part: Part,
+        result: Result<StoredEffect>,
+        version: u8,
+    ) -> Self {
+        let statement = Identity { fingerprint, argument_types: Vec::new() };
+        Self { statement, shape: None, part, result, wording: Wording::default(), version }
+    }
+
+    /// Whether the job is this statement, sent again.
+    pub fn fits(&self, job: &Job, as_given: Fingerprint) -> bool {
+        let first = self.statement.fingerprint;
+        match self.shape {
+            Some(shape) if self.result.is_err() => Fingerprint::shape_of(job) == Some(shape),
+            _ => {
+                self.statement.fits(job, as_given)
+                    || self.version < 3 && first.fits_version_2(job)
+                    || self.version < 2 && first.fits_version_1(job)
+            }
+        }
+    }
+}
+
+impl Record {
+    /// Whether the request's writes were saved.
+    pub fn has_succeeded(&self) -> bool {
+        let is_fatal = |step: &Recorded| step.part == Part::Kept && step.result.is_err();
+        self.error.is_none() && !self.steps.iter().any(is_fatal)
+    }
+
+    /// Versions 1 and 2 had a step for each command about a savepoint, and for a commit that failed.
+    fn from_earlier(
+        (mut earlier, has_follow_up): (Vec<(Fingerprint, Result<StoredEffect>)>, bool),
+        version: u8,
+    ) -> Self {
+        let commit = earlier.pop_if(|(fingerprint, _)| *fingerprint == Fingerprint::COMMIT);
+        let is_about_savepoint =
+            |error: &SqlError| error.code == SqlState::INVALID_SAVEPOINT_SPECIFICATION;
+        let ending = commit
+            .as_ref()
+            .or(earlier.last().filter(|it| it.1.as_ref().is_err_and(is_about_savepoint)));
+        let error = ending.and_then(|(_, result)| result.as_ref().err().cloned());
+        let (mut steps, mut undecided) = (Vec::new(), 0);
+        for (fingerprint, result) in earlier {
+            match result.as_ref().map(StoredEffect::command) {
+                Ok("ROLLBACK") => undecided = steps.len(),
+                Ok("SAVEPOINT" | "RELEASE") => {}
+                Err(error) if is_about_savepoint(error) => {}
+                _ => steps.push(Recorded::bare(fingerprint, Part::Kept, result, version)),
+            }
+        }
+        steps[..undecided].iter_mut().for_each(|step| step.part = Part::Either);
+        Self { steps, error, has_follow_up }
+    }
+}
+
+impl Stored {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a record always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let decoded = match bytes.split_first().ok_or(DecodeError::Truncated)? {
+            (&VERSION, rest) => postcard::from_bytes(rest),
+            (&version @ (1 | 2), rest) => postcard::from_bytes(rest)
+                .map(|earlier| Self::Record(Record::from_earlier(earlier, version))),
+            (&version, _) => return Err(DecodeError::UnknownVersion(version)),
+        };
+        decoded.map_err(|_| DecodeError::Invalid("request record"))
+    }
+}

@@ -1,0 +1,124 @@
+//! Following a record, statement by statement.
+//!
+//! Drivers add savepoints and queries of their own to one try and not to another. So a repeat may
+//! leave out what its first try undid, and what was aside. It must keep exactly what that kept.
+
+use std::collections::BTreeSet;
+
+use daybook_format::Position;
+use daybook_value::{Result, SqlError};
+
+use super::{Fingerprint, Part, Record, Recorded};
+use crate::TrueAt;
+use crate::errors::is_transient;
+use crate::job::Job;
+use crate::position::Basis;
+use crate::transaction::Effect;
+
+/// An earlier try's record, which a run answers from.
+pub struct Repeat {
+    pub record: Record,
+    pub position: Position,
+    /// The first step that it has not passed.
+    next: usize,
+    /// The steps that it has been given and has not undone. Invariant: in rising order.
+    kept: Vec<usize>,
+    given_asides: BTreeSet<usize>,
+    /// Whether it has been given anything that is true only of the first try.
+    pub has_answered: bool,
+    /// The transaction began with another query. It may go on for as long as it only reads.
+    pub has_strayed: bool,
+}
+
+impl Repeat {
+    pub fn new(record: Record, position: Position) -> Self {
+        let (kept, given_asides) = Default::default();
+        Self {
+            record,
+            position,
+            next: 0,
+            kept,
+            given_asides,
+            has_answered: false,
+            has_strayed: false,
+        }
+    }
+
+    /// What the first try got for this statement. `None` if it did not send it here. A run that
+    /// `is_again` has only statements whose transient errors are behind them.
+    pub fn answer(
+        &mut self,
+        job: &Job,
+        as_given: Fingerprint,
+        is_again: bool,
+    ) -> Option<Result<Effect>> {
+        let is_passed = |step: &Recorded| is_again && step.result.as_ref().is_err_and(is_transient);
+        let (place, step) = self.within_reach().find(|(place, step)| {
+            !self.given_asides.contains(place) && !is_passed(step) && step.fits(job, as_given)
+        })?;
+        if let Ok(stored) = &step.result
+            && let Err(error) = job.call.expected.check(stored.columns())
+        {
+            return Some(Err(error));
+        }
+        let stored = step.result.as_ref().map_err(Clone::clone);
+        let mut answer = stored.and_then(|stored| stored.restore(&step.wording, job.context()));
+        match (step.part, &mut answer) {
+            (Part::Past(position), Ok(effect)) => {
+                effect.outcome.at = Some(TrueAt { position, basis: Basis::Past });
+                self.given_asides.insert(place);
+                return Some(answer);
+            }
+            (Part::Aside | Part::Past(_), _) => {
+                answer.iter_mut().for_each(|effect| effect.is_drivers = true);
+                self.given_asides.insert(place);
+            }
+            _ => {
+                self.kept.push(place);
+                self.next = place + 1;
+            }
+        }
+        self.has_answered = true;
+        Some(answer)
+    }
+
+    /// The steps that may come next: up to the first that cannot be left out.
+    fn within_reach(&self) -> impl Iterator<Item = (usize, &Recorded)> {
+        let mut is_past_end = self.has_strayed;
+        let rest = (self.next..).zip(&self.record.steps[self.next..]);
+        rest.take_while(move |(_, step)| {
+            !std::mem::replace(&mut is_past_end, matches!(step.part, Part::Kept | Part::Either))
+        })
+    }
+
+    /// The first step that it has not passed.
+    pub fn next(&self) -> usize {
+        self.next
+    }
+
+    /// For [`Repeat::roll_back_to`].
+    pub fn savepoint(&self) -> usize {
+        self.kept.len()
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: usize) {
+        let undone = self.kept.drain(savepoint.min(self.kept.len())..);
+        // What the first try kept may yet be sent again.
+        let steps = &self.record.steps;
+        self.next = undone.filter(|&it| steps[it].part == Part::Kept).min().unwrap_or(self.next);
+    }
+
+    /// Whether it has kept what the first try did, and no more. If so, gives the commit's answer.
+    pub fn commit(&self) -> Option<Result<(), &SqlError>> {
+        let is_alike = |(place, step): (usize, &Recorded)| {
+            let is_kept = self.kept.binary_search(&place).is_ok();
+            match step.part {
+                Part::Kept => is_kept && step.result.is_ok(),
+                Part::Either => place < self.next,
+                _ => !is_kept,
+            }
+        };
+        let is_same = self.record.steps.iter().enumerate().all(is_alike);
+        is_same.then(|| self.record.error.as_ref().map_or(Ok(()), Err))
+    }
+}

@@ -1,0 +1,108 @@
+//! What a request id means for the session, outside its transaction's steps.
+
+use daybook_format::Position;
+use daybook_query::ReadPoint;
+use daybook_value::{Result, SqlError, SqlState};
+
+use super::{Session, TransactionStatus};
+use crate::plans::Source;
+use crate::request::{self, Fingerprint, Record, Recorded, Repeat, Stored};
+use crate::syntax::{self, Outline};
+use crate::transaction::Work;
+use crate::{Call, Reply};
+
+impl Session {
+    /// The record of the session's request id and its position, if there is one.
+    pub(super) fn repeated_request(&self) -> Result<Option<(Record, Position)>> {
+        let (shared, id) = (self.shared(), self.next_request_id());
+        if id.is_empty() {
+            return Ok(None);
+        }
+        let (latest, key) =
+            (shared.projection.view().latest(), request::key(self.caller().role, id));
+        Ok(match request::find(&latest, &key, shared.options.request_id_lifetime)? {
+            Some((Stored::Record(record), position)) => Some((record, position)),
+            _ => None,
+        })
+    }
+
+    /// Whether a statement would be among its request's, and not a query that stands alone.
+    pub(super) fn would_join_request(&self, source: &Source) -> bool {
+        source.is_write || self.status != TransactionStatus::Idle || self.work.is_some()
+    }
+
+    /// The step that is likeliest to answer a statement with rows, whose arguments are yet to come.
+    pub(super) fn likely_step<'a>(
+        &self,
+        record: &'a Record,
+        source: &Source,
+    ) -> Option<&'a Recorded> {
+        let shape = Some(Fingerprint::shape(self.shared(), &source.outline));
+        let next = self.work.as_ref().and_then(Work::repeat).map_or(0, Repeat::next);
+        let (passed, rest) = record.steps.split_at(next.min(record.steps.len()));
+        rest.iter().chain(passed).find(|step| step.shape == shape && step.result.is_ok())
+    }
+
+    /// A query of the past is no part of its transaction, but a repeat must be able to get past it.
+    pub(super) async fn read_in_request(
+        &mut self,
+        call: Call,
+        point: Option<ReadPoint>,
+    ) -> Result<Reply> {
+        let job = self.job(call.clone());
+        let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
+        if let Some(outcome) = self.work.get_or_insert_with(begin).recall(&job).await? {
+            self.note_position(outcome.at);
+            return Ok(Reply::Done(outcome));
+        }
+        let reply = self.read(call, point).await;
+        let work = self.work.as_mut().expect("a query ends no transaction");
+        match &reply {
+            Ok(Reply::Done(outcome)) => work.note_past(&job, Ok(outcome)),
+            Err(error) if !crate::is_stale(error) => work.note_past(&job, Err(error)),
+            _ => {}
+        }
+        reply
+    }
+
+    /// Call when text in a block could not be prepared. By a repeat's time, it may be possible.
+    pub(super) fn note_unprepared(&mut self, sql: &str, error: &SqlError) {
+        let has_id = !self.settings().request_id.is_empty();
+        if has_id && self.status == TransactionStatus::Open && syntax::split(sql).count() == 1 {
+            let outline = Outline::of(syntax::split(sql).next().unwrap_or_default());
+            let aside =
+                Recorded::unprepared(Fingerprint::shape(self.shared(), &outline), error.clone());
+            self.work.iter_mut().for_each(|work| work.note_aside(aside.clone()));
+        }
+    }
+
+    /// Call when statements outside `BEGIN` have committed. Some drivers cut a long batch into
+    /// transactions, of which only the first has the id.
+    pub(super) fn notice_repeated_batch(&mut self) {
+        let batch =
+            self.work.as_ref().filter(|work| work.tried_to_write() && work.statement_count() > 1);
+        let Some(repeat) = batch.and_then(Work::repeat) else { return };
+        let mut after = self.scopes.clone();
+        after.commit();
+        if !after.current.request_id.is_empty() {
+            self.repeated_batch = Some(repeat.position);
+        }
+    }
+
+    /// Refuses what may be the rest of such a batch, which its first try may have saved.
+    pub(super) fn check_not_rest_of_batch(&self) -> Result<()> {
+        let Some(position) = self.repeated_batch.filter(|_| self.settings().request_id.is_empty())
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "this write has no request id, and follows a repeated batch of which only the first \
+             part, at position {position}, is known to be saved"
+        );
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail(
+                "A driver may cut a batch into transactions, and an id names only the first.",
+            )
+            .with_hint("Send a batch inside BEGIN. To write on, set or reset daybook.request_id."))
+    }
+}

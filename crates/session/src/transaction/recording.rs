@@ -1,0 +1,128 @@
+//! Making a request's record: what its client was told, and what became of each statement.
+
+use daybook_projection::Script;
+use daybook_value::{Result, SqlError};
+
+use super::run::Earlier;
+use super::{Effect, Step, Work};
+use crate::Outcome;
+use crate::job::Job;
+use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
+use crate::statement::Action;
+use crate::syntax::Command;
+
+/// Past this, results of the past are left for a repeat to read again.
+const MAX_PAST_BYTES: usize = 1 << 20;
+
+/// Answers that are no steps, so that no run repeats them: transient errors that the client may go
+/// on from, and queries of the past.
+#[derive(Default)]
+pub struct Asides {
+    /// Each with the number of steps before it.
+    told: Vec<(usize, Recorded)>,
+    past_bytes: usize,
+}
+
+impl Asides {
+    pub fn forget_after(&mut self, steps: usize) {
+        self.told.retain(|(place, _)| *place <= steps);
+    }
+}
+
+impl Work {
+    /// The record of the first `steps`.
+    pub(super) fn record(&mut self, steps: usize) -> Record {
+        let (steps, mut asides) = (&self.steps[..steps], self.asides.told.iter().peekable());
+        let mut recorded = Vec::new();
+        for (place, (step, is_kept)) in steps.iter().zip(kept(steps)).enumerate() {
+            while let Some((_, aside)) = asides.next_if(|(before, _)| *before <= place) {
+                recorded.push(aside.clone());
+            }
+            let Step { order, result } = step;
+            let part = match result {
+                Ok(effect) if effect.is_drivers => Part::Aside,
+                _ if is_kept => Part::Kept,
+                _ => Part::Undone,
+            };
+            let is_wanted =
+                !order.changes_savepoints() && !result.as_ref().is_err_and(crate::is_stale);
+            let fingerprint = order.fingerprint.filter(|_| is_wanted);
+            recorded
+                .extend(fingerprint.map(|it| Recorded::new(&order.job, it, part, result.as_ref())));
+        }
+        recorded.extend(asides.map(|(_, aside)| aside.clone()));
+        let last = steps.last().filter(|last| last.order.changes_savepoints());
+        Record {
+            steps: recorded,
+            error: self.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
+            has_follow_up: steps.iter().flat_map(|it| &it.result).any(|it| it.follow_up.is_some()),
+        }
+    }
+
+    pub fn note_aside(&mut self, aside: Recorded) {
+        self.asides.told.push((self.steps.len(), aside));
+    }
+
+    /// Notes what a query of the past has given.
+    pub fn note_past(&mut self, job: &Job, result: Result<&Outcome, &SqlError>) {
+        let at = result.ok().and_then(|outcome| outcome.at);
+        let part = at.map_or(Part::Aside, |at| Part::Past(at.position));
+        self.asides.past_bytes += result.map_or(0, Outcome::memory_bytes) + size_of::<Recorded>();
+        if self.asides.past_bytes <= MAX_PAST_BYTES {
+            let effect = result.map(|outcome| Effect::from(outcome.clone()));
+            let result = effect.as_ref().map_err(|error| *error);
+            self.note_aside(Recorded::new(job, Fingerprint::of(job), part, result));
+        }
+    }
+
+    /// What an earlier try was given for a query of the past. `None` if it is to run.
+    pub async fn recall(&mut self, job: &Job) -> Result<Option<Outcome>> {
+        self.attempts.set_wait_limit(job.settings.wait_limit);
+        self.name_request(&job.settings)?;
+        self.reclaim();
+        if self.run.is_none() {
+            self.run_again().await?;
+        }
+        self.confirm().await?;
+        let run = self.current();
+        run.look_up(job)?;
+        let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
+        let answer = repeat.answer(job, Fingerprint::of(job), false).transpose()?;
+        Ok(answer.map(|effect| effect.outcome))
+    }
+
+    /// The record that it is being answered from.
+    pub fn repeat(&self) -> Option<&Repeat> {
+        self.run.as_ref()?.repeat()
+    }
+
+    pub fn statement_count(&self) -> usize {
+        self.steps.len()
+    }
+}
+
+/// For each step, whether no `ROLLBACK TO` has undone it.
+fn kept(steps: &[Step]) -> Vec<bool> {
+    let (mut savepoints, mut live) = (Vec::new(), Vec::new());
+    for (place, step) in steps.iter().enumerate() {
+        let newest = |name| savepoints.iter().rposition(|&(open, _)| open == name);
+        match (step.order.job.call.action(), &step.result) {
+            (Action::Command(Command::Savepoint(name)), Ok(_)) => {
+                savepoints.push((name, live.len()))
+            }
+            (Action::Command(Command::Release(name)), Ok(_)) if let Some(open) = newest(name) => {
+                savepoints.truncate(open);
+            }
+            (Action::Command(Command::RollbackTo(name)), Ok(_))
+                if let Some(open) = newest(name) =>
+            {
+                savepoints.truncate(open + 1);
+                live.truncate(savepoints[open].1);
+            }
+            _ => live.push(place),
+        }
+    }
+    let mut kept = vec![false; steps.len()];
+    live.into_iter().for_each(|place| kept[place] = true);
+    kept
+}

@@ -1,0 +1,196 @@
+//! A repeat gets what its first try got, and leaves its session the same. Other work is refused.
+
+use std::time::Duration;
+
+use daybook_catalog::spaces;
+use daybook_format::{Label, Position};
+use daybook_session::{Call, Freshness, Reply, Session, Then};
+
+use crate::{Cluster, lines, say};
+
+const TABLES: &str = "CREATE TABLE t (k INT PRIMARY KEY, v INT); INSERT INTO t VALUES (1, 0);
+    CREATE TABLE held (k INT PRIMARY KEY); INSERT INTO held VALUES (1)";
+const ADD: &str = "UPDATE t SET v = v + 1 WHERE k = 1 RETURNING v";
+const COPY: &str = "COPY t FROM STDIN";
+const LOOKUP: &str = "SELECT typname FROM pg_type WHERE oid = 3802";
+
+async fn start() -> (Cluster, Session) {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(TABLES).await.unwrap();
+    (cluster, admin)
+}
+
+/// One that starts with `?` is prepared, with `now` for any argument.
+async fn ask(session: &mut Session, sql: &str) -> Vec<String> {
+    let outcome = match sql.strip_prefix('?') {
+        Some(sql) => session.query_with(sql, &vec![Some("now"); sql.matches('$').count()]).await,
+        None if sql.starts_with("COPY") => {
+            let loaded = async {
+                let call = session.parse_script(sql).await?.remove(0);
+                let Reply::CopyIn(mut copy) = session.execute(call, Then::More).await? else {
+                    panic!("no COPY");
+                };
+                copy.push(b"7\t7\n")?;
+                session.execute(copy.finish(), Then::More).await?;
+                session.release_last().await
+            };
+            match loaded.await {
+                Err(error) => Err(session.abort(error).await),
+                loaded => loaded,
+            }
+        }
+        None => session.query(sql).await.map(|mut all| all.pop().unwrap_or_default()),
+    };
+    match outcome {
+        Ok(it) => {
+            lines(&it).into_iter().chain(it.notices.iter().map(|it| format!("{it:?}"))).collect()
+        }
+        Err(error) => vec![format!("error {}", error.code)],
+    }
+}
+
+/// Each statement's answer, up to the commit's, and then the state of the session.
+async fn attempt(cluster: &Cluster, statements: &[&str]) -> Vec<Vec<String>> {
+    let (session, mut answers) = (&mut cluster.session(1, "admin").await, Vec::new());
+    session.query("BEGIN; SET LOCAL daybook.request_id = 'r'").await.unwrap();
+    for sql in statements.iter().chain(&["COMMIT", "SHOW ALL"]) {
+        answers.push(ask(session, sql).await);
+    }
+    answers
+}
+
+fn ending(answers: &[Vec<String>]) -> &str {
+    let refusal = answers.iter().flatten().find(|it| *it == "error 22023");
+    refusal.unwrap_or(&answers[answers.len() - 2][0])
+}
+
+#[tokio::test]
+async fn a_repeat_gets_every_answer_of_its_first_try() {
+    const UNDO: &str = "ROLLBACK TO s";
+    const CURSOR: &str = "DECLARE c CURSOR FOR SELECT k FROM t";
+    const NOWAIT: &str = "SELECT k FROM held FOR UPDATE NOWAIT";
+    let cases: &[(&[&str], &str)] = &[
+        (&[ADD, "SAVEPOINT s", "SET daybook.as_of_position = {p}", "SELECT v FROM t", UNDO], ""),
+        (&["SAVEPOINT s", "SET daybook.person = 'bo'", "SELECT v FROM t", UNDO, ADD], ""),
+        (&["SAVEPOINT s", "SET TRANSACTION READ ONLY", "SELECT 1", "RELEASE s", ADD], ""),
+        (&["SAVEPOINT s", CURSOR, UNDO, CURSOR, "FETCH c", ADD], ""),
+        (&["SAVEPOINT s", NOWAIT, UNDO, NOWAIT, UNDO, ADD], ""),
+        (&["SAVEPOINT s", "LOCK held NOWAIT", UNDO, ADD], ""),
+        (&["SAVEPOINT s", "SET statement_timeout = 50; SELECT pg_sleep(600)", UNDO, ADD], ""),
+        (&["SAVEPOINT s", "INSERT INTO t VALUES (1)", UNDO, ADD], "DELETE FROM t"),
+        (&["SAVEPOINT s", "?SELECT * FROM u", UNDO, "CREATE TABLE u (k INT)"], ""),
+        (&["SAVEPOINT s", "SELECT 1 AS OF POSITION 999", UNDO, ADD], ""),
+        (&["SELECT v FROM t AS OF POSITION {p}", ADD], "CALL daybook.advance_horizon({now})"),
+        (&["SELECT count(*) FROM pg_class WHERE relname = 'u'", "CREATE TABLE u (k INT)"], ""),
+        (&["SELECT 't'::regclass", "DROP TABLE IF EXISTS u", ADD], "DROP TABLE t"),
+        (&["?SELECT $1::timestamptz", ADD], ""),
+        (&["PREPARE p (timestamptz) AS SELECT $1", "EXECUTE p (now())", ADD], ""),
+        (&[COPY], "ALTER TABLE t RENAME TO u"),
+    ];
+    for (statements, between) in cases {
+        let (cluster, mut admin) = start().await;
+        let past = admin.position().unwrap().to_string();
+        let statements: Vec<_> = statements.iter().map(|sql| sql.replace("{p}", &past)).collect();
+        let statements: Vec<_> = statements.iter().map(String::as_str).collect();
+        admin.query("BEGIN; LOCK TABLE held").await.unwrap();
+        let first = attempt(&cluster, &statements).await;
+        assert_eq!(ending(&first), "COMMIT", "{statements:?}");
+        admin.query("ROLLBACK; SELECT 1").await.unwrap();
+        let now = admin.position().unwrap().to_string();
+        admin.query(&between.replace("{now}", &now)).await.unwrap();
+        assert_eq!(attempt(&cluster, &statements).await, first, "{statements:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_tries_are_the_same_if_they_keep_the_same_statements() {
+    const TWO: &str = "INSERT INTO t VALUES (2)";
+    let undo_to = |name| [TWO, "SAVEPOINT a", ADD, "SAVEPOINT b", ADD, name];
+    let cases: &[(&[&str], &[&str], bool)] = &[
+        (&[ADD], &["SAVEPOINT auto", ADD, "RELEASE auto"], true),
+        (&[TWO, ADD], &[LOOKUP, TWO, LOOKUP, ADD], true),
+        (&undo_to("ROLLBACK TO a"), &undo_to("ROLLBACK TO b"), false),
+        (&[TWO, ADD], &[TWO, "SAVEPOINT s", ADD, "ROLLBACK TO s"], false),
+        (&[COPY], &["COPY t FROM STDIN (NULL '7x')"], false),
+        (&[COPY], &["COPY t FROM STDIN (FORMAT text)"], true),
+        (&["LOCK t", ADD], &["LOCK held", ADD], false),
+    ];
+    for &(one, other, are_same) in cases {
+        for (first, second) in [(one, other), (other, one)] {
+            let (cluster, mut admin) = start().await;
+            assert_eq!(ending(&attempt(&cluster, first).await), "COMMIT");
+            let saved = say(&mut admin, "SELECT * FROM t").await;
+            let expected = if are_same { "COMMIT" } else { "error 22023" };
+            assert_eq!(ending(&attempt(&cluster, second).await), expected, "{first:?}, {second:?}");
+            assert_eq!(say(&mut admin, "SELECT * FROM t").await, saved);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_described_as_its_first_try_was() {
+    let (cluster, _) = start().await;
+    for _ in 0..2 {
+        let session = &mut cluster.session(1, "admin").await;
+        let start = "BEGIN; SET LOCAL daybook.request_id = 'r'; ALTER TABLE t ADD note TEXT";
+        session.query(start).await.unwrap();
+        let update = session.prepare("UPDATE t SET v = 1 RETURNING *", &[], Freshness::Current);
+        let update = update.await.unwrap();
+        let call = Call::new(update.clone(), Vec::new()).expecting(update.expected());
+        session.execute(call, Then::More).await.unwrap();
+        assert_eq!(lines(&session.release_last().await.unwrap()), ["| 1 | 1 | NULL"]);
+        session.query("COMMIT").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_rest_of_a_repeated_batch_is_refused() {
+    let (cluster, mut admin) = start().await;
+    for (is_repeat, session) in [(false, 0), (true, 1)] {
+        let session = &mut cluster.session(session, "admin").await;
+        session.query("SET daybook.request_id = 'r'").await.unwrap();
+        let add = session.prepare(ADD, &[], Freshness::Local).await.unwrap();
+        for then in [Then::More, Then::Sync] {
+            session.execute(Call::new(add.clone(), Vec::new()), then).await.unwrap();
+        }
+        assert_eq!(say(session, ADD).await, [if is_repeat { "error 55000" } else { "| 3" }]);
+        let reset = say(session, "RESET daybook.request_id; DELETE FROM held WHERE k = 2").await;
+        assert_eq!(reset, ["RESET", "DELETE 0"]);
+    }
+    assert_eq!(say(&mut admin, "SELECT v FROM t").await, ["| 3"]);
+}
+
+#[tokio::test]
+async fn an_unreadable_argument_leaves_the_id_free() {
+    let (cluster, _) = start().await;
+    assert_eq!(attempt(&cluster, &["?INSERT INTO t VALUES ($1)"]).await[0], ["error 22P02"]);
+    assert_eq!(ending(&attempt(&cluster, &[ADD]).await), "COMMIT");
+}
+
+const EARLIER: &[&str] = &[COPY, "SAVEPOINT s", "INSERT INTO t VALUES (1)", "ROLLBACK TO s", ADD];
+/// What version 2 stored for [`EARLIER`].
+const VERSION_2: &[u8] = b"\x02\x05\xa7i\xdc\xc4\x9c\n\xf1K\xfc|\x02\x05\0\x01\x04COPY\x01\x01\0\
+    \xed/\xb8\xads\xbc\xc4k\xb9\x9b\x94\x16\0\x01\tSAVEPOINT\0\0\
+    \x0c0\x0f\x933\xea\xf24S;\x80\x02\x01235057duplicate key value violates unique constraint \
+    \"t_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x01t\0\x01\x06t_pkey\0\
+    \xef\xe3\xad\x964\xaa\xe2*\xcb!l\xc0\0\x01\x08ROLLBACK\0\0\
+    \x951q9\xcb\x8eX%\xdaY:\xf6\0\x01\x06UPDATE\x01\x01\x01\x01\x01v\x17\x01\0\0\
+    \x01\x08\0\0\0\x04\0\0\0\x01\0";
+
+#[tokio::test]
+async fn an_id_that_version_2_recorded_is_still_recognised() {
+    let (cluster, mut admin) = start().await;
+    let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
+    let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+    txn.put([&spaces::REQUESTS.prefix()[..], &1u32.to_be_bytes(), b"r"].concat(), VERSION_2)
+        .unwrap();
+    attempts.finish(&txn, Label::default()).await.unwrap();
+    let answers = attempt(&cluster, EARLIER).await;
+    assert_eq!(
+        answers[..6].concat(),
+        ["COPY 1", "SAVEPOINT", "error 23505", "ROLLBACK", "| 1", "COMMIT"]
+    );
+    assert_eq!(ending(&attempt(&cluster, &EARLIER[..4]).await), "error 22023");
+    assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
+}
