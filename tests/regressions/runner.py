@@ -23,7 +23,7 @@ import releases
 
 HERE = Path(__file__).parent.absolute()
 LIMIT_S = 300
-OLD_RELEASES = {"DAYBOOK_OLD": "0.2.0", "DAYBOOK_FIRST": "0.1.0"}
+OLD_RELEASES = {"DAYBOOK_FIRST": "0.1.0", "DAYBOOK_OLD": "0.2.0", "DAYBOOK_THIRD": "0.3.0"}
 
 
 class Outcome(Enum):
@@ -122,7 +122,8 @@ def main() -> int:
     if options.controls:
         scripts = [it for it in scripts if "CONTROL" in it.text]
     env = environment(scripts) | ({"CONTROL": "1"} if options.controls else {})
-    for script in [it for it in scripts if "DAYBOOK_OLD" in it.text and "DAYBOOK_OLD" not in env]:
+    missing = OLD_RELEASES.keys() - env.keys()
+    for script in [it for it in scripts if any(variable in it.text for variable in missing)]:
         print(f"skipped {script.name}: {releases.NO_HISTORY}")
         scripts.remove(script)
 
