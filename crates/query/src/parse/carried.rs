@@ -67,7 +67,7 @@ impl<'a> Carried<'a> {
         &self,
         rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
-        super::parse_whole(super::only_statement(self.rest)?, rule)
+        super::parse_whole(super::only_statement(self.rest)?, rule, |_| Ok(()))
     }
 }
 
@@ -91,7 +91,7 @@ pub(super) fn give_sequence_name(
     name: Vec<TokenWithSpan>,
 ) -> Result<()> {
     use ast::{AlterColumnOperation::AddGenerated, AlterTableOperation::AlterColumn};
-    let name = super::parse_whole(name, |parser| parser.parse_object_name(false))?;
+    let name = super::parse_whole(name, |parser| parser.parse_object_name(false), |_| Ok(()))?;
     if let ast::Statement::AlterTable(alter) = statement
         && let [AlterColumn { op: AddGenerated { sequence_options, .. }, .. }] =
             &mut alter.operations[..]

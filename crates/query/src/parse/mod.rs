@@ -97,8 +97,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::refuse_dropped_interval(&tokens)?;
     carried::wrap(&mut tokens);
     let sequence_name = carried::take_sequence_name(&mut tokens);
-    let mut statement = parse_whole(tokens, Parser::parse_statement)?;
-    nested::check_depth(&statement)?;
+    let mut statement = parse_whole(tokens, Parser::parse_statement, nested::check_depth)?;
     if let Some(name) = sequence_name {
         carried::give_sequence_name(&mut statement, name)?;
     }
@@ -107,13 +106,12 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
 
 /// Parses a stored expression, such as a default or a check.
 pub fn parse_expr(sql: &str) -> Result<ast::Expr> {
-    let expr = parse_whole(only_statement(sql)?, Parser::parse_expr)?;
-    nested::check_depth(&expr).map(|()| expr)
+    parse_whole(only_statement(sql)?, Parser::parse_expr, nested::check_depth)
 }
 
 /// Parses a stored query, such as a view.
 pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
-    parse_whole(only_statement(sql)?, Parser::parse_query)
+    parse_whole(only_statement(sql)?, Parser::parse_query, |_| Ok(()))
 }
 
 /// The name that an identifier stands for: lower case, unless it was quoted.
@@ -144,6 +142,7 @@ fn only_statement(sql: &str) -> Result<Vec<TokenWithSpan>> {
 fn parse_whole<T>(
     tokens: Vec<TokenWithSpan>,
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+    check: impl FnOnce(&T) -> Result<()>,
 ) -> Result<T> {
     shape::check_shape(&tokens)?;
     let _room = daybook_memory::book(tokens.iter().map(tree_bytes).sum())?;
@@ -151,17 +150,19 @@ fn parse_whole<T>(
     let mut parser = Parser::new(&DIALECT)
         .with_recursion_limit(MAX_RECURSION)
         .with_tokens_with_locations(tokens);
-    let tree = stacker::maybe_grow(stack_bytes, stack_bytes, || rule(&mut parser));
-    let tree = tree.map_err(|error| match error {
-        ParserError::RecursionLimitExceeded => too_deep(),
-        ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
-            SqlError::syntax(format!("syntax error: {text}"))
+    // A tree that is refused is dropped on this stack too.
+    stacker::maybe_grow(stack_bytes, stack_bytes, || {
+        let tree = rule(&mut parser).map_err(|error| match error {
+            ParserError::RecursionLimitExceeded => too_deep(),
+            ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
+                SqlError::syntax(format!("syntax error: {text}"))
+            }
+        })?;
+        match &parser.peek_token_ref().token {
+            Token::EOF => check(&tree).map(|()| tree),
+            token => Err(SqlError::syntax(format!("syntax error at or near \"{token}\""))),
         }
-    })?;
-    match &parser.peek_token_ref().token {
-        Token::EOF => Ok(tree),
-        token => Err(SqlError::syntax(format!("syntax error at or near \"{token}\""))),
-    }
+    })
 }
 
 pub(crate) fn too_deep() -> SqlError {

@@ -9,7 +9,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::respell::is_word;
 use super::{MAX_RECURSION, too_deep};
-use crate::limits::MAX_NESTING;
+use crate::limits::{MAX_CHAIN, MAX_NESTING};
 
 const WITH_A_BODY: [&str; 4] = ["function", "procedure", "rule", "trigger"];
 /// What `CREATE` makes here. A word after one of these may be a name.
@@ -20,7 +20,7 @@ fn is_among(token: &TokenWithSpan, words: &[&str]) -> bool {
     words.iter().any(|word| is_word(token, word))
 }
 
-/// Refuses, by their first words, those that the parser would enter without growing its stack.
+/// Gives the usual ones a clear refusal, by their first words. The stack does not depend on it.
 pub(super) fn refuse_by_opening(tokens: &[TokenWithSpan]) -> Result<()> {
     let Some((verb, rest)) = tokens.split_first() else { return Ok(()) };
     if is_among(verb, &["case", "desc", "describe", "if", "while"]) {
@@ -66,15 +66,13 @@ fn after_options(mut tokens: &[TokenWithSpan]) -> &[TokenWithSpan] {
     tokens
 }
 
-/// The stack that the parser needs in one piece. It grows its own as it goes, except in
-/// `a JOIN b JOIN c ... ON x ON y`, where it has room for a few levels only.
+/// The stack that the parser needs in one piece. It grows its own only on some of its ways down,
+/// so none of them is relied on. Whichever it takes, each level uses up a token, and is counted
+/// either by its own limit or, for joins, by `shape`.
 pub(super) fn stack_bytes(tokens: &[TokenWithSpan]) -> usize {
-    const FEW_JOINS: usize = 4;
     const LEVEL_BYTES: usize = 64 << 10;
-    match tokens.iter().filter(|token| is_word(token, "join")).count() {
-        ..=FEW_JOINS => 0,
-        _ => tokens.len().min(MAX_RECURSION) * LEVEL_BYTES,
-    }
+    const BASE_LEVELS: usize = 4;
+    (BASE_LEVELS + tokens.len().min(MAX_RECURSION + MAX_CHAIN)) * LEVEL_BYTES
 }
 
 /// Refuses those that the parser has read, as in `INSERT INTO t INSERT INTO t ...`, before

@@ -188,7 +188,11 @@ pub(super) fn extract(
         }
         let operand;
         (operand, rest) = rest[3..].split_at(operand_length(&rest[3..]));
-        let operand = kind.operand(&parse_whole(operand.to_vec(), Parser::parse_expr)?)?;
+        let operand = kind.operand(&parse_whole(
+            operand.to_vec(),
+            Parser::parse_expr,
+            super::nested::check_depth,
+        )?)?;
         if rest.first().is_some_and(|next| {
             matches!(
                 next.token,

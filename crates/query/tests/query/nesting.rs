@@ -36,6 +36,9 @@ fn statements_within_statements_are_refused() {
                 "CREATE PROCEDURE p AS ",
                 "CREATE OR REPLACE FUNCTION f() RETURNS int BEGIN ATOMIC ",
                 "CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW ",
+                "CREATE DEFINER = user PROCEDURE p AS ",
+                "CREATE DEFINER = role TRIGGER g AFTER INSERT ON t FOR EACH ROW ",
+                "CREATE DEFINER = user RULE r AS ON INSERT TO t DO ",
                 "INSERT INTO t ",
                 "WITH w AS (SELECT 1) INSERT INTO t ",
             ] {
@@ -47,6 +50,23 @@ fn statements_within_statements_are_refused() {
         }
         for sql in ["EXPLAIN ANALYZE (SELECT 1)", "CREATE TABLE rule (function int, trigger int)"] {
             assert_eq!(outcome(sql), Ok(()), "{sql}");
+        }
+    });
+}
+
+/// No first word speaks for what a body holds.
+#[test]
+fn any_statement_can_be_repeated_in_a_body() {
+    on_an_ordinary_stack(|| {
+        let bodies = ["IF true THEN ", "WHILE true ", "EXPLAIN ", "PREPARE p AS ", "BEGIN "];
+        let keywords = ALL_KEYWORDS.iter().map(|keyword| format!("{keyword} "));
+        for words in bodies.map(String::from).into_iter().chain(keywords) {
+            for times in [20, 3000] {
+                let body = words.repeat(times);
+                let outcome =
+                    outcome(&format!("CREATE DEFINER = user PROCEDURE p AS {body}SELECT 1"));
+                assert_ne!(outcome, Err("XX000".into()), "{words}");
+            }
         }
     });
 }
