@@ -14,11 +14,11 @@ Drivers know the error by its routine field, `RevalidateCachedQuery`, which was 
 
 ## Fix
 
-The field is sent. The error is confirmed on a fresh snapshot, and is not recorded. It uses up the id and the reason, and `session/src/session/retry.rs` puts them back only if the same statement comes next. A driver's own queries of `pg_catalog`, and settings other than `daybook.*`, may come between.
+The field is sent. The error is confirmed on a fresh snapshot, and is not recorded. It uses up the id and the reason. At first they were put back if the same statement came next, which was wrong: see `W53-stale-writes-label-passes-on.md`.
 
 ## Tests
 
-`only_the_retry_of_a_stale_statement_keeps_its_id_and_reason` in `crates/wire/tests/wire/schema_changes.rs`.
+`a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped` in `crates/wire/tests/wire/schema_changes.rs`.
 
 ## Cost
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## Other ways, and what is left
 
-A bound query starts before the transaction's next write, and its error still goes to that write, where PostgreSQL gives it to the fetch. Both now fail. Setting the error aside needs a transaction that goes on past a failed step without a savepoint, and was not tried.
+A bound query's error still went to the next write. `W7-write-gets-portals-error.md` has that.

@@ -49,6 +49,10 @@ impl Reading {
         assert_eq!(types.len(), values.len(), "wrong number of arguments");
         Self { types, values, next: OnceLock::new() }
     }
+
+    fn heap_bytes(&self) -> usize {
+        self.values.iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum()
+    }
 }
 
 impl Arguments {
@@ -83,9 +87,12 @@ impl Arguments {
         (&latest.types, &latest.values)
     }
 
+    fn readings(&self) -> impl Iterator<Item = &Reading> {
+        std::iter::successors(Some(&self.given), |it| it.next.get().map(|it| &**it))
+    }
+
     fn latest(&self) -> &Reading {
-        let readings = std::iter::successors(Some(&self.given), |it| it.next.get().map(|it| &**it));
-        readings.last().expect("the given ones come first")
+        self.readings().last().expect("the given ones come first")
     }
 
     /// The types by which a repeat of this call must be read, to give the same values. Text such
@@ -112,8 +119,14 @@ impl Arguments {
         matches!(self.origin, Origin::Execute(_))
     }
 
+    /// What they take as they were given.
     pub fn heap_bytes(&self) -> usize {
-        self.given.values.iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum()
+        self.given.heap_bytes()
+    }
+
+    /// What runs have added to that. Text can take many times its length once it is read.
+    pub fn read_bytes(&self) -> usize {
+        self.readings().skip(1).map(Reading::heap_bytes).sum()
     }
 
     /// The types to declare, if a plan that inferred `planned` cannot take these arguments.

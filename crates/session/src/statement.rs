@@ -29,7 +29,6 @@ pub(crate) struct Prepared {
     pub freshness: Freshness,
     /// The version of the catalog that gave `parameters`, if that may have been out of date.
     pub unconfirmed: Option<Position>,
-    pub is_about_catalog: bool,
     pub told: Mutex<Told>,
 }
 
@@ -48,8 +47,7 @@ impl Prepared {
         description: Result<Option<Arc<[Column]>>>,
     ) -> Self {
         let (freshness, told) = (Freshness::Local, Mutex::default());
-        let (unconfirmed, is_about_catalog) = (None, false);
-        Self { action, parameters, description, freshness, unconfirmed, is_about_catalog, told }
+        Self { action, parameters, description, freshness, unconfirmed: None, told }
     }
 }
 
@@ -74,6 +72,15 @@ impl Statement {
 
     pub fn parameters(&self) -> &[Type] {
         &self.0.parameters
+    }
+
+    /// Whether the two are clones.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub(crate) fn is_query(&self) -> bool {
+        matches!(&self.0.action, Action::Planned(source) if !source.is_write)
     }
 
     /// `Unknown` if it is left to the plan that runs.
@@ -171,7 +178,7 @@ impl Call {
 
     /// Whether it reads, and is no command.
     pub fn is_query(&self) -> bool {
-        matches!(self.action(), Action::Planned(source) if !source.is_write)
+        self.statement.is_query()
     }
 
     /// Whether it can change what a later query of its transaction sees.

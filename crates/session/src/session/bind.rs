@@ -5,16 +5,18 @@ use std::sync::Arc;
 use daybook_query::{Binder, Env, ast};
 use daybook_value::{Dependence, Result, SqlError, Type, Value, binary, text};
 
-use super::Session;
+use super::{Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter};
 use crate::budget::Budget;
+use crate::errors::is_transient;
 use crate::host::HostNames;
 use crate::job::{Job, Pace};
 use crate::plans::LONG_SQL_BYTES;
 use crate::settings::Settings;
 use crate::statement::Action;
 use crate::syntax::Command;
-use crate::{Call, Statement};
+use crate::transaction::Work;
+use crate::{Call, RowStream, Statement};
 
 impl Session {
     /// There must be one argument for each of [`Statement::parameters`].
@@ -36,8 +38,18 @@ impl Session {
         };
         let (types, values) = arguments.iter().enumerate().map(read).collect::<Result<_>>()?;
         let mut call = Call::with(statement, Arguments::new(Origin::Bind(context), types, values));
-        call.settings = call.is_query().then(|| Arc::clone(&self.scopes.current));
+        call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
         Ok(call)
+    }
+
+    /// Whether a call is a query, or `EXECUTE` of one.
+    pub fn names_query(&self, call: &Call) -> bool {
+        match call.action() {
+            Action::Command(Command::Execute { name, .. }) => {
+                self.statements.get(name.as_str()).is_some_and(Statement::is_query)
+            }
+            _ => call.is_query(),
+        }
     }
 
     /// A query answers under the settings of its Bind, however much later it starts.
@@ -49,8 +61,31 @@ impl Session {
         }
     }
 
+    /// Starts a bound query before its client has asked for rows. The inner error is the query's
+    /// own, to be given when they are asked for, and the transaction goes on until then.
+    pub async fn start_bound(&mut self, call: Call) -> Result<Result<RowStream>> {
+        self.release().await?;
+        let error = match self.start_rows(call, Then::More).await {
+            Ok(rows) => return Ok(Ok(rows)),
+            Err(error) => error,
+        };
+        // Under a request id, the error is the request's outcome.
+        if is_transient(&error) || !self.settings().request_id.is_empty() {
+            return Err(error);
+        }
+        self.work.iter_mut().for_each(Work::pass_over_failure);
+        let (refused, context) = (self.at_fault.take(), self.context());
+        let person = &self.settings().person;
+        Ok(Err(Box::pin(self.caller().witness_refusal(error, refused, (context, person))).await))
+    }
+
     /// The call that `EXECUTE name (arguments)` stands for.
-    pub(super) async fn bind_expressions(&mut self, name: &str, texts: &[String]) -> Result<Call> {
+    pub(super) async fn bind_expressions(
+        &mut self,
+        outer: &Call,
+        name: &str,
+        texts: &[String],
+    ) -> Result<Call> {
         let statement = self.statement(name)?;
         // Parse can name any statement, so two could execute each other without end.
         if matches!(statement.0.action, Action::Command(Command::Execute { .. })) {
@@ -60,7 +95,9 @@ impl Session {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::syntax(message));
         }
-        let job = self.job(Call::new(statement.clone(), vec![Value::Null; texts.len()]));
+        let settings = outer.settings.clone().filter(|_| statement.is_query());
+        let blank = Call::new(statement.clone(), vec![Value::Null; texts.len()]);
+        let job = self.job(Call { settings: settings.clone(), ..blank });
         let is_short = texts.iter().map(String::len).sum::<usize>() <= LONG_SQL_BYTES;
         let arguments = match is_short.then(|| evaluate(&job, texts, Pace::Brief)).flatten() {
             Some(arguments) => arguments,
@@ -70,7 +107,7 @@ impl Session {
                 work.await?.expect("a patient job always runs")
             }
         };
-        Ok(Call::with(statement, arguments?))
+        Ok(Call { settings, expected: outer.expected.clone(), ..Call::with(statement, arguments?) })
     }
 }
 

@@ -52,8 +52,8 @@ impl Session {
             }
             Command::Lock(lock) => return self.lock_tables(lock, call).await,
             Command::Execute { name, arguments } => {
-                let inner = self.bind_expressions(name, arguments).await?;
-                return Box::pin(self.execute(inner.expecting(call.expected.clone()), then)).await;
+                let inner = self.bind_expressions(call, name, arguments).await?;
+                return Box::pin(self.execute(inner, then)).await;
             }
             _ => {}
         }

@@ -173,7 +173,7 @@ impl Session {
     }
 
     /// Starts a query whose rows are final, and can be set aside.
-    pub async fn start_rows(&mut self, call: Call, then: Then) -> Result<RowStream> {
+    pub(super) async fn start_rows(&mut self, call: Call, then: Then) -> Result<RowStream> {
         match Box::pin(self.execute(call, then)).await? {
             Reply::Streaming(rows) => Ok(*rows),
             Reply::Done(outcome) => Ok(outcome.into()),

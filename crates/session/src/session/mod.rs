@@ -229,8 +229,8 @@ impl Session {
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
         self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(&call);
-        self.notice_retry(&call);
         self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
+        self.refuse_retry(&call)?;
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();

@@ -118,7 +118,6 @@ impl Session {
                 Ok(Prepared {
                     freshness,
                     unconfirmed: is_local.then_some(planned.made_at),
-                    is_about_catalog: planned.catalog.is_some(),
                     ..Prepared::new(
                         Action::Planned(source),
                         planned.parameters.clone(),

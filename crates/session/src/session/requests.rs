@@ -14,7 +14,7 @@ use crate::{Call, Reply};
 impl Session {
     /// The record of the session's request id and its position, if there is one.
     pub(super) fn repeated_request(&self) -> Result<Option<(Record, Position)>> {
-        let (shared, id) = (self.shared(), self.next_request_id());
+        let (shared, id) = (self.shared(), &self.settings().request_id);
         if id.is_empty() {
             return Ok(None);
         }

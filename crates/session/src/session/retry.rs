@@ -1,74 +1,86 @@
-//! The request id and the reason, across a driver's own retry.
+//! A driver's own retry must not write without the request id and the reason of its first try.
 //!
 //! Outside `BEGIN`, some drivers answer the error of [`is_stale`] by preparing their statement
-//! again and sending it, unasked. The failed try has used up the id and the reason, so they are
-//! put back for that statement, and for no other.
+//! again and sending it, unasked. The failed try has used up the id and the reason. Nothing tells
+//! such a retry from a new write of the same text, which must not get them, so it is refused.
 
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-use daybook_value::{SqlError, Text};
+use daybook_value::{Result, SqlError, SqlState};
+use foldhash::fast::FixedState;
 
 use super::{Session, TransactionStatus};
 use crate::plans::Source;
-use crate::settings::Settings;
 use crate::statement::Action;
-use crate::syntax::{Command, Operand};
 use crate::{Call, is_stale};
+
+/// More than a driver has in flight.
+const MAX_AWAITED: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Retry {
-    /// The first statement of the implicit transaction, if that has an id or a reason.
+    /// The transaction's first write.
     first: Option<Arc<Source>>,
-    /// The statement that may come again, and the settings that it failed under.
-    awaited: Option<(Arc<Source>, Arc<Settings>)>,
+    /// One for each failure that a driver may yet answer, oldest first.
+    awaited: VecDeque<Failed>,
+}
+
+/// Hashes of a write's text, and of its id and reason.
+struct Failed {
+    text: u64,
+    label: u64,
 }
 
 impl Session {
     /// Call before each call runs.
-    pub(super) fn notice_retry(&mut self, call: &Call) {
-        let source = match call.action() {
-            Action::Planned(source) => Some(source),
-            _ => None,
-        };
-        if let Some((awaited, failed)) = self.retry.awaited.take() {
-            if source.is_some_and(|source| source.sql == awaited.sql) {
-                self.scopes.restore_label(&failed);
-            } else if may_precede_retry(call) {
-                self.retry.awaited = Some((awaited, failed));
-            }
+    pub(super) fn refuse_retry(&mut self, call: &Call) -> Result<()> {
+        self.retry.first.take_if(|_| self.work.is_none());
+        let Action::Planned(source) = call.action() else { return Ok(()) };
+        if !source.is_write {
+            return Ok(());
         }
-        if self.work.is_none() {
-            let is_wanted = self.status == TransactionStatus::Idle && self.settings().has_label();
-            self.retry.first = source.filter(|_| is_wanted).cloned();
+        self.retry.first.get_or_insert_with(|| Arc::clone(source));
+        if self.retry.awaited.is_empty() {
+            return Ok(());
         }
+        let (text, label) = (hash(&source.sql), self.label());
+        if label.is_some() || self.status != TransactionStatus::Idle {
+            // The application has sent it again, so its driver has not.
+            self.retry.awaited.retain(|it| (it.text, Some(it.label)) != (text, label));
+            return Ok(());
+        }
+        let place = self.retry.awaited.iter().position(|it| it.text == text);
+        place.and_then(|place| self.retry.awaited.remove(place)).map_or(Ok(()), |_| Err(refusal()))
     }
 
     /// Call at each error, before its transaction ends.
     pub(super) fn await_retry(&mut self, error: &SqlError) {
-        let may_come = is_stale(error) && self.status == TransactionStatus::Idle;
+        let may_come =
+            is_stale(error) && self.status == TransactionStatus::Idle && self.has_tried_to_write;
         let first = self.retry.first.take().filter(|_| may_come);
-        self.retry.awaited = first.map(|first| (first, Arc::clone(&self.scopes.current)));
+        if let Some((first, label)) = first.zip(self.label()) {
+            if self.retry.awaited.len() == MAX_AWAITED {
+                self.retry.awaited.pop_front();
+            }
+            self.retry.awaited.push_back(Failed { text: hash(&first.sql), label });
+        }
     }
 
-    /// The id that the next statement will have, if it is a retry.
-    pub(super) fn next_request_id(&self) -> &Text {
-        &self.retry.awaited.as_ref().map_or(self.settings(), |(_, failed)| failed).request_id
-    }
-}
-
-/// A driver asks about the types of new columns, under settings of its own.
-fn may_precede_retry(call: &Call) -> bool {
-    match call.action() {
-        Action::Planned(_) => call.is_query() && call.statement.0.is_about_catalog,
-        Action::Command(Command::Set { name, .. }) => !is_daybooks(name),
-        Action::Command(Command::Settings(calls)) => calls
-            .iter()
-            .all(|it| matches!(&it.name, Operand::Constant(Some(name)) if !is_daybooks(name))),
-        Action::Command(command) => matches!(command, Command::Execute { .. }),
-        Action::Load { .. } => false,
+    fn label(&self) -> Option<u64> {
+        let settings = self.settings();
+        settings.has_label().then(|| hash((&settings.request_id, &settings.reason)))
     }
 }
 
-fn is_daybooks(setting: &str) -> bool {
-    setting.to_ascii_lowercase().starts_with("daybook.")
+fn hash(value: impl Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}
+
+fn refusal() -> SqlError {
+    let message = "this write has come again without its daybook.request_id and daybook.reason";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_detail("A try that had been prepared under an earlier schema used them up.")
+        .with_hint("Nothing was written. Set any that it should have, and send it again.")
 }

@@ -291,15 +291,6 @@ impl Scopes {
         }
     }
 
-    /// Takes up the request id and the reason of a try that has failed.
-    pub fn restore_label(&mut self, failed: &Settings) {
-        let ends = self.ends.iter_mut().flat_map(|it| [&mut it.committed, &mut it.rolled_back]);
-        for settings in ends.chain([&mut self.current]).map(Arc::make_mut) {
-            settings.request_id.clone_from(&failed.request_id);
-            settings.reason.clone_from(&failed.reason);
-        }
-    }
-
     /// The current settings without a request id or a reason, for RESET to return to.
     pub fn baseline(&self) -> Arc<Settings> {
         let mut baseline = self.clone();

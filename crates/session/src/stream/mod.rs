@@ -79,12 +79,14 @@ pub(crate) async fn start(
     let (caller, deadline) = (Arc::clone(&job.caller), job.deadline());
     Producer { caller, channel, deadline, batched: <_>::default(), batched_bytes: 0 }
         .start(source, permit);
-    let mut rest = Rest { receiver, seen: Seen::default() };
+    let mut rest = Rest { receiver, seen: Seen::default(), _arguments: None };
     let (mut rows, is_last) = rest.next().await?;
     if is_last && !is_packed {
         return Ok(Start::Whole(mem::take(&mut rows.rows)));
     }
     let (layout, tag, seen) = (layout.clone(), Tag::counted(command, 0), Arc::clone(&rest.seen));
+    let read_bytes = Some(job.call.arguments.read_bytes()).filter(|&it| it > 0 && !is_last);
+    rest._arguments = read_bytes.map(|bytes| Claim::new(&job.caller, bytes)).transpose()?;
     let rest = (!is_last).then_some(rest);
     Ok(Start::Long(
         RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed, at: None },
@@ -96,6 +98,8 @@ pub(crate) async fn start(
 struct Rest {
     receiver: mpsc::Receiver<Batch>,
     seen: Seen,
+    /// What the query has read its arguments as.
+    _arguments: Option<Claim>,
 }
 
 impl Rest {

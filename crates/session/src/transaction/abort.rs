@@ -76,6 +76,16 @@ impl Work {
         Aborted { error, replaced }
     }
 
+    /// Goes on past a query that has failed, if it is all that the client has not seen. Its error
+    /// is final, so every later run must give it too.
+    pub fn pass_over_failure(&mut self) {
+        if let Some(place) = self.failure.take() {
+            assert_eq!((place, place + 1), (self.seen, self.steps.len()), "results are held");
+            self.attempts.rely_on_locks();
+            self.seen += 1;
+        }
+    }
+
     /// A transient error is not kept waiting for results that nothing can come to depend on.
     fn may_confirm_before(&self, error: &SqlError) -> bool {
         if self.seen == self.steps.len() || self.fate != Fate::Unwritten {

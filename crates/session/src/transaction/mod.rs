@@ -216,6 +216,7 @@ impl Work {
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
                 Ok((effect, Some(rows))) => {
+                    self.transcript_bytes += job.call.arguments.read_bytes();
                     self.steps.push(Step { order, result: Ok(effect) });
                     return Ok(Added::Streaming(Box::new(rows)));
                 }
@@ -224,6 +225,7 @@ impl Work {
             },
         };
         let result = self.or_refused(&order, self.steps.len(), result);
+        self.transcript_bytes += job.call.arguments.read_bytes();
         match &result {
             Ok(effect) => self.charge(effect.outcome.memory_bytes())?,
             Err(error) if is_transient(error) => return Err(error.clone()),

@@ -116,6 +116,7 @@ impl Connection {
                 self.out.signal(Signal::NoData);
                 return Ok(());
             }
+            State::Spoilt(error) => return Err(error.clone()),
             State::Failed => return Err(portal.cannot_run()),
         };
         self.out.description(columns.as_deref(), &portal.formats);
@@ -128,6 +129,7 @@ impl Connection {
         let mut statement = self.session.statement(name)?;
         if let Some(fresh) = self.session.refresh(&statement).await? {
             self.replace_statement(name, Some(fresh.clone()));
+            self.portals.follow(&statement, &fresh);
             statement = fresh;
         }
         let columns = self.session.describe_statement(&statement).await?;
@@ -147,7 +149,7 @@ impl Connection {
         let (presentation, expected) = self.presentation(name).await?;
         let portal = self.portals.get(name)?;
         match &portal.state {
-            State::Bound(call) if !call.is_query() => {}
+            State::Bound(call) if !self.session.names_query(call) => {}
             // A refusal here leaves the portal as it is, for after `ROLLBACK TO`.
             _ => self.session.resume()?,
         }
@@ -167,6 +169,7 @@ impl Connection {
                 expected.check(&rows.layout().columns)?;
                 Box::pin(self.fetch(name, rows, &presentation.formats, limit)).await?;
             }
+            State::Spoilt(error) => return Err(error.into()),
             state @ State::Done { returned_rows: true } => {
                 portal.state = state;
                 self.out.command_complete(&Tag::counted("SELECT", 0));
@@ -258,11 +261,18 @@ impl Connection {
 
     /// A query sees its transaction as it was at Bind, so it starts before the next write does.
     pub(super) async fn start_bound_queries(&mut self) -> Result<()> {
-        while let Some((name, call)) = self.portals.take_bound_query() {
-            let mut rows = Box::pin(self.session.start_rows(call, Then::More)).await?;
+        while let Some((name, call)) = self.portals.bound_query(&self.session) {
+            self.session.resume()?;
+            self.portals.get(&name)?.state = State::Failed;
+            let started = Box::pin(self.session.start_bound(call)).await?;
             self.place_released();
-            self.session.set_aside(&mut rows)?;
-            self.portals.get(&name)?.state = State::Suspended(Box::new(rows));
+            self.portals.get(&name)?.state = match started {
+                Ok(mut rows) => {
+                    self.session.set_aside(&mut rows)?;
+                    State::Suspended(Box::new(rows))
+                }
+                Err(error) => State::Spoilt(error),
+            };
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Portals: calls that have been bound, and results that their client takes in parts.
 
-use daybook_session::{Call, Claim, Expected, RowStream, Statement};
+use daybook_session::{Call, Claim, Expected, RowStream, Session, Statement};
 use daybook_value::{Result, SqlError, SqlState, Text};
 
 use crate::frontend::Formats;
@@ -24,6 +24,8 @@ pub struct Portal {
 pub enum State {
     Bound(Call),
     Suspended(Box<RowStream>),
+    /// It was started before its client asked, which has yet to be given this error.
+    Spoilt(SqlError),
     /// Its client has had all of the result.
     Done {
         returned_rows: bool,
@@ -53,14 +55,18 @@ impl Portals {
         self.0.retain(|portal| portal.name != name);
     }
 
-    /// Takes a query that has been bound and not started.
-    pub fn take_bound_query(&mut self) -> Option<(Text, Call)> {
-        self.0.iter_mut().find_map(|portal| {
+    /// A query that has been bound and not started.
+    pub fn bound_query(&self, session: &Session) -> Option<(Text, Call)> {
+        self.0.iter().find_map(|portal| {
             let State::Bound(call) = &portal.state else { return None };
-            let call = call.is_query().then(|| call.clone())?;
-            portal.state = State::Failed;
-            Some((portal.name.clone(), call))
+            session.names_query(call).then(|| (portal.name.clone(), call.clone()))
         })
+    }
+
+    /// Call when a statement is replaced in order to be described: its portals go by that too.
+    pub fn follow(&mut self, old: &Statement, new: &Statement) {
+        let portals = self.0.iter_mut().filter(|portal| portal.statement.is(old));
+        portals.for_each(|portal| portal.statement = new.clone());
     }
 
     pub fn get(&mut self, name: &str) -> Result<&mut Portal> {

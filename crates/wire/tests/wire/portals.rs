@@ -30,8 +30,7 @@ async fn a_fetch_that_is_refused_in_a_failed_transaction_takes_nothing() {
 
 #[tokio::test]
 async fn a_portal_stays_failed_wherever_its_error_came() {
-    let write = "INSERT INTO t VALUES (0)";
-    for (bad_row, cause) in [(1, None), (8999, None), (1, Some(write))] {
+    for (bad_row, writes) in [(1, false), (8999, false), (1, true)] {
         let cluster = Cluster::start().await;
         let query = format!("SELECT repeat('x', 500), 1 / ({bad_row} - k) FROM t");
         let client = &mut in_block(&cluster, &query).await;
@@ -39,11 +38,11 @@ async fn a_portal_stays_failed_wherever_its_error_came() {
             assert!(fetch(client, 1).await.ends_with("suspended, ready T"));
         }
         client.script("SAVEPOINT s").answer().await;
-        let failed = match cause {
-            Some(write) => client.script(write).answer().await,
-            None => fetch(client, 0).await,
-        };
-        assert!(failed.ends_with("error 22012, ready E"), "{bad_row}, {cause:?}");
+        if writes {
+            let written = client.script("INSERT INTO t VALUES (0)").answer().await;
+            assert_eq!(written, "INSERT 0 1, ready T");
+        }
+        assert!(fetch(client, 0).await.ends_with("error 22012, ready E"), "{bad_row}, {writes}");
         client.script("ROLLBACK TO s").answer().await;
         assert_eq!(fetch(client, 0).await, "error 55000, ready E");
     }
@@ -81,4 +80,61 @@ async fn statements_cannot_execute_each_other() {
     client.parse("p", "SELECT 1").parse("q", "EXECUTE p").raw(b'C', b"Sp\0");
     client.parse("p", "EXECUTE q").bind("p", &[]).execute(0);
     assert_eq!(client.sync().answer().await, "error 0A000, ready I");
+}
+
+#[tokio::test]
+async fn a_write_commits_beside_a_failed_portal_that_is_never_read() {
+    let cluster = Cluster::start().await;
+    let client = &mut in_block(&cluster, "SELECT 1 / (k - 5) FROM t ORDER BY 1").await;
+    assert_eq!(client.script("DELETE FROM t WHERE k = 5").answer().await, "DELETE 1, ready T");
+    // The transaction must run again, and its query fail again.
+    cluster.client().await.script("INSERT INTO t VALUES (0)").answer().await;
+    assert_eq!(client.script("COMMIT").answer().await, "COMMIT, ready I");
+    assert!(client.script("SELECT count(*) FROM t").answer().await.contains("[9000]"));
+}
+
+#[tokio::test]
+async fn a_portal_over_execute_is_one_over_its_query() {
+    let cluster = Cluster::start().await;
+    let client = &mut cluster.client().await;
+    client.script("CREATE TABLE t (k INT); INSERT INTO t VALUES (1)").answer().await;
+    let look_back =
+        format!("SET LOCAL daybook.as_of_position = {}", client.positions.last().unwrap());
+    client.script("INSERT INTO t VALUES (2); PREPARE q AS SELECT count(*) FROM t").answer().await;
+    for later in [&*look_back, "INSERT INTO t VALUES (3)"] {
+        client.script("BEGIN").answer().await;
+        client.parse("", "EXECUTE q").bind_portal(("p", ""), false, &[]).sync().answer().await;
+        assert!(!client.script(later).answer().await.contains("error"));
+        assert_eq!(fetch(client, 0).await, "[2], SELECT 1, ready T", "{later}");
+        client.script("ROLLBACK").answer().await;
+    }
+}
+
+/// Each argument is 1 MB of text, and over 10 MB once it is read.
+#[tokio::test]
+async fn text_arguments_count_as_what_they_are_read_as() {
+    let cluster = Cluster::start().await;
+    let client = &mut cluster.client().await;
+    let array = format!("{{{}2}}", "2,".repeat(500_000));
+    let setup = "CREATE TABLE u (k INT); INSERT INTO u SELECT generate_series(1, 9000)";
+    client.script(setup).answer().await;
+    let past = format!("u AS OF POSITION {}", client.positions.last().unwrap());
+    for sql in [
+        "INSERT INTO u VALUES (cardinality($1::int[]))".to_owned(),
+        format!("SELECT repeat('x', 500 + k % 2), cardinality($1::int[]) FROM {past}"),
+    ] {
+        client.script("BEGIN").answer().await;
+        client.parse("", &sql);
+        let mut refusal = None;
+        for portal in (0..60).map(|number| format!("p{number}")) {
+            client.bind_portal((&portal, ""), false, &[array.as_bytes()]);
+            let answer = client.execute_portal(&portal, 1).sync().answer().await;
+            if answer.contains("error") {
+                refusal = Some(answer);
+                break;
+            }
+        }
+        assert_eq!(refusal.as_deref(), Some("error 54000, ready E"), "{sql}");
+        client.script("ROLLBACK").answer().await;
+    }
 }

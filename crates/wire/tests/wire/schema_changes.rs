@@ -179,28 +179,33 @@ async fn fetch_and_execute_are_compared_too() {
 }
 
 #[tokio::test]
-async fn only_the_retry_of_a_stale_statement_keeps_its_id_and_reason() {
+async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
     let insert = "INSERT INTO t VALUES ($1) RETURNING *";
-    let types = "SELECT typname FROM pg_catalog.pg_type WHERE oid = 23";
-    for (between, label) in [(None, "[why]"), (Some(types), "[why]"), (Some("SELECT 1"), "[NULL]")]
-    {
+    let name = "SET daybook.request_id = 'r'; SET daybook.reason = 'why'";
+    let send = async |scene: &mut Scene, key: &str| {
+        scene.client.parse("", insert).describe("S").bind("", &[key]).execute(0);
+        scene.answer().await
+    };
+    // The key that comes next with no label, as a driver's own retry does.
+    for (between, next) in [("", Some("1")), ("", Some("2")), ("SELECT 1", Some("1")), ("", None)] {
         let mut scene = Scene::new(TABLE).await;
         scene.client.parse("i", insert).describe("Si").sync().answer().await;
         scene.change("ALTER TABLE t ADD other INT", false).await;
-        let name = "SET daybook.request_id = 'r'; SET daybook.reason = 'why'";
         scene.say(name).await;
         scene.client.bind("i", &["1"]).execute(0);
         assert_eq!(scene.answer().await, STALE);
-        if let Some(between) = between {
-            scene.client.run(between).sync().answer().await;
+        scene.say(between).await;
+        if let Some(key) = next {
+            assert!(send(&mut scene, key).await.ends_with("error 40001, ready I"), "{key}");
+            assert!(scene.say("SELECT count(*) FROM t").await.contains("[0]"));
         }
-        scene.client.parse("", insert).describe("S").bind("", &["1"]).execute(0);
-        assert!(scene.answer().await.ends_with("INSERT 0 1, ready I"));
-        assert!(scene.say("SELECT _reason FROM t").await.contains(label), "{between:?}");
-        scene.say(name).await;
-        scene.client.parse("", insert).bind("", &["1"]).execute(0);
-        let repeat = if label == "[NULL]" { "error 23505" } else { "INSERT 0 1" };
-        assert!(scene.answer().await.contains(repeat), "{between:?}");
+        for _ in 0..2 {
+            scene.say(name).await;
+            assert!(send(&mut scene, "1").await.ends_with("INSERT 0 1, ready I"));
+        }
+        assert!(send(&mut scene, "2").await.ends_with("INSERT 0 1, ready I"));
+        let saved = scene.say("SELECT k, _reason FROM t ORDER BY k").await;
+        assert!(saved.contains("[1 why], [2 NULL], SELECT 2"), "{saved}");
     }
 }
 
@@ -228,4 +233,13 @@ async fn a_repeat_is_read_by_the_types_and_columns_of_its_first_try() {
     scene.say("SET daybook.request_id = 'r'").await;
     scene.client.parse("", &insert).bind("", &["007", "today"]).describe("P").execute(0);
     assert!(first.ends_with(&scene.answer().await));
+}
+
+#[tokio::test]
+async fn a_portal_goes_by_a_description_that_comes_after_its_bind() {
+    let mut scene = Scene::new(&format!("{TABLE}; INSERT INTO t VALUES (1, 30)")).await;
+    scene.client.parse("q", "SELECT * FROM t").sync().answer().await;
+    scene.change("ALTER TABLE t DROP day", false).await;
+    scene.client.bind("q", &[]).describe("Sq").execute(0);
+    assert_eq!(scene.answer().await, "0 parameters, 2 columns, [1 30], SELECT 1, ready I");
 }
