@@ -95,6 +95,23 @@ impl Arguments {
         self.readings().last().expect("the given ones come first")
     }
 
+    /// Whether reading them as `types` loses nothing. Today's plan would read them as `wanted`.
+    pub fn survive(&self, types: &[Type], wanted: &[Type], context: &Context) -> bool {
+        let (context, (given, values)) = (self.context(context), self.given());
+        let survives = |place: usize| {
+            let (from, to, value) = (given[place], types[place], &values[place]);
+            let is_open = from == Type::Unknown || self.are_assigned() && wanted[place] == to;
+            let meant_as = if is_open { wanted[place] } else { from };
+            if from == to || meant_as == to {
+                return Ok(true);
+            }
+            let back = Cast::resolve(to, meant_as, Coercion::Explicit)?;
+            let back = back.apply(assign(value, (from, to), &context)?, &context)?;
+            Ok::<_, SqlError>(back == assign(value, (from, meant_as), &context)?)
+        };
+        (0..given.len()).all(|place| survives(place) == Ok(true))
+    }
+
     /// The types by which a repeat of this call must be read, to give the same values. Text such
     /// as `now` gives another value each time, so it stays text.
     pub fn types_to_record(&self) -> Vec<Type> {
@@ -167,17 +184,22 @@ impl Arguments {
             let message = format!("there is no parameter ${}", given.len() + 1);
             return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, message));
         }
-        let (context, are_literals) = match &self.origin {
-            Origin::Literals => (Cow::Borrowed(context), true),
-            Origin::Bind(bound) | Origin::Execute(bound) => {
-                (Cow::Owned(Context { names: context.names.clone(), ..bound.clone() }), false)
-            }
-        };
+        let (context, are_literals) = (self.context(context), self.are_literals());
         let convert = |(place, &to): (usize, &Type)| {
             assign(&values[place], (given[place], to), &context)
                 .map_err(|error| if are_literals { error } else { about_parameter(error, place) })
         };
         types.iter().enumerate().map(convert).collect::<Result<Vec<_>>>().map(Cow::Owned)
+    }
+
+    /// What they are read with, in a run that has `context`.
+    fn context<'a>(&self, context: &'a Context) -> Cow<'a, Context> {
+        match &self.origin {
+            Origin::Literals => Cow::Borrowed(context),
+            Origin::Bind(bound) | Origin::Execute(bound) => {
+                Cow::Owned(Context { names: context.names.clone(), ..bound.clone() })
+            }
+        }
     }
 }
 

@@ -57,6 +57,18 @@ impl Fingerprint {
         Some(Self::of_planned(job, source, &types, &arguments))
     }
 
+    /// [`Fingerprint::read_as`], unless the arguments would mean something else today than they do
+    /// as `types`: 1.5 does not repeat 2.
+    pub(super) fn read_whole_as(job: &Job, types: &[Type]) -> Option<Self> {
+        let Action::Planned(source) = job.call.action() else { return None };
+        let (types, arguments) = read_as(job, types)?;
+        let today = job.shared().local_catalog().and_then(|catalog| source.plan_briefly(&catalog));
+        let today = today.ok().flatten().filter(|today| today.parameters.len() == types.len());
+        let wanted = today.as_ref().map_or(job.call.statement.parameters(), |it| &it.parameters);
+        let is_whole = job.call.arguments.survive(&types, wanted, &job.context());
+        is_whole.then(|| Self::of_planned(job, source, &types, &arguments))
+    }
+
     fn of_planned(job: &Job, source: &Source, types: &[Type], arguments: &[Value]) -> Self {
         let mut hash = Hasher::new(job.shared());
         let (types, arguments) = job.call.arguments.without_clock(types, arguments);

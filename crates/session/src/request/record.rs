@@ -41,6 +41,8 @@ pub struct Refusal {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     fingerprint: Fingerprint,
+    /// That from before its arguments were read, if it is another.
+    as_given: Option<Fingerprint>,
     /// The types that its arguments were read as.
     pub argument_types: Vec<Type>,
 }
@@ -81,7 +83,12 @@ impl Identity {
         let argument_types = job.call.arguments.types_to_record();
         let as_read =
             (!argument_types.is_empty()).then(|| Fingerprint::read_as(job, &argument_types));
-        Self { fingerprint: as_read.flatten().unwrap_or(as_given), argument_types }
+        let fingerprint = as_read.flatten().unwrap_or(as_given);
+        Self {
+            fingerprint,
+            as_given: (as_given != fingerprint).then_some(as_given),
+            argument_types,
+        }
     }
 
     pub fn fits(&self, job: &Job, as_given: Fingerprint) -> bool {
@@ -89,7 +96,9 @@ impl Identity {
         let prepared = job.call.statement.parameters();
         let has_types = self.argument_types.len() == prepared.len();
         let types = if has_types { &self.argument_types } else { prepared };
-        self.fingerprint == as_given || Fingerprint::read_as(job, types) == Some(self.fingerprint)
+        self.fingerprint == as_given
+            || self.as_given == Some(as_given)
+            || Fingerprint::read_whole_as(job, types) == Some(self.fingerprint)
     }
 }
 
@@ -122,7 +131,7 @@ impl Recorded {
         result: Result<StoredEffect>,
         version: u8,
     ) -> Self {
-        let statement = Identity { fingerprint, argument_types: Vec::new() };
+        let statement = Identity { fingerprint, as_given: None, argument_types: Vec::new() };
         Self { statement, shape: None, part, result, wording: Wording::default(), version }
     }
 

@@ -221,10 +221,13 @@ async fn a_repeat_is_read_by_the_types_and_columns_of_its_first_try() {
     let first = send(&mut scene, ["007", "today"]).await;
     assert!(first.ends_with("INSERT 0 1, ready I"), "{first}");
     scene.change(&format!("{WIDEN}, ADD other INT"), false).await;
-    for same in ["007", "7", " +7"] {
+    for same in ["007", "7"] {
         assert_eq!(send(&mut scene, [same, "today"]).await, first);
     }
-    assert!(send(&mut scene, ["8", "today"]).await.ends_with("error 22023, ready I"));
+    // The column is now text, where these are other values.
+    for other in ["8", " +7"] {
+        assert!(send(&mut scene, [other, "today"]).await.ends_with("error 22023, ready I"));
+    }
 
     // The record has the columns, even once that day's schema has expired.
     let position = scene.change("INSERT INTO t VALUES (2)", false).await;
@@ -242,4 +245,71 @@ async fn a_portal_goes_by_a_description_that_comes_after_its_bind() {
     scene.change("ALTER TABLE t DROP day", false).await;
     scene.client.bind("q", &[]).describe("Sq").execute(0);
     assert_eq!(scene.answer().await, "0 parameters, 2 columns, [1 30], SELECT 1, ready I");
+}
+
+#[tokio::test]
+async fn a_value_that_rounds_to_the_first_is_no_repeat() {
+    let two: &[u8] = &[0, 1, 0, 0, 0, 0, 0, 0, 0, 2];
+    let (day, noon) = (&b"2020-01-01"[..], &b"2020-01-01 12:00"[..]);
+    for (narrow, wide, is_binary, first, same, other) in [
+        ("INT", "NUMERIC", true, &2i32.to_be_bytes()[..], two, ONE_AND_A_HALF),
+        ("DATE", "TIMESTAMP", false, day, b"2020-01-01 00:00", noon),
+        ("DATE", "TIMESTAMP", false, noon, noon, b"2020-01-01 13:00"),
+    ] {
+        let mut scene = Scene::new(&format!("CREATE TABLE t (v {narrow})")).await;
+        let send = async |scene: &mut Scene, statement: &str, value: &[u8]| {
+            scene.say("SET daybook.request_id = 'r'").await;
+            scene.client.bind_portal(("", statement), is_binary, &[value]).execute(0);
+            scene.answer().await
+        };
+        scene.client.parse("old", "INSERT INTO t VALUES ($1)").sync().answer().await;
+        assert_eq!(send(&mut scene, "old", first).await, "INSERT 0 1, ready I");
+        scene.change(&format!("ALTER TABLE t ALTER v TYPE {wide}"), false).await;
+        scene.client.parse("new", "INSERT INTO t VALUES ($1)").describe("Snew");
+        scene.answer().await;
+        for statement in if is_binary { &["new"][..] } else { &["old", "new"] } {
+            assert_eq!(send(&mut scene, statement, same).await, "INSERT 0 1, ready I");
+            assert_eq!(send(&mut scene, statement, other).await, "error 22023, ready I");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_described_by_the_step_that_will_answer_it() {
+    let migration = [
+        "BEGIN",
+        "SELECT * FROM t",
+        "ALTER TABLE t ADD a INT",
+        "UPDATE t SET code = 2 RETURNING *",
+        "SELECT * FROM t",
+        "ALTER TABLE t ADD b INT",
+        "COMMIT",
+    ];
+    let look_then_write = ["SELECT * FROM t", "UPDATE t SET code = 2 RETURNING *"];
+    for (request, first_same) in [(&migration[..], 0), (&look_then_write, 1)] {
+        let mut scene = Scene::new(&format!("{TABLE}; INSERT INTO t VALUES (1)")).await;
+        let send = async |scene: &mut Scene| {
+            scene.say("SET daybook.request_id = 'r'").await;
+            let mut answers = Vec::new();
+            for sql in request {
+                scene.client.parse("", sql).describe("S").bind("", &[]).execute(0);
+                answers.push(scene.answer().await);
+            }
+            assert!(answers.iter().all(|answer| !answer.contains("error")), "{answers:?}");
+            answers.split_off(first_same)
+        };
+        let first = send(&mut scene).await;
+        scene.change("ALTER TABLE t ADD other INT", false).await;
+        assert_eq!(send(&mut scene).await, first);
+    }
+}
+
+#[tokio::test]
+async fn an_unreadable_argument_leaves_its_id_free() {
+    let mut scene = Scene::new(TABLE).await;
+    for (code, answer) in [("x", "error 22P02 (parameter $1)"), ("1", "INSERT 0 1")] {
+        scene.say("SET daybook.request_id = 'r'").await;
+        scene.client.parse("", INSERT).bind("", &[code, "2020-01-01"]).execute(0);
+        assert_eq!(scene.answer().await, format!("{answer}, ready I"));
+    }
 }

@@ -47,11 +47,19 @@ async def fail(c: Cluster, table: str, sql: str) -> tuple[asyncpg.Connection, st
     raise AssertionError("expected 0A000")
 
 
+async def write(db: asyncpg.Connection, sql: str, patient: int) -> None:
+    """It may be refused once, since it cannot be told from a driver's own retry."""
+    try:
+        await db.fetch(sql, patient)
+    except asyncpg.SerializationError:
+        await db.fetch(sql, patient)
+
+
 async def compare(c: Cluster) -> list[str]:
     wrong, other = [], await connect(c)
     sql = "INSERT INTO a (patient) VALUES ($1) RETURNING *"
     db, label = await fail(c, "a", sql)
-    await db.fetch(sql, 11)
+    await write(db, sql, 11)
     if reason := await other.fetchval("SELECT _reason FROM a WHERE patient = 11"):
         wrong.append(f"patient 11 was written with no reason, and is saved under {reason!r}")
     await other.execute(label)
@@ -66,7 +74,7 @@ async def compare(c: Cluster) -> list[str]:
     db, label = await fail(c, "b", sql)
     await other.execute(label)
     await other.fetch(sql, 10)
-    await db.fetch(sql, 10)
+    await write(db, sql, 10)
     if (count := await other.fetchval("SELECT count(*) FROM b")) != 2:
         wrong.append(
             f"two inserts were acknowledged, one of them with no id, and the table has {count} row"
