@@ -87,7 +87,7 @@ pub(crate) async fn start(
     let (layout, tag, seen) = (layout.clone(), Tag::counted(command, 0), Arc::clone(&rest.seen));
     let read_bytes = Some(job.call.arguments.read_bytes()).filter(|&it| it > 0 && !is_last);
     rest._arguments = read_bytes.map(|bytes| Claim::new(&job.caller, bytes)).transpose()?;
-    let rest = (!is_last).then_some(rest);
+    let rest = (!is_last).then(|| Box::new(rest));
     Ok(Start::Long(
         RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed, at: None },
         seen,
@@ -122,7 +122,7 @@ pub struct RowStream {
     rows: Parcel,
     next: usize,
     /// `None` once `rows` is the last batch.
-    rest: Option<Rest>,
+    rest: Option<Box<Rest>>,
     /// Batches whose values the last [`RowStream::collect`] shares. They go back after its outcome
     /// has gone, so that the query is the one to free them.
     shared: Vec<Parcel>,

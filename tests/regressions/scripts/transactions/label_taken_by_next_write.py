@@ -3,7 +3,7 @@
 Steps: asyncpg's prepare(), which is never retried unasked, gets 0A000 under an id and a reason. The session goes on
 to another write of the same text, with no id and no reason: (a) with other arguments; (b) with the same, after the
 failed request has been sent again on another connection, as a pool does.
-Expected: that write is saved with no reason, as in 0.3.0, and the failed request can be sent again.
+Expected: that write is saved with no reason, after at most one 40001, and the failed request can be sent again.
 Got: (a) it is saved under the other's reason, and the other gets 22023; (b) it is acknowledged, and not written.
 With CONTROL=1 the session sends SELECT 1 after the error.
 """
