@@ -136,8 +136,14 @@ impl Change {
             .push(address.clone());
         layout.check()?;
 
+        let is_replaced = self.config.roster.member(name).is_some();
         self.config.roster.admit(self.authority.enrol(name, address.clone())?);
-        self.publish(name).await?;
+        if !self.publish(name).await? && is_replaced && !name.is_log() {
+            say!(
+                "Its old data folder may hold records of reads. Copy the read-log-* files from it"
+            );
+            say!("into the new one before that starts, or daybook.reads will show a gap.");
+        }
         let bundle = bundle::write(&self.home, name, false)?;
         if address.is_loopback() {
             let config = self.home.config_path().display();
@@ -154,19 +160,28 @@ impl Change {
         self.config.member(name)?;
         ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
         self.config.roster.retire(name);
-        self.publish(name).await?;
-        say!("{name} is removed and its key revoked. Its data folder can be deleted.");
+        if self.publish(name).await? {
+            say!("{name} is removed and its key revoked. Its data folder can be deleted.");
+        } else {
+            say!("{name} is removed and its key revoked. Keep its data folder: it may hold");
+            say!("records of reads that the log lacks, so daybook.reads will show a gap.");
+        }
         Ok(())
     }
 
     /// `changed` hears first, so that it can finish its work while its old key still opens doors.
-    async fn publish(&mut self, changed: Peer) -> anyhow::Result<()> {
+    /// Returns whether it confirmed that its folder holds nothing that the log lacks.
+    async fn publish(&mut self, changed: Peer) -> anyhow::Result<bool> {
         self.config.check()?;
         self.authority.seal(&mut self.config.roster)?;
         let tell = async |node: Peer| -> Result<(), ControlError> {
             Control::connect(&self.operator, node).await?.adopt(self.config.roster.clone()).await
         };
+        let mut has_left = false;
         if self.survey.node(changed).is_some_and(|node| node.process.is_some()) {
+            let left = async { Control::connect(&self.operator, changed).await?.leave().await };
+            let left = left.await.inspect_err(|error| say!("{changed} did not finish ({error})"));
+            has_left = left.is_ok();
             // Its key is revoked whether or not it obeys.
             _ = tell(changed).await;
         }
@@ -189,6 +204,6 @@ impl Change {
         if told == 0 {
             say!("Copy cluster.toml to at least one of them, and it will tell the others.");
         }
-        Ok(())
+        Ok(has_left)
     }
 }

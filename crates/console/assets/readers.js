@@ -61,6 +61,9 @@ ${source.sql} GROUP BY role, person ORDER BY role, person`;
   const note =
     `From ${place.since} up to position ${grouped(answer.position)}. A certain read asked for this ` +
     "record by its key. A possible one searched its table; choose a role to settle those." +
+    (answer.rows.some(([role]) => role === null)
+      ? " The row with no role is a gap: records of reads from that time may be missing."
+      : "") +
     (answer.hasMore ? " The downloads have more readers." : "");
   /** @type {Parameters<typeof grid>[1]} */
   const linkOf = (row, name) => (name === "role" ? { reader: row[0] ?? "", skip: "" } : undefined);

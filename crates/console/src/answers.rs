@@ -51,7 +51,8 @@ impl Question {
             Err(error) => Err(error),
         };
         match result {
-            Ok(made) => Ok(made),
+            // A receipt's own read is recorded as its row is made.
+            Ok(made) => session.wait_for_records().await.map(|()| made),
             Err(error) => Err(session.abort(error).await),
         }
     }

@@ -26,6 +26,7 @@ enum Request {
     Query(Query),
     HandOver(LogId),
     AskCommit,
+    Leave,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +61,11 @@ impl Control {
     /// A node whose key the roster revokes winds down first, and may exit before it replies.
     pub async fn adopt(&mut self, roster: Roster) -> Result<(), ControlError> {
         self.ask(Request::Adopt(roster)).await.map(drop)
+    }
+
+    /// Has a projection end its sessions, and commit every record of their reads.
+    pub async fn leave(&mut self) -> Result<(), ControlError> {
+        self.ask(Request::Leave).await.map(drop)
     }
 
     pub async fn install_certificate(&mut self, pem: String) -> Result<(), ControlError> {
@@ -116,6 +122,7 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 }
                 change(node, |me| me.adopt(roster)).await
             }
+            Request::Leave => node.leave().await.map(|()| Outcome::Nothing),
             Request::InstallCertificate(pem) => {
                 change(node, |me| me.install_certificate(pem)).await
             }

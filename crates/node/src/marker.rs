@@ -19,6 +19,12 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// `statfs` types of Linux's memory-backed file systems: tmpfs and ramfs.
 const MEMORY_BACKED: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
+/// Names this boot of the machine.
+pub(crate) fn boot() -> io::Result<u128> {
+    let boot = fs::read_to_string(BOOT_ID)?.trim().replace('-', "");
+    u128::from_str_radix(&boot, 16).map_err(io::Error::other)
+}
+
 /// Where markers go unless the operator names a folder.
 pub fn default_root() -> PathBuf {
     format!("/dev/shm/daybook-{}", rustix::process::geteuid().as_raw()).into()
@@ -75,8 +81,7 @@ impl MarkerPlace {
     }
 
     fn open_lasting(folder: &Path) -> io::Result<Self> {
-        let boot = fs::read_to_string(BOOT_ID)?.trim().replace('-', "");
-        let boot = u128::from_str_radix(&boot, 16).map_err(io::Error::other)?;
+        let boot = boot()?;
         let disk = RealDisk::new(folder)?;
         if !MEMORY_BACKED.contains(&(rustix::fs::statfs(folder)?.f_type as u32)) {
             return Err(io::Error::other("the folder is not in memory (tmpfs)"));

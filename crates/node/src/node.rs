@@ -57,6 +57,13 @@ impl Node {
         }
     }
 
+    /// Before a projection's key is revoked: an error if records of reads stay in its folder.
+    pub async fn leave(&self) -> Result<(), String> {
+        let Role::Projection(projection) = &self.role else { return Ok(()) };
+        self.stopping.store(true, Relaxed);
+        projection.leave().await.then_some(()).ok_or_else(|| "it could not write to the log".into())
+    }
+
     pub fn report(&self) -> Report {
         let Condition { mut state, problem, role } = match &self.role {
             Role::Log(log) => log.condition(),

@@ -3,7 +3,10 @@
 //! Sessions add records to a queue of batches in memory, and one task commits the batches in
 //! order. Nothing ever leaves the queue uncommitted: whoever adds to it first waits for room.
 //! Each batch has a copy in the spool, which the next process commits if this one ends first.
+//! Where that copy is lost, `custody` commits a gap in its place.
 
+mod custody;
+mod keepsake;
 mod provisional;
 mod safe;
 mod sheet;
@@ -11,25 +14,29 @@ mod spool;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
 use daybook_format::{Label, Position, Timestamp};
 use daybook_lock::Mutex;
-use daybook_projection::{Finish, Projection};
+use daybook_projection::{Finish, Projection, Transaction};
 use daybook_store::Reader;
 use daybook_value::Result;
 use daybook_write::{commit_error, read_error, write_error};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use zstd::bulk::Compressor;
 
+use self::custody::Custody;
+use self::keepsake::KeepsakeFile;
 pub use self::provisional::Provisional;
+use self::safe::Safe;
 pub use self::safe::Ticket;
+use self::sheet::Inherited;
 use self::spool::Spool;
 
 /// How long a record waits for company. Every projection applies every batch, so few is cheap.
@@ -37,14 +44,26 @@ const LINGER: Duration = Duration::from_millis(200);
 /// A batch of this size is sent without waiting.
 const BATCH_BYTES: usize = 256 << 10;
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Readers may be waiting.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What a record must outlive before its answer leaves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Outlive {
     Process,
-    /// The caller then waits with [`ReadLog::is_soon_safe`].
     PowerCut,
+    /// The loss of this projection's disk. Only a commit will do.
+    Disk,
+}
+
+/// Where records wait for their commit.
+#[derive(Clone, Debug)]
+pub struct Folder {
+    pub disk: Arc<dyn Disk>,
+    /// Called before each sync, which it may hold back.
+    pub before_sync: fn(),
+    /// Changes when the machine starts, and is never 0.
+    pub boot: u64,
 }
 
 /// How full the queue may be for a record to be added.
@@ -61,12 +80,19 @@ pub struct ReadLog {
     /// With a batch's number, names it for good.
     process: u64,
     queue: Mutex<Queue>,
-    spool: Option<Arc<Spool>>,
+    disk: Option<Arc<dyn Disk>>,
+    spool: Option<Spool>,
+    keepsake: Option<Arc<KeepsakeFile>>,
+    boot: u64,
+    custody: watch::Sender<Custody>,
     /// Of the batches in `queue` and the one being committed.
     waiting_bytes: AtomicUsize,
     limit_bytes: usize,
-    /// Invariant: every record up to this one has committed.
-    committed: watch::Sender<Ticket>,
+    committed: Safe,
+    /// Changes with each batch that commits.
+    commits: watch::Sender<()>,
+    /// The ticket of the last record whose commit somebody is waiting for.
+    awaited: AtomicU64,
     has_records: Notify,
     is_urgent: Notify,
 }
@@ -77,14 +103,16 @@ struct Queue {
     batches: VecDeque<Batch>,
     newest: Ticket,
     batches_made: u64,
-    /// What earlier processes may not have committed, each after its file's name.
-    inherited: Vec<(String, Vec<u8>)>,
+    /// What earlier processes may not have committed.
+    inherited: Vec<Inherited>,
 }
 
 struct Batch {
     packer: Packer,
     /// They count from 1.
     number: u64,
+    began: Timestamp,
+    first: Ticket,
     last: Ticket,
     /// What its file has before the records.
     opening_bytes: usize,
@@ -93,22 +121,28 @@ struct Batch {
 }
 
 impl ReadLog {
-    /// The thread that syncs calls `before_sync` each time, which may hold it back.
-    pub fn new(
-        name: String,
-        disk: Option<Arc<dyn Disk>>,
-        before_sync: fn(),
-        limit_bytes: usize,
-    ) -> Self {
+    /// Without a folder nothing is kept, and only a record that must outlive the disk is waited for.
+    pub fn new(name: String, folder: Option<Folder>, limit_bytes: usize) -> Self {
+        let disk = folder.as_ref().map(|folder| Arc::clone(&folder.disk));
         let inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
         Self {
             name,
             process: rand::random(),
-            waiting_bytes: AtomicUsize::new(inherited.iter().map(|(_, batch)| batch.len()).sum()),
+            waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
-            spool: disk.map(|disk| Arc::new(Spool::start(disk, before_sync))),
+            keepsake: disk.clone().map(|disk| Arc::new(KeepsakeFile::open(disk))),
+            boot: folder.as_ref().map_or(0, |folder| folder.boot),
+            custody: watch::Sender::new(if disk.is_some() {
+                Custody::Untaken
+            } else {
+                Custody::Held
+            }),
+            spool: folder.map(|folder| Spool::start(folder.disk, folder.before_sync)),
+            disk,
             limit_bytes,
-            committed: watch::Sender::default(),
+            committed: Safe::default(),
+            commits: watch::Sender::default(),
+            awaited: AtomicU64::new(0),
             has_records: Notify::new(),
             is_urgent: Notify::new(),
         }
@@ -122,14 +156,19 @@ impl ReadLog {
         self.waiting_bytes() < self.limit_bytes * room as usize
     }
 
+    /// Starts to make a record outlive this much. It waits for nothing.
     pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
         let ticket = record.without_passwords(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
-        match (&self.spool, outlive) {
-            (Some(spool), Outlive::Process) => spool.write(),
-            (Some(spool), Outlive::PowerCut) => spool.start_sync(),
-            (None, _) => {}
+        match outlive {
+            Outlive::Disk => self.hurry(ticket),
+            _ => self.spool.iter().for_each(|spool| spool.start_saving(outlive)),
         }
         ticket
+    }
+
+    /// Whether an answer may leave with its record only in the folder. Ask once that has been added.
+    pub fn may_rely_on_folder(&self) -> bool {
+        *self.custody.borrow() == Custody::Held
     }
 
     /// Returns the batch that now ends with it, and where it starts in that batch's records.
@@ -149,6 +188,8 @@ impl ReadLog {
             queue.batches.push_back(Batch {
                 packer,
                 number,
+                began: now,
+                first: Ticket(previous.0 + 1),
                 last: previous,
                 opening_bytes,
                 provisional,
@@ -166,61 +207,79 @@ impl ReadLog {
         (batch, offset)
     }
 
-    /// Whether a record that was added to outlive a power cut is safe within the time that a sound
-    /// disk needs. If not, go on to [`ReadLog::wait_until_safe`].
-    pub async fn is_soon_safe(&self, ticket: Ticket) -> bool {
+    /// Whether a record is safe within the time that a sound disk needs. If not, go on to
+    /// [`ReadLog::wait_until_safe`].
+    pub async fn is_soon_safe(&self, ticket: Ticket, outlive: Outlive) -> bool {
         match &self.spool {
-            Some(spool) => spool.is_soon_safe(ticket).await,
+            _ if outlive == Outlive::Disk => self.committed.covers(ticket),
+            Some(spool) => spool.is_soon_safe(ticket, outlive).await,
             None => true,
         }
     }
 
-    /// Hurries the commit of such a record, and returns once it is synced or committed.
-    pub async fn wait_until_safe(&self, ticket: Ticket) {
-        let Some(safe) = self.spool.as_ref().and_then(|spool| spool.safe().wait_for(ticket)) else {
-            return;
+    /// Hurries a record's commit, and returns once it would outlive this much.
+    pub async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) {
+        let safe = match &self.spool {
+            _ if outlive == Outlive::Disk => &self.committed,
+            Some(spool) => spool.safe(outlive),
+            None => return,
         };
-        tokio::select! {
-            biased;
-            Ok(()) = safe => {}
-            () = self.wait_for_commit(ticket) => {}
+        if let Some(safe) = safe.wait_for(ticket) {
+            self.hurry(ticket);
+            safe.await.expect("a waiter is dropped only once it is answered");
         }
     }
 
     pub async fn wait_for(&self, room: Room) {
-        self.hurry_until(|_| self.has(room)).await;
+        let mut commits = self.commits.subscribe();
+        while !self.has(room) {
+            self.hurry(self.queue.lock().newest);
+            commits.changed().await.expect("the sender is a field of this");
+        }
     }
 
-    pub async fn wait_for_commit(&self, ticket: Ticket) {
-        self.hurry_until(|committed| *committed >= ticket).await;
-    }
-
-    /// Returns once every record that has been added has committed.
+    /// Returns once every record that has been added or inherited has committed.
     pub async fn flush(&self) {
-        let newest = self.queue.lock().newest;
-        self.wait_for_commit(newest).await;
+        let (newest, mut commits) = (self.queue.lock().newest, self.commits.subscribe());
+        self.wait_until_safe(newest, Outlive::Disk).await;
+        while !self.queue.lock().inherited.is_empty() {
+            commits.changed().await.expect("the sender is a field of this");
+        }
     }
 
-    async fn hurry_until(&self, is_done: impl Fn(&Ticket) -> bool) {
-        let mut committed = self.committed.subscribe();
-        while !is_done(&committed.borrow_and_update()) {
+    fn hurry(&self, ticket: Ticket) {
+        if self.awaited.fetch_max(ticket.0, SeqCst) < ticket.0 {
             self.is_urgent.notify_one();
-            committed.changed().await.expect("the sender is a field of this");
         }
     }
 
     /// Commits batches for ever. Run it once.
     pub async fn deliver(&self, projection: &Projection) {
-        let inherited = std::mem::take(&mut self.queue.lock().inherited);
-        for (name, batch) in inherited {
-            commit(projection, &batch).await;
+        self.take_custody(projection).await;
+        self.commit_inherited(projection).await;
+        tokio::join!(self.keep_renewing(), self.commit_batches(projection));
+    }
+
+    async fn commit_inherited(&self, projection: &Projection) {
+        let take = |file: &mut Inherited| (file.name.take(), std::mem::take(&mut file.batch));
+        let files: Vec<_> = self.queue.lock().inherited.iter_mut().map(take).collect();
+        for (name, batch) in files {
+            if !batch.is_empty() {
+                transact(projection, Start::Applied, |txn| insert(txn, &batch).map(drop)).await;
+            }
             self.waiting_bytes.fetch_sub(batch.len(), Relaxed);
-            self.committed.send_modify(|_| {});
-            self.spool.iter().for_each(|spool| _ = spool.disk().remove(&name));
+            self.queue.lock().inherited.pop();
+            self.commits.send_replace(());
+            if let (Some(disk), Some(name)) = (self.disk.clone(), name) {
+                spawn_blocking(move || disk.remove(&name));
+            }
         }
+    }
+
+    async fn commit_batches(&self, projection: &Projection) {
         let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
         loop {
-            let Batch { packer, number: sequence, last, .. } = self.next_batch().await;
+            let Batch { packer, number: sequence, began, last, .. } = self.next_batch().await;
             let (bytes, process) = (packer.bytes(), self.process);
             let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
             let finish = move || {
@@ -230,13 +289,15 @@ impl ReadLog {
             let batch = if is_brief { Ok(finish()) } else { spawn_blocking(finish).await };
             // That fails only when the process is ending, and the next one has the copy.
             let Ok(batch) = batch else { return };
-            commit(projection, &batch).await;
+            transact(projection, Start::Applied, |txn| match insert(txn, &batch)? {
+                true => self.renew_claim(txn, began),
+                false => Ok(()),
+            })
+            .await;
             self.waiting_bytes.fetch_sub(bytes, Relaxed);
-            self.committed.send_replace(last);
-            if let Some(spool) = self.spool.clone() {
-                spool.safe().raise(last);
-                spawn_blocking(move || spool.release(sequence));
-            }
+            self.committed.raise(last);
+            self.spool.iter().for_each(|spool| spool.release(sequence, last));
+            self.commits.send_replace(());
         }
     }
 
@@ -244,9 +305,12 @@ impl ReadLog {
         while self.queue.lock().batches.is_empty() {
             self.has_records.notified().await;
         }
-        if self.queue.lock().batches.len() == 1 {
-            _ = timeout(LINGER, self.is_urgent.notified()).await;
-        }
+        let may_linger = || {
+            let batches = &self.queue.lock().batches;
+            batches.len() == 1 && self.awaited.load(SeqCst) < batches[0].first.0
+        };
+        let latest = Instant::now() + LINGER;
+        while may_linger() && timeout_at(latest, self.is_urgent.notified()).await.is_ok() {}
         let mut queue = self.queue.lock();
         let mut batch = queue.batches.pop_front().expect("only this task takes batches");
         // It waits for no reader, and its own entry would have spoilt their guess.
@@ -257,28 +321,52 @@ impl ReadLog {
     }
 }
 
-/// Returns once a batch, given as its key and then its value, is in the log.
-async fn commit(projection: &Projection, batch: &[u8]) {
+/// Writes a batch, given as its key and then its value. Returns false if the log has it already, so
+/// one whose fate was unknown is not written twice.
+fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
     let (key, value) = batch.split_at(KEY_BYTES);
-    while !try_commit(projection, key, value).await.unwrap_or_else(|error| {
-        tracing::debug!(%error, "a batch of the read log must be sent again");
-        false
-    }) {
-        sleep(RETRY_PAUSE).await;
+    let is_new = txn.get(key)?.is_none();
+    if is_new {
+        txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
     }
+    Ok(is_new)
 }
 
-/// Whether the batch is now in the log. It reads no key but its own, so it conflicts with no
-/// other batch, and one whose fate was unknown is not written twice.
-async fn try_commit(projection: &Projection, key: &[u8], value: &[u8]) -> Result<bool> {
-    let mut attempts = projection.attempts(ATTEMPT_LIMIT);
-    let mut txn = attempts.begin(Position::ORIGIN).await.map_err(read_error)?;
-    if txn.get(key)?.is_some() {
-        return Ok(true);
+#[derive(Clone, Copy)]
+enum Start {
+    Applied,
+    /// For work that may write nothing because of what it reads.
+    Fresh,
+}
+
+/// Runs `work` until what it writes has committed. It reads no keys but one projection's, so it
+/// conflicts with no other's batches.
+async fn transact(
+    projection: &Projection,
+    start: Start,
+    work: impl Fn(&mut Transaction) -> Result<()>,
+) {
+    let attempt = async || -> Result<()> {
+        let mut attempts = projection.attempts(ATTEMPT_LIMIT);
+        loop {
+            let txn = match start {
+                Start::Applied => attempts.begin(Position::ORIGIN).await,
+                Start::Fresh => attempts.begin_fresh(Position::ORIGIN).await,
+            };
+            let mut txn = txn.map_err(read_error)?;
+            work(&mut txn)?;
+            let label = Label { reason: "read log", ..Label::default() };
+            if !txn.has_writes()
+                || attempts.finish(&txn, label).await.map_err(commit_error)? != Finish::RunAgain
+            {
+                return Ok(());
+            }
+        }
+    };
+    while let Err(error) = attempt().await {
+        tracing::debug!(%error, "an entry of the read log must be sent again");
+        sleep(RETRY_PAUSE).await;
     }
-    txn.insert(key.to_vec(), value.to_vec()).map_err(|error| write_error(error.into()))?;
-    let label = Label { reason: "read log", ..Label::default() };
-    Ok(attempts.finish(&txn, label).await.map_err(commit_error)? != Finish::RunAgain)
 }
 
 /// The time that records get, and that statements see.

@@ -6,7 +6,7 @@
 
 use daybook_evidence::read_log::Record;
 
-use crate::{Batch, ReadLog, Ticket};
+use crate::{Batch, Outlive, ReadLog, Ticket};
 
 /// Dropping it makes the record void.
 pub struct Provisional<'a> {
@@ -26,7 +26,7 @@ impl ReadLog {
             batch.provisional.push(offset);
             Provisional { log: self, batch: batch.number, offset, ticket: batch.last }
         });
-        self.spool.iter().for_each(|spool| spool.start_sync());
+        self.spool.iter().for_each(|spool| spool.start_saving(Outlive::PowerCut));
         provisional
     }
 

@@ -15,7 +15,7 @@ pub struct Safe(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// Invariant: every record up to this one is synced or committed.
+    /// Invariant: every record up to this one is safe.
     last: Ticket,
     /// Invariant: in order, and all after `last`.
     waiters: VecDeque<(Ticket, oneshot::Sender<()>)>,
@@ -31,6 +31,10 @@ impl Safe {
             state.waiters.insert(place, (ticket, waiter));
             reply
         })
+    }
+
+    pub fn covers(&self, ticket: Ticket) -> bool {
+        ticket <= self.0.lock().last
     }
 
     pub fn raise(&self, last: Ticket) {

@@ -1,6 +1,7 @@
 //! The file that holds one uncommitted batch. `docs/read-log.md` specifies the bytes.
 //!
-//! It is only ever appended to, so a power cut cannot harm what an earlier sync covered.
+//! It is only ever appended to, so a power cut cannot harm what an earlier sync covered. Zeros follow
+//! its last chunk, so anything else there is damage.
 
 use std::io;
 use std::sync::Arc;
@@ -9,11 +10,12 @@ use daybook_disk::{Disk, File};
 use daybook_evidence::read_log::VOID;
 
 const PREFIX: &str = "read-log-";
-/// A chunk's length, and the checksum of the batch up to its end. A chunk left by the file's
-/// last use fails that checksum, since no two batches start alike.
+/// A chunk's length, and the checksum of the batch up to its end.
 const HEADER_BYTES: usize = 8;
 /// Holds a full batch, unless its last record is long or it came in very many chunks.
 const USUAL_BYTES: usize = super::BATCH_BYTES + (16 << 10);
+/// A kill can stop a write where it crosses from one of these to the next.
+const PAGE_BYTES: usize = 4096;
 
 pub struct Sheet {
     pub name: String,
@@ -34,18 +36,32 @@ impl Sheet {
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.checksum.update(bytes);
-        let header = [bytes.len() as u32, self.checksum.clone().finalize()].map(u32::to_le_bytes);
-        self.file.write_at(self.end as u64, &[header.as_flattened(), bytes].concat())?;
+        self.write(self.end, header(bytes.len(), self.checksum.clone().finalize()), bytes)?;
         self.end += HEADER_BYTES + bytes.len();
         Ok(())
     }
 
     /// Makes it ready for another batch, if it is worth keeping.
     pub fn clear(&mut self) -> bool {
-        let is_usual = std::mem::take(&mut self.end) <= 2 * USUAL_BYTES;
+        let used = std::mem::take(&mut self.end).saturating_sub(HEADER_BYTES);
         self.checksum.reset();
-        is_usual && self.file.write_at(0, &[0; HEADER_BYTES]).is_ok()
+        used <= 2 * USUAL_BYTES && self.write(0, [0; HEADER_BYTES], &vec![0; used]).is_ok()
     }
+
+    /// A write that could be left half done says so in its header, until it is whole.
+    fn write(&self, at: usize, header: [u8; HEADER_BYTES], body: &[u8]) -> io::Result<()> {
+        if at % PAGE_BYTES + HEADER_BYTES + body.len() <= PAGE_BYTES {
+            return self.file.write_at(at as u64, &[&header, body].concat());
+        }
+        self.file.write_at(at as u64, &[&UNFINISHED, body].concat())?;
+        self.file.write_at(at as u64, &header)
+    }
+}
+
+const UNFINISHED: [u8; HEADER_BYTES] = *b"\0\0\0\0more";
+
+fn header(length: usize, checksum: u32) -> [u8; HEADER_BYTES] {
+    (u64::from(checksum) << 32 | length as u64).to_le_bytes()
 }
 
 /// Makes the record at `offset` in the batch void. No other chunk starts with that byte.
@@ -57,24 +73,42 @@ pub fn voided_by(chunk: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes(chunk.strip_prefix(&[VOID])?.try_into().ok()?) as usize)
 }
 
-/// The name and batch of each file that earlier processes left. Empty ones are removed.
-pub fn inherited(disk: &dyn Disk) -> Vec<(String, Vec<u8>)> {
-    let names = disk.list().unwrap_or_default().into_iter();
-    let with_batch = |name: String| match disk.read(&name) {
-        Ok(file) => match whole_chunks(&file.unwrap_or_default()) {
-            batch if batch.is_empty() => disk.remove(&name).ok().and(None),
-            batch => Some((name, batch)),
-        },
-        Err(error) => {
-            tracing::error!(%error, file = name, "records of reads cannot be read");
-            None
-        }
-    };
-    names.filter(|name| name.starts_with(PREFIX)).filter_map(with_batch).collect()
+/// What an earlier process left in one file.
+pub struct Inherited {
+    /// `None` if it cannot be read, and so must stay.
+    pub name: Option<String>,
+    /// As much as can be trusted, which may be nothing.
+    pub batch: Vec<u8>,
+    pub is_whole: bool,
 }
 
-fn whole_chunks(mut file: &[u8]) -> Vec<u8> {
+/// Removes the files that are empty.
+pub fn inherited(disk: &dyn Disk) -> Vec<Inherited> {
+    let unreadable = |error: io::Error| {
+        tracing::error!(%error, "records of reads cannot be read");
+        Inherited { name: None, batch: Vec::new(), is_whole: false }
+    };
+    let names = match disk.list() {
+        Ok(names) => names.into_iter(),
+        Err(error) => return vec![unreadable(error)],
+    };
+    let is_sheet = |name: &String| {
+        name.strip_prefix(PREFIX).is_some_and(|rest| u64::from_str_radix(rest, 16).is_ok())
+    };
+    let with_batch = |name: String| match disk.read(&name) {
+        Ok(file) => match whole_chunks(&file.unwrap_or_default()) {
+            (batch, true) if batch.is_empty() => disk.remove(&name).ok().and(None),
+            (batch, is_whole) => Some(Inherited { name: Some(name), batch, is_whole }),
+        },
+        Err(error) => Some(unreadable(error)),
+    };
+    names.filter(is_sheet).filter_map(with_batch).collect()
+}
+
+/// Also says whether they end as a writer leaves them.
+fn whole_chunks(mut file: &[u8]) -> (Vec<u8>, bool) {
     let (mut batch, mut checksum) = (Vec::new(), crc32fast::Hasher::new());
+    let is_cut_short = file.len() < USUAL_BYTES;
     while let Some((header, rest)) = file.split_first_chunk::<HEADER_BYTES>() {
         let header = u64::from_le_bytes(*header);
         let Some((chunk, rest)) = rest.split_at_checked(header as u32 as usize) else { break };
@@ -88,7 +122,9 @@ fn whole_chunks(mut file: &[u8]) -> Vec<u8> {
         }
         file = rest;
     }
-    batch
+    let has_ended = file.starts_with(&UNFINISHED) || file.iter().all(|&byte| byte == 0);
+    let is_whole = has_ended && (batch.is_empty() || !is_cut_short);
+    (batch, is_whole)
 }
 
 #[cfg(test)]
@@ -98,7 +134,7 @@ mod tests {
     use super::*;
 
     fn batches(disk: &SimDisk) -> Vec<Vec<u8>> {
-        inherited(disk).into_iter().map(|(_, batch)| batch).collect()
+        inherited(disk).into_iter().map(|file| file.batch).collect()
     }
 
     #[test]
@@ -112,6 +148,26 @@ mod tests {
         assert_eq!(batches(&disk), [b"new"]);
         assert!(sheet.clear());
         assert!(batches(&disk).is_empty() && disk.list().unwrap().is_empty());
+    }
+
+    #[test]
+    fn any_flipped_bit_is_damage_and_a_write_that_was_stopped_is_not() {
+        let disk = SimDisk::new(0);
+        let mut sheet = Sheet::create(&disk).unwrap();
+        sheet.append(&[b'x'; 2 * PAGE_BYTES]).unwrap();
+        assert!(sheet.clear());
+        [b"one", b"two"].into_iter().for_each(|chunk| sheet.append(chunk).unwrap());
+        let mut file = disk.read(&sheet.name).unwrap().unwrap();
+        assert_eq!(whole_chunks(&file), (b"onetwo".into(), true));
+        for bit in 0..sheet.end * 8 {
+            file[bit / 8] ^= 1 << (bit % 8);
+            assert!(!whole_chunks(&file).1, "bit {bit}");
+            file[bit / 8] ^= 1 << (bit % 8);
+        }
+        assert!(!whole_chunks(&file[..sheet.end / 2]).1);
+        file[sheet.end..PAGE_BYTES].fill(b'x');
+        file[sheet.end..][..HEADER_BYTES].copy_from_slice(&UNFINISHED);
+        assert_eq!(whole_chunks(&file), (b"onetwo".into(), true));
     }
 
     #[test]

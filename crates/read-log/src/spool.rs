@@ -1,12 +1,14 @@
 //! Keeps uncommitted records on the projection's disk, in syncs that readers share.
 //!
-//! One thread writes all that has gathered and syncs it, again and again. A record is *safe*
-//! once it is synced here or committed in the log, whichever comes first. So a slow, full or
-//! failing disk costs readers a commit, and no more.
+//! One thread writes all that has gathered and syncs it, again and again. Another writes for those
+//! who need no sync, and frees files. No caller ever touches the disk. A record is *safe* once it is
+//! here or committed in the log, whichever comes first. So a slow, full, stalled or failing disk costs
+//! readers a commit, and no more.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,7 @@ use daybook_disk::{Disk, File};
 use daybook_lock::Mutex;
 use tokio::time::timeout;
 
+use super::Outlive;
 use super::safe::{Safe, Ticket};
 use super::sheet::{Sheet, void_chunk, voided_by};
 
@@ -25,16 +28,21 @@ const PATIENCE: Duration = Duration::from_millis(10);
 
 pub struct Spool {
     shared: Arc<Shared>,
-    /// The syncing thread ends when this is dropped.
-    wake: mpsc::SyncSender<()>,
+    /// Each thread ends when its sender is dropped. If a channel is full, a turn has yet to begin.
+    syncer: mpsc::SyncSender<()>,
+    writer: mpsc::SyncSender<()>,
 }
 
 struct Shared {
     disk: Arc<dyn Disk>,
     unwritten: Mutex<Unwritten>,
-    /// Taken before `unwritten`, and never held during a sync.
+    /// Only for the two threads. Taken before `unwritten`, and never held during a sync.
     sheets: Mutex<Sheets>,
-    safe: Safe,
+    written: Safe,
+    synced: Safe,
+    /// Batches up to this one are in the log.
+    committed: AtomicU64,
+    is_write_due: AtomicBool,
     /// From when a reader or a sync outlasts [`PATIENCE`], until a sync is quick again.
     is_slow: AtomicBool,
 }
@@ -53,36 +61,40 @@ struct Sheets {
     spares: Vec<Sheet>,
     unsynced: BTreeMap<u64, Arc<dyn File>>,
     has_unsynced_names: bool,
-    written: Ticket,
-    /// Batches up to this one are in the log.
-    committed: u64,
     /// The last batch that the disk failed to keep. No sync makes anything safe until it commits.
     failed: u64,
 }
 
 impl Spool {
     pub fn start(disk: Arc<dyn Disk>, before_sync: fn()) -> Self {
-        let (unwritten, sheets, safe, is_slow) = Default::default();
-        let shared = Arc::new(Shared { disk, unwritten, sheets, safe, is_slow });
-        let (wake, woken) = mpsc::sync_channel(1);
-        let syncer = Arc::clone(&shared);
-        let sync_when_woken = move || {
-            while woken.recv().is_ok() {
-                before_sync();
-                // This sync serves whoever asked meanwhile.
-                _ = woken.try_recv();
-                syncer.sync();
-            }
-        };
-        std::thread::Builder::new()
-            .name("db-read-log".into())
-            .spawn(sync_when_woken)
-            .expect("a starting process can have one more thread");
-        Self { shared, wake }
-    }
-
-    pub fn disk(&self) -> &dyn Disk {
-        &*self.shared.disk
+        let (unwritten, sheets, written, synced, committed, is_write_due, is_slow) =
+            Default::default();
+        let shared = Arc::new(Shared {
+            disk,
+            unwritten,
+            sheets,
+            written,
+            synced,
+            committed,
+            is_write_due,
+            is_slow,
+        });
+        let (for_syncer, for_writer) = (Arc::clone(&shared), Arc::clone(&shared));
+        let syncer = spawn("db-read-log", before_sync, move || for_syncer.sync());
+        let wake_syncer = syncer.clone();
+        let writer = spawn(
+            "db-read-write",
+            || {},
+            move || {
+                if for_writer.is_write_due.swap(false, SeqCst) {
+                    for_writer.write(&mut for_writer.sheets.lock());
+                }
+                if for_writer.free_committed() {
+                    _ = wake_syncer.try_send(());
+                }
+            },
+        );
+        Self { shared, syncer, writer }
     }
 
     /// Queues the next bytes of a batch, which end with the record `ticket`.
@@ -102,75 +114,89 @@ impl Spool {
         self.shared.unwritten.lock().chunks.push_back((batch, void_chunk(offset)));
     }
 
-    /// Makes what is queued outlive the process, though not the machine's power.
-    pub fn write(&self) {
-        self.shared.write(&mut self.shared.sheets.lock());
+    /// Asks that all that is queued be made to outlive this much, and does not wait.
+    pub fn start_saving(&self, outlive: Outlive) {
+        if outlive == Outlive::Process {
+            self.shared.is_write_due.store(true, SeqCst);
+            _ = self.writer.try_send(());
+        } else {
+            _ = self.syncer.try_send(());
+        }
     }
 
-    /// Asks for a sync of all that is queued, and does not wait for it.
-    pub fn start_sync(&self) {
-        // If the channel is full, a sync has yet to begin.
-        _ = self.wake.try_send(());
+    pub fn safe(&self, outlive: Outlive) -> &Safe {
+        if outlive == Outlive::Process { &self.shared.written } else { &self.shared.synced }
     }
 
-    pub fn safe(&self) -> &Safe {
-        &self.shared.safe
-    }
-
-    /// Waits for a record for as long as a sound disk needs, and not at all for a slow one.
-    pub async fn is_soon_safe(&self, ticket: Ticket) -> bool {
-        if self.shared.is_slow.load(Relaxed) {
+    /// Waits for a record for as long as a sound disk needs, and not at all for a slow sync.
+    pub async fn is_soon_safe(&self, ticket: Ticket, outlive: Outlive) -> bool {
+        let needs_sync = outlive != Outlive::Process;
+        if needs_sync && self.shared.is_slow.load(Relaxed) {
             return false;
         }
-        let Some(safe) = self.safe().wait_for(ticket) else { return true };
+        let Some(safe) = self.safe(outlive).wait_for(ticket) else { return true };
         let is_safe = timeout(PATIENCE, safe).await == Ok(Ok(()));
-        if !is_safe {
+        if needs_sync && !is_safe {
             self.shared.is_slow.store(true, Relaxed);
         }
         is_safe
     }
 
-    /// Frees a committed batch's file. It may wait for the disk.
-    pub fn release(&self, batch: u64) {
-        let mut sheets = self.shared.sheets.lock();
-        sheets.committed = sheets.committed.max(batch);
-        sheets.unsynced.remove(&batch);
-        let has_failed = batch <= sheets.failed;
-        if let Some(mut sheet) = sheets.in_use.remove(&batch) {
-            if !has_failed && sheets.spares.len() < SPARES && sheet.clear() {
-                return sheets.spares.push(sheet);
-            }
-            drop(sheets);
-            // One that stays behind is sent again by the next process, and found to have committed.
-            _ = self.shared.disk.remove(&sheet.name);
-        }
-        if has_failed {
-            self.start_sync();
-        }
+    /// This batch, which ends with the record `last`, has committed, and so have all before it.
+    pub fn release(&self, batch: u64, last: Ticket) {
+        self.shared.committed.store(batch, SeqCst);
+        self.shared.unwritten.lock().chunks.retain(|(of, _)| *of > batch);
+        self.shared.written.raise(last);
+        self.shared.synced.raise(last);
+        _ = self.writer.try_send(());
     }
 }
 
+/// Starts a thread that takes a turn when it is woken.
+fn spawn(name: &str, before: fn(), turn: impl Fn() + Send + 'static) -> mpsc::SyncSender<()> {
+    let (wake, woken) = mpsc::sync_channel(1);
+    let take_turns = move || {
+        while woken.recv().is_ok() {
+            before();
+            // This turn serves whoever asked meanwhile.
+            _ = woken.try_recv();
+            turn();
+        }
+    };
+    let thread = std::thread::Builder::new().name(name.into()).spawn(take_turns);
+    thread.expect("a starting process can have one more thread");
+    wake
+}
+
 impl Shared {
-    fn write(&self, sheets: &mut Sheets) {
+    /// Returns the last record that it took.
+    fn write(&self, sheets: &mut Sheets) -> Ticket {
         let (chunks, last) = {
             let mut unwritten = self.unwritten.lock();
             (std::mem::take(&mut unwritten.chunks), unwritten.last)
         };
         for (batch, chunk) in chunks {
-            if batch > sheets.committed.max(sheets.failed)
+            if batch > self.committed.load(SeqCst).max(sheets.failed)
                 && let Err(error) = sheets.append(&*self.disk, batch, &chunk)
             {
                 sheets.fail(batch, &error);
             }
         }
-        sheets.written = last;
+        if self.is_sound(sheets) {
+            self.written.raise(last);
+        }
+        last
+    }
+
+    fn is_sound(&self, sheets: &Sheets) -> bool {
+        sheets.failed <= self.committed.load(SeqCst)
     }
 
     fn sync(&self) {
         let started = Instant::now();
         let mut sheets = self.sheets.lock();
-        self.write(&mut sheets);
-        let (files, written) = (std::mem::take(&mut sheets.unsynced), sheets.written);
+        let written = self.write(&mut sheets);
+        let files = std::mem::take(&mut sheets.unsynced);
         let has_new_names = std::mem::take(&mut sheets.has_unsynced_names);
         drop(sheets);
         let mut synced = files.values().try_for_each(|file| file.sync());
@@ -180,14 +206,34 @@ impl Shared {
         let mut sheets = self.sheets.lock();
         if let Err(error) = synced {
             // A failed sync is never tried again, so no file of that time is trusted.
-            let newest = sheets.in_use.keys().next_back().copied().unwrap_or(sheets.committed);
-            sheets.fail(newest, &error);
+            let newest = sheets.in_use.keys().next_back().copied();
+            sheets.fail(newest.unwrap_or(self.committed.load(SeqCst)), &error);
             sheets.spares.drain(..).for_each(|spare| _ = self.disk.remove(&spare.name));
-        } else if sheets.failed <= sheets.committed {
+        } else if self.is_sound(&sheets) {
             drop(sheets);
             self.is_slow.store(started.elapsed() >= PATIENCE, Relaxed);
-            self.safe.raise(written);
+            self.synced.raise(written);
         }
+    }
+
+    /// Frees the files of committed batches. Returns whether a failure has passed with them, so that
+    /// a sync may make later records safe.
+    fn free_committed(&self) -> bool {
+        let (mut sheets, mut spent) = (self.sheets.lock(), Vec::new());
+        let (committed, mut has_failed) = (self.committed.load(SeqCst), false);
+        sheets.unsynced.retain(|&batch, _| batch > committed);
+        let later = sheets.in_use.split_off(&(committed + 1));
+        for (batch, mut sheet) in std::mem::replace(&mut sheets.in_use, later) {
+            has_failed |= batch <= sheets.failed;
+            match batch > sheets.failed && sheets.spares.len() < SPARES && sheet.clear() {
+                true => sheets.spares.push(sheet),
+                false => spent.push(sheet),
+            }
+        }
+        drop(sheets);
+        // One that stays behind is sent again by the next process, and found to have committed.
+        spent.into_iter().for_each(|sheet| _ = self.disk.remove(&sheet.name));
+        has_failed
     }
 }
 

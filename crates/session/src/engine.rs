@@ -9,7 +9,7 @@ use daybook_disk::Disk;
 use daybook_projection::Projection;
 use daybook_proof::NoteKey;
 use daybook_query::Limits;
-use daybook_read_log::ReadLog;
+use daybook_read_log::{Folder, ReadLog};
 use daybook_value::Result;
 use daybook_write::Writer;
 use ring::hmac;
@@ -48,10 +48,12 @@ pub struct Options {
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
     /// Where the read log keeps what has not committed, in case the process ends or the power
-    /// fails. Without it, nothing is kept and no answer waits.
+    /// fails. Without it nothing is kept, and only a role that is set to `strict` waits.
     pub disk: Option<Arc<dyn Disk>>,
     /// Called before each of the read log's syncs, which it may hold back.
     pub before_sync: fn(),
+    /// Changes when the machine starts, and is never 0.
+    pub boot: u64,
 }
 
 impl Default for Options {
@@ -69,6 +71,7 @@ impl Default for Options {
             read_log_bytes: 64 << 20,
             disk: None,
             before_sync: || {},
+            boot: 1,
         }
     }
 }
@@ -107,6 +110,8 @@ impl Engine {
             hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &cluster_key), b"daybook sessions");
         let mut default_settings = Settings::default();
         default_settings.fix("max_connections", &options.max_connections.to_string());
+        let Options { before_sync, boot, .. } = options;
+        let folder = options.disk.clone().map(|disk| Folder { disk, before_sync, boot });
         Self(Arc::new(Shared {
             is_log_still: AtomicBool::new(false),
             was_upgraded: AtomicBool::new(false),
@@ -121,12 +126,7 @@ impl Engine {
             holdings: Holdings::default(),
             transaction_memory: Budget::new(options.transaction_memory_bytes),
             counts: Counts::default(),
-            read_log: ReadLog::new(
-                options.name.clone(),
-                options.disk.clone(),
-                options.before_sync,
-                options.read_log_bytes,
-            ),
+            read_log: ReadLog::new(options.name.clone(), folder, options.read_log_bytes),
             projection,
             options,
             key,
@@ -148,6 +148,15 @@ impl Engine {
     /// [`Engine::housekeep`] to be running, and waits for as long as the log is away.
     pub async fn flush_read_log(&self) {
         self.0.read_log.flush().await;
+    }
+
+    pub fn read_log(&self) -> &ReadLog {
+        &self.0.read_log
+    }
+
+    /// Ends every session, as `pg_terminate_backend()` does.
+    pub fn terminate_all(&self) {
+        self.0.callers.all().iter().for_each(|caller| caller.terminate());
     }
 }
 

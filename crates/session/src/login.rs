@@ -60,7 +60,9 @@ impl Engine {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Use another projection.")
         })?;
-        _ = shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT).await;
+        // Until custody is taken, the session's answers would all wait for commits.
+        let custody = tokio::time::timeout(FRESH_ROLES_WAIT, shared.read_log.wait_for_custody());
+        _ = tokio::join!(custody, shared.projection.read(ReadAt::Fresh, FRESH_ROLES_WAIT));
         let found =
             role_in(shared, &roles_in_force(shared).await?, role)?.filter(|role| role.login);
         let decoy = decoy(shared, role);

@@ -1,49 +1,42 @@
 //! The one place that every login, read, commit and refusal passes, to be counted and recorded.
 //!
-//! A read whose record needs a wait for room or for its commit runs on a thread of its own, and
-//! waits there before it starts. The wait for a sync comes later, in [`Session::wait_for_records`],
-//! which whoever passes a session's output on must call first.
+//! A statement runs without waiting for its record: only its output waits, as `unsent` describes.
+//! A read that must wait for room runs on a thread of its own, and waits there before it starts.
+
+mod unsent;
 
 use std::borrow::Cow;
-use std::pin::pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, Record, end_of_password_word, put_parameter};
 use daybook_format::{Actor, Position};
-use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
+use daybook_read_log::{Outlive, Provisional, ReadLog, Room};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
+pub(crate) use self::unsent::Unsent;
 use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
 use crate::statement::Action;
-use crate::{Call, Replaces, Session, syntax};
+use crate::{Call, syntax};
 
 /// A read with a longer statement and parameters is refused, since it cannot be recorded whole.
 const MAX_READ_BYTES: usize = 32 << 20;
 /// Of a refused statement, and of its parameters, no more than this is kept.
 const MAX_REFUSED_BYTES: usize = 16 << 10;
 
-/// A reader that will not wait for other nodes at all must still wait for this one's disk.
-const LEAST_SYNC_WAIT: Duration = Duration::from_secs(1);
+/// An error that says nothing of the data waits no longer than this for its record to be written.
+const MOST_TRANSIENT_WAIT: Duration = Duration::from_millis(100);
 
 pub(crate) enum Event {
     Login,
     FailedLogin,
     Commit { at: Position },
     RunAgain,
-}
-
-/// What a session has done since its output last left.
-#[derive(Default)]
-pub(crate) struct Unsent {
-    /// The ticket of the last record that must be safe first, or 0.
-    record: AtomicU64,
 }
 
 /// A statement and its arguments.
@@ -115,7 +108,8 @@ impl Caller {
         let count = match event {
             Event::Login => {
                 tracing::debug!(role, ?peer, "login");
-                self.add_record(&self.record(Kind::Login), ReadLogMode::Synced);
+                let ticket = self.read_log().add(&self.record(Kind::Login), Outlive::PowerCut);
+                self.unsent.note(ticket, Outlive::PowerCut);
                 &counts.logins
             }
             Event::FailedLogin => {
@@ -143,6 +137,7 @@ impl Caller {
     ) -> SqlError {
         tracing::debug!(role = self.name, code = %error.code, "refusal");
         self.engine.0.counts.errors.fetch_add(1, Relaxed);
+        self.unsent.forget_unreleased();
         self.read_log().wait_for(Room::Reserve).await;
         let (statement, parameters) =
             refused.as_ref().map(|r| r.statement_and_parameters(&context)).unwrap_or_default();
@@ -153,61 +148,60 @@ impl Caller {
             sqlstate: error.code.as_str(),
             ..self.record(Kind::Refusal)
         };
-        // Any other error may quote a row, so it is an answer too.
-        let mode = if is_transient(&error) { ReadLogMode::Off } else { self.local_read_log_mode() };
         let read_log = self.read_log();
-        let recorded = match mode {
-            ReadLogMode::Off | ReadLogMode::Batched => {
-                read_log.add(&record, Outlive::Process);
-                Some(())
+        if is_transient(&error) {
+            let ticket = read_log.add(&record, Outlive::Process);
+            if !read_log.is_soon_safe(ticket, Outlive::Process).await {
+                _ = timeout(
+                    MOST_TRANSIENT_WAIT,
+                    read_log.wait_until_safe(ticket, Outlive::Process),
+                )
+                .await;
             }
-            ReadLogMode::Synced => {
-                self.wait_until_safe(read_log.add(&record, Outlive::PowerCut)).await
-            }
-            ReadLogMode::Strict => {
-                let ticket = read_log.add(&record, Outlive::Process);
-                self.within_wait_limit(read_log.wait_for_commit(ticket)).await
-            }
-        };
-        recorded.map_or_else(|| not_recorded(self.waits.limit()), |()| error)
-    }
-
-    async fn wait_until_safe(&self, ticket: Ticket) -> Option<()> {
-        if self.read_log().is_soon_safe(ticket).await {
-            return Some(());
+            return error;
         }
-        let least = Instant::now() + LEAST_SYNC_WAIT;
-        let mut safe = pin!(self.read_log().wait_until_safe(ticket));
-        match self.within_wait_limit(&mut safe).await {
-            None => timeout_at(least, safe).await.ok(),
-            done => done,
-        }
+        // Any other error may quote a row, so it is an answer too.
+        let outlive = outlive_in(self.local_read_log_mode());
+        let ticket = read_log.add(&record, outlive);
+        self.wait_until_safe(ticket, self.for_answer(outlive)).await.err().unwrap_or(error)
     }
 
     /// Whether [`Job::witness_read`] would have to block.
     pub fn must_wait_to_read(&self, today: &Catalog) -> bool {
-        match self.read_log_mode(today) {
-            ReadLogMode::Off => false,
-            ReadLogMode::Batched | ReadLogMode::Synced => !self.read_log().has(Room::Usual),
-            ReadLogMode::Strict => true,
-        }
+        !self.read_log().has(Room::Usual) && self.read_log_mode(today) != ReadLogMode::Off
     }
 
     fn read_log_mode(&self, today: &Catalog) -> ReadLogMode {
-        today.role(self.role).map(Role::read_log_mode).unwrap_or_default()
+        let is_set = |role: &&Role| role.settings.contains_key(ReadLogMode::SETTING);
+        today.role(self.role).filter(is_set).map_or(self.usual_read_log_mode(), Role::read_log_mode)
+    }
+
+    /// The default guards against the loss of a disk, so it means nothing to an engine without one.
+    fn usual_read_log_mode(&self) -> ReadLogMode {
+        if self.engine.0.options.disk.is_some() {
+            ReadLogMode::default()
+        } else {
+            ReadLogMode::Synced
+        }
     }
 
     fn local_read_log_mode(&self) -> ReadLogMode {
-        self.engine.0.local_catalog().map(|today| self.read_log_mode(&today)).unwrap_or_default()
+        let today = self.engine.0.local_catalog();
+        today.map_or(self.usual_read_log_mode(), |today| self.read_log_mode(&today))
     }
 
-    /// Adds a record whose commit nobody waits for.
+    /// Adds the record of an answer, which cannot leave until that is safe.
     fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) {
-        if mode < ReadLogMode::Synced {
-            self.read_log().add(record, Outlive::Process);
+        let ticket = self.read_log().add(record, outlive_in(mode));
+        self.unsent.note(ticket, self.for_answer(outlive_in(mode)));
+    }
+
+    /// What a record that has just been added must outlive, if its mode asks for `wanted`.
+    fn for_answer(&self, wanted: Outlive) -> Outlive {
+        if wanted == Outlive::Disk || self.read_log().may_rely_on_folder() {
+            wanted
         } else {
-            let ticket = self.read_log().add(record, Outlive::PowerCut);
-            self.unsent.record.fetch_max(ticket.0, Relaxed);
+            Outlive::Disk
         }
     }
 
@@ -236,20 +230,6 @@ impl Caller {
             position: None,
             sqlstate: "",
         }
-    }
-}
-
-impl Session {
-    /// Returns once this session's records would outlive a power cut. No output may leave before.
-    /// After an error, none that was waiting may leave at all.
-    pub async fn wait_for_records(&self) -> Result<()> {
-        let caller = self.caller();
-        let record = caller.unsent.record.swap(0, Relaxed);
-        if record != 0 && Box::pin(caller.wait_until_safe(Ticket(record))).await.is_none() {
-            return Err(self.qualify(not_recorded(caller.waits.limit()), Replaces::Output));
-        }
-        self.note_told(Replaces::Output);
-        Ok(())
     }
 }
 
@@ -290,7 +270,7 @@ impl Job {
     pub fn keep_guess(&self, guess: Provisional<'_>) -> bool {
         let Some(ticket) = guess.keep() else { return false };
         self.shared().counts.reads.fetch_add(1, Relaxed);
-        self.caller.unsent.record.fetch_max(ticket.0, Relaxed);
+        self.caller.unsent.note(ticket, self.caller.for_answer(Outlive::PowerCut));
         true
     }
 
@@ -308,24 +288,14 @@ impl Job {
             return Ok(());
         }
         self.with_record(asked, at, |record| {
-            if !may_block || !caller.must_wait_to_read(today) {
-                caller.add_record(record, mode);
-                return Ok(());
+            if may_block && caller.must_wait_to_read(today) {
+                Handle::current().block_on(caller.unless_canceled(async {
+                    let room = caller.within_wait_limit(read_log.wait_for(Room::Usual)).await;
+                    room.ok_or_else(|| not_recorded(caller.waits.limit()))
+                }))?;
             }
-            let recorded = async {
-                read_log.wait_for(Room::Usual).await;
-                if mode == ReadLogMode::Strict {
-                    read_log.wait_for_commit(read_log.add(record, Outlive::Process)).await;
-                } else {
-                    caller.add_record(record, mode);
-                }
-            };
-            Handle::current().block_on(caller.unless_canceled(async {
-                caller
-                    .within_wait_limit(recorded)
-                    .await
-                    .ok_or_else(|| not_recorded(caller.waits.limit()))
-            }))
+            caller.add_record(record, mode);
+            Ok(())
         })
     }
 
@@ -350,6 +320,14 @@ impl Job {
             position: Some(at),
             ..caller.record(if asked.is_of_own_schema { Kind::UnexplainedRead } else { Kind::Read })
         })
+    }
+}
+
+fn outlive_in(mode: ReadLogMode) -> Outlive {
+    match mode {
+        ReadLogMode::Off | ReadLogMode::Batched => Outlive::Process,
+        ReadLogMode::Synced => Outlive::PowerCut,
+        ReadLogMode::Strict => Outlive::Disk,
     }
 }
 

@@ -32,11 +32,18 @@ pub enum Kind {
     /// Its text does not say what it read: its transaction had changed the schema, or its strings
     /// were withheld.
     UnexplainedRead = 4,
+    /// One end of a time from which records of answered reads may be missing.
+    Gap = 6,
+    /// The same, of a time when every recorded read had to commit before it was answered.
+    GapInLogins = 7,
 }
 
 impl Kind {
-    const ALL: [Self; 5] =
-        [Self::Read, Self::Refusal, Self::Login, Self::FailedLogin, Self::UnexplainedRead];
+    fn of(byte: u8) -> Option<Self> {
+        use Kind::*;
+        let all = [Read, Refusal, Login, FailedLogin, UnexplainedRead, Gap, GapInLogins];
+        all.into_iter().find(|&kind| kind as u8 == byte)
+    }
 
     pub fn name(self) -> &'static str {
         match self {
@@ -44,6 +51,7 @@ impl Kind {
             Self::Refusal => "refusal",
             Self::Login => "login",
             Self::FailedLogin => "failed login",
+            Self::Gap | Self::GapInLogins => "gap",
         }
     }
 }
@@ -240,17 +248,17 @@ impl<'a> Unpacker<'a> {
         while !self.input.is_empty() {
             match self.input.byte()? {
                 // Later records may use its texts.
-                VOID => self.record(Some(&Kind::Read))?,
-                kind => return self.record(Kind::ALL.get(usize::from(kind))).map(Some),
+                VOID => self.record(Some(Kind::Read))?,
+                kind => return self.record(Kind::of(kind)).map(Some),
             };
         }
         Ok(None)
     }
 
-    fn record(&mut self, kind: Option<&Kind>) -> Result<(Timestamp, Record<'a>), DecodeError> {
+    fn record(&mut self, kind: Option<Kind>) -> Result<(Timestamp, Record<'a>), DecodeError> {
         let time = Timestamp(self.first.0.saturating_add_unsigned(self.input.varint()?));
         let record = Record {
-            kind: *kind.ok_or(DecodeError::Invalid("kind of record"))?,
+            kind: kind.ok_or(DecodeError::Invalid("kind of record"))?,
             position: self.input.varint()?.checked_sub(1).map(Position::new),
             session: u32::from_be_bytes(self.input.array()?),
             actor: self.text()?,

@@ -20,6 +20,8 @@ pub enum Certainty {
     /// It asked for this key.
     Certain,
     Possible,
+    /// Not a read: records of reads may be missing here.
+    Gap,
 }
 
 impl Certainty {
@@ -27,6 +29,7 @@ impl Certainty {
         match self {
             Self::Certain => "certain",
             Self::Possible => "possible",
+            Self::Gap => "gap",
         }
     }
 }
@@ -93,6 +96,7 @@ impl<'a> Sieve<'a> {
         let version = match (record.kind, record.position) {
             (Kind::Read, Some(position)) => self.version_at(position)?,
             (Kind::Read | Kind::UnexplainedRead, _) => None,
+            (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
             _ => return Ok(None),
         };
         // Without the catalog that it was read under, its names could mean anything.

@@ -185,7 +185,8 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
         return Some(advice(
             format!("{name} has stopped answering: {}.", problem.unwrap_or("it has failed")),
             "Its data is kept as evidence. Stop it, move its data folder aside, and check that \
-             folder and a log replica's with `daybook verify`. If the log is sound, start it \
+             folder and a log replica's with `daybook verify`. If the log is sound, copy its \
+             read-log-* files, which hold records of reads, into a new data folder. Then start it \
              again and it refills itself.",
         ));
     }

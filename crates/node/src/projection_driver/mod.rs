@@ -3,6 +3,7 @@
 //! The core's steps are a task on the thread that has the links, so a message and the step that it
 //! causes need one wake-up between them. Whatever touches files is in [`workers`].
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
@@ -44,6 +45,10 @@ pub(crate) use workers::StoreHealth;
 
 /// How long a stopping projection waits for its clients' transactions.
 const DRAIN_LIMIT: Duration = Duration::from_secs(5);
+/// Then for the sessions that it has ended, and for its records of reads. With the drain, these stay
+/// within the time that the operator's command waits.
+const ENDING_LIMIT: Duration = Duration::from_millis(500);
+const RECORDS_LIMIT: Duration = Duration::from_secs(3);
 
 pub(crate) struct ProjectionHandle {
     pub projection: Projection,
@@ -104,11 +109,14 @@ impl ProjectionHandle {
             name: membership.me().to_string(),
             disk: Some(disk.clone()),
             before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
+            // A boot that cannot be named must not pass for the last one.
+            boot: crate::marker::boot().map_or_else(|_| rand::random(), |boot| boot as u64) | 1,
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
         let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
         tokio::spawn(engine.clone().housekeep());
+        tokio::spawn(account_for_removed(engine.clone(), projection.clone(), membership.clone()));
         tokio::spawn(follow_certificate(membership.clone(), server.clone()));
 
         let shedding = Shedding::start(&projection, &server, disk, membership, network);
@@ -164,14 +172,48 @@ impl ProjectionHandle {
         Condition { state, problem, role }
     }
 
-    /// Refuses new clients, and lets the present ones finish their transactions.
-    pub async fn drain(&self) {
+    /// Refuses new clients, lets the present ones finish their transactions, and ends the rest.
+    async fn end_sessions(&self) {
         if timeout(DRAIN_LIMIT, self.server.drain()).await.is_err() {
             tracing::warn!("some clients were still busy");
+            self.engine.terminate_all();
+            _ = timeout(ENDING_LIMIT, self.server.drain()).await;
         }
-        if timeout(DRAIN_LIMIT, self.engine.flush_read_log()).await.is_err() {
-            let bytes = self.engine.stats().read_log_bytes;
+    }
+
+    /// Ends its sessions, and saves the records of their reads.
+    pub async fn drain(&self) {
+        self.end_sessions().await;
+        let read_log = self.engine.read_log();
+        let saved = async { tokio::join!(read_log.close(), read_log.flush()) };
+        if timeout(RECORDS_LIMIT, saved).await.is_err() {
+            let bytes = read_log.waiting_bytes();
             tracing::warn!(bytes, "the log is away, so records of reads wait in the data folder");
+        }
+    }
+
+    /// Ends its sessions for good. Returns whether the log now has every record of their reads.
+    pub async fn leave(&self) -> bool {
+        self.end_sessions().await;
+        let given_up = self.engine.read_log().give_up_custody(&self.projection);
+        timeout(RECORDS_LIMIT, given_up).await.is_ok()
+    }
+}
+
+/// A removed projection never starts again, so the others must say if it took records with it.
+async fn account_for_removed(engine: Engine, projection: Projection, membership: Arc<Membership>) {
+    let (mut rosters, mut settled) = (membership.watch_roster(), BTreeSet::new());
+    rosters.mark_changed();
+    while rosters.changed().await.is_ok() {
+        let roster = membership.roster();
+        if roster.member(membership.me()).is_none() {
+            return engine.read_log().end_custody();
+        }
+        for name in roster.retired.iter().map(|member| member.name) {
+            if !name.is_log() && roster.member(name).is_none() && settled.insert(name) {
+                engine.read_log().wait_for_custody().await;
+                engine.read_log().account_for(&projection, &name.to_string()).await;
+            }
         }
     }
 }

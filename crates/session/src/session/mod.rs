@@ -265,7 +265,10 @@ impl Session {
 
     /// Runs a statement that reads or writes.
     async fn run(&mut self, call: Call, then: Then) -> Result<Reply> {
-        let reply = self.dispatch(call.clone(), then).await;
+        let mut reply = self.dispatch(call.clone(), then).await;
+        if !matches!(reply, Err(_) | Ok(Reply::Held)) {
+            reply = self.caller().wait_to_release().await.and(reply);
+        }
         if matches!(reply, Err(_) | Ok(Reply::Streaming(_))) {
             self.at_fault = Some(Refused::Call(call));
         }

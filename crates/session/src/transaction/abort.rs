@@ -41,7 +41,11 @@ impl Work {
             }
         }
         if are_true && self.attempts.is_fresh() {
-            self.hand_over(released, false);
+            match self.record_results(false).await {
+                Ok(()) => self.hand_over(released, false),
+                Err(unrecorded) if !is_transient(&error) => error = unrecorded,
+                Err(_) => {}
+            }
         }
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {
             self.attempts.unlock();

@@ -126,6 +126,7 @@ impl Work {
         }
         // Without a `COMMIT` to carry the error, it takes the place of the results.
         if finished.is_ok() || self.steps.last().is_some_and(|last| last.order.is_in_block) {
+            self.record_results(true).await?;
             self.hand_over(released, true);
         }
         finished

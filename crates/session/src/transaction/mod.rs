@@ -348,14 +348,33 @@ impl Work {
             self.steps[self.seen + early].result = Err(run::stamp_too_early());
             return Err(run::stamp_too_early());
         }
+        self.record_results(false).await?;
         self.hand_over(released, false);
+        Ok(())
+    }
+
+    /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
+    async fn record_results(&mut self, has_committed: bool) -> Result<()> {
+        let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
+        let mut has_results = false;
+        for step in &self.steps[self.seen..] {
+            let Ok(effect) = &step.result else { break };
+            has_results = true;
+            if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
+                step.order.job.witness_count(self.read_position());
+            }
+        }
+        match self.fate {
+            Fate::Unwritten if has_results => self.caller.wait_to_release().await?,
+            Fate::Unwritten => {}
+            _ => self.caller.unsent.release_unsaved(),
+        }
         Ok(())
     }
 
     /// Gives the results that have not been seen, up to the first error. They must be final.
     fn hand_over(&mut self, released: &mut Vec<Outcome>, has_committed: bool) {
         self.attempts.rely_on_locks();
-        let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         let position = self.shown_position().filter(|_| !has_committed);
         for step in &self.steps[self.seen..] {
             let at = position.and_then(|position| step.true_at(position));
@@ -368,9 +387,6 @@ impl Work {
                 self.fence = self.run.as_ref().map(Attempt::position);
             }
             let Ok(effect) = &step.result else { break };
-            if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
-                step.order.job.witness_count(self.read_position());
-            }
             let outcome = || Outcome { at, ..effect.outcome.clone() };
             released.extend(effect.streamed.is_none().then(outcome));
             self.seen += 1;

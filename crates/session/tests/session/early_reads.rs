@@ -64,7 +64,9 @@ async fn a_read_has_one_record_at_its_own_position_however_that_was_guessed() {
         let (cluster, disk) = (Cluster::start(), SimDisk::new(0));
         let mut admin = cluster.session(0, "admin").await;
         admin.query(SCHEMA).await.unwrap();
+        admin.query("ALTER ROLE ann SET daybook.read_log = synced").await.unwrap();
         let mut engine = Engine::new(cluster.running.projection(1), KEY, on(&disk));
+        engine.read_log().take_custody(&cluster.running.projection(1)).await;
         let login = engine.begin_login("ann", None).await.unwrap();
         let mut ann = login.accept(&[("daybook.wait_limit".into(), "1min".into())]).unwrap();
         let (query, mut expected) = ("SELECT dose FROM rx WHERE id = 1", Vec::new());

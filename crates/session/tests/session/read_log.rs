@@ -224,12 +224,16 @@ async fn a_strict_role_gets_no_answer_until_its_record_has_committed() {
     for script in [
         "SELECT drug FROM rx WHERE id = 'a'",
         "SELECT * FROM history('rx')",
-        "UPDATE rx SET drug = drug WHERE id = 'a' RETURNING drug",
         "UPDATE rx SET drug = drug::int WHERE id = 'a'",
         "BEGIN; SELECT drug FROM rx WHERE id = 'a'",
     ] {
         assert_eq!(say(&mut ann, script).await, ["error YD003"], "{script}");
     }
+    // A write does not wait to commit. Only its rows wait.
+    ann.query("ROLLBACK").await.unwrap();
+    let write = "UPDATE rx SET drug = drug WHERE id = 'a' RETURNING drug";
+    let said = say(&mut ann, write).await;
+    assert!(said == ["error 40003"] || said == ["error YD003"], "{said:?}");
 
     cluster.deliver();
     let mut ann = cluster.session(1, "ann").await;

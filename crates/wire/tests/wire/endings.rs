@@ -1,11 +1,10 @@
 //! Every way for a request to end, at every step of its commit. What its client is told must agree
 //! with the log.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
-use daybook_session::{CancelKey, Options, Session};
+use daybook_session::{CancelKey, Session};
 
 use crate::Cluster;
 use crate::client::Client;
@@ -73,8 +72,7 @@ async fn count(session: &mut Session, sql: &str) -> usize {
 
 async fn end(request: &'static [&'static str], step: Step, ending: Ending) {
     let disk = SimDisk::new(0);
-    let options = Options { disk: Some(Arc::new(disk.clone())), ..Options::default() };
-    let cluster = Cluster::with(options).await;
+    let cluster = Cluster::synced_on(&disk).await;
     let (mut client, mut holder) = (cluster.client().await, cluster.client().await);
     let (mut operator, projection) = (operator(&cluster).await, cluster.running.projection(0));
     client.script("CREATE TABLE t (k TEXT)").answer().await;

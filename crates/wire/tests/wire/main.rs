@@ -14,10 +14,11 @@ mod savepoints;
 mod schema_changes;
 
 use std::net::SocketAddr;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 
 use daybook_catalog::{ClusterKey, genesis};
+use daybook_disk::SimDisk;
 use daybook_projection::standalone::Standalone;
 use daybook_session::{Engine, Options};
 use daybook_wire::{Habit, Server, Tls};
@@ -60,6 +61,22 @@ impl Cluster {
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve(server.clone(), listener));
         Self { address, certificate, server, engine, running }
+    }
+
+    /// With a disk that the administrator's answers rely on, so that they need no housekeeping.
+    async fn synced_on(disk: &SimDisk) -> Self {
+        let options = Options { disk: Some(Arc::new(disk.clone())), ..Options::default() };
+        let cluster = Self::with(options).await;
+        cluster.engine.read_log().take_custody(&cluster.running.projection(0)).await;
+        for (role, sql) in [
+            ("admin", "CREATE ROLE deputy LOGIN SUPERUSER"),
+            ("deputy", "ALTER ROLE admin SET daybook.read_log = synced"),
+        ] {
+            let login = cluster.engine.begin_login(role, None).await.unwrap();
+            let patient = [("daybook.wait_limit".into(), "1min".into())];
+            login.accept(&patient).unwrap().query(sql).await.unwrap();
+        }
+        cluster
     }
 
     async fn client(&self) -> Client {

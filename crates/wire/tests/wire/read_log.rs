@@ -14,7 +14,7 @@ fn on(disk: &SimDisk) -> Options {
 }
 
 async fn start(disk: &SimDisk) -> (Cluster, Client) {
-    let cluster = Cluster::with(on(disk)).await;
+    let cluster = Cluster::synced_on(disk).await;
     let mut client = cluster.client().await;
     client.script("CREATE TABLE t (k TEXT PRIMARY KEY); INSERT INTO t VALUES ('a')").answer().await;
     (cluster, client)
@@ -92,4 +92,39 @@ async fn when_a_sync_fails_only_the_commit_lets_an_answer_leave() {
     for _ in 0..3 {
         assert!(patient.script("SELECT count(*) FROM t").answer().await.contains("[2]"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strict_read_that_cannot_be_recorded_fails_and_keeps_its_connection() {
+    let (cluster, mut admin) = start(&SimDisk::new(0)).await;
+    let role = "CREATE ROLE ann LOGIN SUPERUSER PASSWORD 'p'; ALTER ROLE ann SET daybook.read_log = strict";
+    admin.script(role).answer().await;
+    let mut ann = Client::connect(&cluster, false).await;
+    ann.log_in("ann", "p", None).await;
+    ann.script("SET daybook.wait_limit = '100ms'").answer().await;
+    for script in [
+        "SELECT k FROM t WHERE k = 'a'",
+        "SELECT k FROM t; SELECT k FROM t",
+        "SELECT k FROM t, generate_series(1, 100000)",
+        "COPY t TO STDOUT",
+        "SELECT k::int FROM t",
+        "SELECT k FROM t; SELECT k::int FROM t",
+        "DELETE FROM t WHERE k = 'absent'",
+        "BEGIN; SELECT k FROM t",
+        "BEGIN; SELECT k FROM t; SAVEPOINT s; SELECT 1 / 0",
+        "BEGIN; UPDATE t SET k = k",
+        "BEGIN; UPDATE t SET k = k RETURNING k",
+        "BEGIN; DECLARE c CURSOR FOR SELECT k FROM t; FETCH 1 c",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT k FROM t",
+    ] {
+        let answer = ann.script(script).answer().await;
+        let rest = answer.split_once("error YD003").map(|(before, _)| before.replace("BEGIN", ""));
+        assert!(rest.is_some_and(|it| !it.contains(['[', '1'])), "{script}: {answer}");
+        assert!(ann.script("ROLLBACK").answer().await.ends_with("ready I"), "{script}");
+    }
+
+    tokio::spawn(cluster.engine.clone().housekeep());
+    ann.script("SET daybook.wait_limit = '1min'").answer().await;
+    assert!(ann.script("FETCH 1 held").answer().await.contains("error 34000"));
+    assert!(ann.script("SELECT k FROM t").answer().await.contains("[a]"));
 }

@@ -1,0 +1,258 @@
+//! Which folder may hold records that the log lacks, so that none is lost in silence.
+//!
+//! The log has a *claim* for each projection, which names its folder. No answer relies on a folder
+//! before that folder's claim has committed. Whoever finds that a claimed folder is gone, older or
+//! damaged commits a gap, in the entry that replaces the claim.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daybook_catalog::{CatalogCache, ReadLogMode, spaces};
+use daybook_evidence::read_log::{KEY_BYTES, Kind, Name, Packer, Record, put_parameter};
+use daybook_format::{Position, Timestamp};
+use daybook_projection::{Projection, Transaction};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::{Context, Result, SqlError, Type, text};
+use daybook_write::write_error;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use zstd::bulk::Compressor;
+
+use crate::keepsake::{Keepsake, numbers};
+use crate::{Outlive, ReadLog, Start, transact, wall_clock};
+
+/// A copy of a folder is told from the folder itself once it is this old, and a batch has committed.
+const RENEWAL_GAP: Duration = Duration::from_secs(10);
+/// How far a projection's clock may be from the log's.
+const CLOCK_MARGIN_MICROS: i64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Custody {
+    Untaken,
+    /// Answers may rely on the folder.
+    Held,
+    Ended,
+}
+
+#[derive(Clone, Copy)]
+struct Claim {
+    folder: u64,
+    age: u64,
+    /// Every earlier record of this projection has committed, or is in a gap.
+    since: Timestamp,
+}
+
+#[derive(Clone, Copy)]
+enum Loss {
+    Folder,
+    Damage,
+    Power,
+    Removal,
+}
+
+/// After every batch's key.
+fn key_of(projection: &str) -> Vec<u8> {
+    [&spaces::READ_LOG.prefix()[..], &[0xff], projection.as_bytes()].concat()
+}
+
+impl Claim {
+    fn read(txn: &Transaction, projection: &str) -> Result<Option<Self>> {
+        let Some(found) = txn.get(&key_of(projection))? else { return Ok(None) };
+        let invalid = || SqlError::internal("the read log has an invalid claim");
+        let [folder, age, since] = numbers(&found.value).ok_or_else(invalid)?;
+        Ok(Some(Self { folder, age, since: Timestamp(since as i64) }))
+    }
+
+    fn bytes(self) -> Vec<u8> {
+        [self.folder, self.age, self.since.0 as u64].map(u64::to_be_bytes).concat()
+    }
+
+    fn write(self, txn: &mut Transaction, projection: &str) -> Result<()> {
+        txn.put(key_of(projection), self.bytes()).map_err(write_error)
+    }
+
+    fn delete(self, txn: &mut Transaction, projection: &str) -> Result<()> {
+        txn.delete(key_of(projection), self.bytes()).map_err(write_error)
+    }
+}
+
+impl ReadLog {
+    /// Returns once the log has this folder's claim, and a gap for whatever has been lost.
+    pub async fn take_custody(&self, projection: &Projection) {
+        let Some(file) = &self.keepsake else { return };
+        if *self.custody.borrow() != Custody::Untaken {
+            return;
+        }
+        let (Keepsake { folder, age, boot }, now) = (file.found, wall_clock());
+        let is_damaged = self.queue.lock().inherited.iter().any(|file| !file.is_whole);
+        transact(projection, Start::Fresh, |txn| {
+            let own = Claim { folder, age, since: now };
+            let Some(claim) = Claim::read(txn, &self.name)? else {
+                return own.write(txn, &self.name);
+            };
+            if claim.folder != folder || claim.age > age {
+                self.add_gap(txn, &self.name, Loss::Folder, (claim.since, now))?;
+                own.write(txn, &self.name)
+            } else if is_damaged {
+                self.add_gap(txn, &self.name, Loss::Damage, (claim.since, now))
+            } else if boot != 0 && boot != self.boot {
+                self.add_gap(txn, &self.name, Loss::Power, (claim.since, now))
+            } else {
+                Ok(())
+            }
+        })
+        .await;
+        self.custody.send_if_modified(|custody| {
+            let is_untaken = *custody == Custody::Untaken;
+            *custody = if is_untaken { Custody::Held } else { *custody };
+            is_untaken
+        });
+    }
+
+    /// Returns once [`ReadLog::take_custody`] has, or never needs to.
+    pub async fn wait_for_custody(&self) {
+        _ = self.custody.subscribe().wait_for(|custody| *custody != Custody::Untaken).await;
+    }
+
+    /// From now on, every answer waits for its record's commit.
+    pub fn end_custody(&self) {
+        self.custody.send_replace(Custody::Ended);
+    }
+
+    /// Ends custody, and returns once a power cut could lose nothing.
+    pub async fn close(&self) {
+        let was_taken = self.custody.send_replace(Custody::Ended) != Custody::Untaken;
+        let newest = self.queue.lock().newest;
+        self.spool.iter().for_each(|spool| spool.start_saving(Outlive::PowerCut));
+        self.wait_until_safe(newest, Outlive::PowerCut).await;
+        // Until custody is taken, the file is the only sign of an earlier power cut.
+        if let Some(file) = self.keepsake.clone().filter(|_| was_taken) {
+            _ = spawn_blocking(move || file.renew(|| 0)).await;
+        }
+    }
+
+    /// Ends custody, commits every record, and tells the log that this folder is no longer needed.
+    pub async fn give_up_custody(&self, projection: &Projection) {
+        self.wait_for_custody().await;
+        self.end_custody();
+        self.flush().await;
+        transact(projection, Start::Fresh, |txn| {
+            Claim::read(txn, &self.name)?.map_or(Ok(()), |claim| claim.delete(txn, &self.name))
+        })
+        .await;
+    }
+
+    /// Commits a gap for a removed projection, unless it gave up its custody.
+    pub async fn account_for(&self, projection: &Projection, removed: &str) {
+        let now = wall_clock();
+        transact(projection, Start::Fresh, |txn| {
+            let Some(claim) = Claim::read(txn, removed)? else { return Ok(()) };
+            self.add_gap(txn, removed, Loss::Removal, (claim.since, now))?;
+            claim.delete(txn, removed)
+        })
+        .await;
+    }
+
+    /// Makes the folder older for as long as batches commit.
+    pub(crate) async fn keep_renewing(&self) {
+        let Some(file) = &self.keepsake else { return };
+        let mut commits = self.commits.subscribe();
+        loop {
+            let (file, custody, boot) = (Arc::clone(file), self.custody.subscribe(), self.boot);
+            let renew = move || {
+                let is_held = || *custody.borrow() == Custody::Held;
+                file.renew(|| if is_held() { boot } else { file.saved().boot });
+            };
+            _ = spawn_blocking(renew).await;
+            sleep(RENEWAL_GAP).await;
+            _ = commits.changed().await;
+        }
+    }
+
+    /// Brings the claim up to date, in the entry of a batch that began at `since`.
+    pub(crate) fn renew_claim(&self, txn: &mut Transaction, since: Timestamp) -> Result<()> {
+        let Some(file) = &self.keepsake else { return Ok(()) };
+        let Keepsake { folder, age, .. } = file.saved();
+        match Claim::read(txn, &self.name)? {
+            Some(claim) if claim.folder == folder && claim.age < age => {
+                Claim { folder, age, since }.write(txn, &self.name)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A gap has a record at each end, so that a search by time from either side meets it.
+    fn add_gap(
+        &self,
+        txn: &mut Transaction,
+        projection: &str,
+        loss: Loss,
+        (from, until): (Timestamp, Timestamp),
+    ) -> Result<()> {
+        let (at_risk, cause): (&[_], _) = match loss {
+            Loss::Folder => (WEAKER, "its data folder was lost, or replaced by an older one"),
+            Loss::Damage => (WEAKER, "a file of records was damaged"),
+            Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
+            Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
+        };
+        let (kind, what) = match (had_role(txn.snapshot(), at_risk, from)?, loss) {
+            (true, _) => (Kind::Gap, "reads"),
+            (false, Loss::Power) => return Ok(()),
+            (false, _) => (Kind::GapInLogins, "logins and refusals"),
+        };
+        let statement = &format!("records of {what} may be missing: {cause}");
+        tracing::warn!(projection, "{statement}");
+        let mut parameters = Vec::new();
+        for time in [from, until] {
+            let time = text::to_string(Type::TIMESTAMPTZ, &time.into(), &Context::default());
+            put_parameter(&mut parameters, Some(time.as_bytes()));
+        }
+        let (actor, address, sqlstate, parameters) = ("", "", "", &parameters);
+        let record = Record {
+            kind,
+            actor,
+            address,
+            session: 0,
+            statement,
+            parameters,
+            position: None,
+            sqlstate,
+        };
+        for time in [from, until] {
+            let mut packer = Packer::new(time);
+            packer.push(time, &record);
+            // The same on every try, and unlike that of any other gap or batch.
+            let process = self.process ^ u64::from(crc32fast::hash(projection.as_bytes()));
+            let name = Name { projection, process, sequence: 0 };
+            let mut key = packer.finish(name, &mut Compressor::default());
+            let value = key.split_off(KEY_BYTES);
+            txn.put(key, value).map_err(write_error)?;
+        }
+        Ok(())
+    }
+}
+
+/// The modes whose answers rely on a folder.
+const WEAKER: &[ReadLogMode] = &[ReadLogMode::Batched, ReadLogMode::Synced];
+
+/// Whether any role may have had one of these modes since that time.
+fn had_role(today: &Snapshot, modes: &[ReadLogMode], since: Timestamp) -> Result<bool> {
+    let (catalogs, horizon) = (CatalogCache::default(), today.horizon());
+    let mut position = today.position();
+    loop {
+        let catalog = catalogs.of(&today.snapshot_at(position)?)?;
+        if catalog.roles().any(|role| modes.contains(&role.read_log_mode())) {
+            return Ok(true);
+        }
+        let first = catalog.version().max(horizon);
+        if first <= Position::ORIGIN.next()
+            || today.stamp(first)?.time.0 + CLOCK_MARGIN_MICROS < since.0
+        {
+            return Ok(false);
+        }
+        if first == horizon {
+            return Ok(true);
+        }
+        position = first.previous();
+    }
+}

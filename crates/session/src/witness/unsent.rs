@@ -1,0 +1,111 @@
+//! The records that a session's output waits for.
+//!
+//! Whoever passes output on must first call [`Session::wait_for_records`], and can only end the
+//! connection if that fails. A commit is late whenever the log is away, which must not cost that much.
+//! So a result waits for its record's commit before it is released, while its statement can still fail.
+
+use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use daybook_read_log::{Outlive, Ticket};
+use daybook_value::Result;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::not_recorded;
+use crate::caller::Caller;
+use crate::{Replaces, Session};
+
+/// A reader that will not wait for other nodes at all must still wait for its record.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// A cancel is meant for a later statement, and should not take an earlier one's result with it.
+const CANCEL_GRACE: Duration = Duration::from_millis(250);
+
+/// Each is the ticket of the last such record, or 0.
+#[derive(Default)]
+pub(crate) struct Unsent {
+    to_write: AtomicU64,
+    to_sync: AtomicU64,
+    /// For results that have been released.
+    to_commit: AtomicU64,
+    /// For results that an error may still replace.
+    unreleased: AtomicU64,
+}
+
+impl Unsent {
+    pub(super) fn note(&self, ticket: Ticket, outlive: Outlive) {
+        let last = match outlive {
+            Outlive::Process => &self.to_write,
+            Outlive::PowerCut => &self.to_sync,
+            Outlive::Disk => &self.unreleased,
+        };
+        last.fetch_max(ticket.0, Relaxed);
+    }
+
+    /// For the results of a commit, which no error can take back. They wait with the output.
+    pub fn release_unsaved(&self) {
+        self.to_commit.fetch_max(self.unreleased.swap(0, Relaxed), Relaxed);
+    }
+
+    /// An error has replaced every result that had not been released.
+    pub(super) fn forget_unreleased(&self) {
+        self.unreleased.store(0, Relaxed);
+    }
+}
+
+impl Caller {
+    /// Call before results are released. If it fails, so must their statement.
+    pub async fn wait_to_release(&self) -> Result<()> {
+        let ticket = self.unsent.unreleased.load(Relaxed);
+        if ticket == 0 {
+            return Ok(());
+        }
+        Box::pin(async {
+            let mut safe = pin!(self.wait_until_safe(Ticket(ticket), Outlive::Disk));
+            match timeout(CANCEL_GRACE, &mut safe).await {
+                Ok(safe) => safe,
+                Err(_) => self.unless_canceled(safe).await,
+            }
+        })
+        .await?;
+        _ = self.unsent.unreleased.compare_exchange(ticket, 0, Relaxed, Relaxed);
+        Ok(())
+    }
+
+    pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
+        if self.read_log().is_soon_safe(ticket, outlive).await {
+            return Ok(());
+        }
+        let (least, limit) = (Instant::now() + LEAST_WAIT, self.waits.limit());
+        let mut safe = pin!(self.read_log().wait_until_safe(ticket, outlive));
+        let has_floor = outlive != Outlive::Disk || limit.is_zero();
+        match self.within_wait_limit(&mut safe).await {
+            None if has_floor => timeout_at(least, safe).await.ok(),
+            outcome => outcome,
+        }
+        .ok_or_else(|| not_recorded(limit))
+    }
+}
+
+impl Session {
+    /// Returns once this session's records are as safe as its role's mode asks. No output may leave
+    /// before. After an error, none that was waiting may leave at all.
+    pub async fn wait_for_records(&self) -> Result<()> {
+        let (caller, unsent) = (self.caller(), &self.caller().unsent);
+        unsent.release_unsaved();
+        let waits = [
+            (&unsent.to_commit, Outlive::Disk),
+            (&unsent.to_sync, Outlive::PowerCut),
+            (&unsent.to_write, Outlive::Process),
+        ];
+        for (ticket, outlive) in waits.map(|(last, outlive)| (last.swap(0, Relaxed), outlive)) {
+            if ticket != 0 {
+                let safe = Box::pin(caller.wait_until_safe(Ticket(ticket), outlive)).await;
+                safe.map_err(|error| self.qualify(error, Replaces::Output))?;
+            }
+        }
+        self.note_told(Replaces::Output);
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Records that went with a disk leave a gap. A process commits none until it is told to deliver.
+
+use std::sync::Arc;
+
+use daybook_disk::{Disk, SimDisk};
+use daybook_session::{Engine, Options, Session};
+
+use crate::{Cluster, KEY, say};
+
+const LOOKUP: &str = "SELECT * FROM rx WHERE id = 1";
+const READ: &str = "| ann | certain";
+const GAP: &str = "| NULL | gap";
+
+struct Scene {
+    cluster: Cluster,
+    admin: Session,
+}
+
+impl Scene {
+    /// Only `ann` has this mode.
+    async fn new(mode: &str) -> Self {
+        let cluster = Cluster::start();
+        let mut admin = cluster.session(0, "admin").await;
+        let schema = format!(
+            "CREATE TABLE rx (id INT PRIMARY KEY); CREATE ROLE ann LOGIN; GRANT SELECT ON rx TO ann;
+            ALTER ROLE ann SET daybook.read_log = {mode}"
+        );
+        admin.query(&schema).await.unwrap();
+        Self { cluster, admin }
+    }
+
+    fn process(&self, disk: &SimDisk, boot: u64) -> Engine {
+        let (disk, name) = (Some(Arc::new(disk.clone()) as _), "proj2".into());
+        Engine::new(
+            self.cluster.running.projection(1),
+            KEY,
+            Options { disk, name, boot, ..Options::default() },
+        )
+    }
+
+    /// A process that answers one read, and keeps its record.
+    async fn read_on(&self, disk: &SimDisk) -> Engine {
+        let engine = self.process(disk, 1);
+        engine.read_log().take_custody(&self.cluster.running.projection(1)).await;
+        ann(&engine, "1min").await.query(LOOKUP).await.unwrap();
+        engine
+    }
+
+    /// Runs a process on this disk until it has committed what it found.
+    async fn restart(&self, disk: &SimDisk, boot: u64) {
+        let engine = self.process(disk, boot);
+        let housekeeping = tokio::spawn(engine.clone().housekeep());
+        engine.read_log().wait_for_custody().await;
+        engine.flush_read_log().await;
+        housekeeping.abort();
+    }
+
+    async fn readers(&mut self) -> Vec<String> {
+        let sql = "SELECT DISTINCT role, certainty FROM daybook.readers('rx', '1') ORDER BY 2";
+        say(&mut self.admin, sql).await
+    }
+}
+
+async fn ann(engine: &Engine, wait_limit: &str) -> Session {
+    let login = engine.begin_login("ann", None).await.unwrap();
+    login.accept(&[("daybook.wait_limit".into(), wait_limit.into())]).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kill_makes_no_gap_and_a_lost_or_damaged_folder_does() {
+    for mode in ["synced", "batched"] {
+        for fault in ["kill", "lost", "flipped bit"] {
+            let (mut scene, disk) = (Scene::new(mode).await, SimDisk::new(0));
+            scene.read_on(&disk).await;
+            let left = if fault == "lost" { SimDisk::new(0) } else { disk.copy(0) };
+            let is_sheet = |name: &String| !name.ends_with("custody") && fault == "flipped bit";
+            for name in left.list().unwrap().into_iter().filter(is_sheet) {
+                let byte = left.read(&name).unwrap().unwrap()[20];
+                left.open(&name).unwrap().write_at(20, &[byte ^ 1]).unwrap();
+            }
+            // The role's mode at the time counts, not today's.
+            scene.admin.query("ALTER ROLE ann SET daybook.read_log = strict").await.unwrap();
+            scene.restart(&left, 1).await;
+            assert_eq!(
+                scene.readers().await,
+                [if fault == "kill" { READ } else { GAP }],
+                "{mode}, {fault}"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_copy_of_the_folder_makes_a_gap() {
+    let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+    scene.read_on(&disk).await.read_log().close().await;
+    let old = disk.copy(0);
+    scene.read_on(&disk).await.read_log().close().await;
+    scene.restart(&disk, 1).await;
+    let engine = scene.read_on(&disk).await;
+    let housekeeping = tokio::spawn(engine.clone().housekeep());
+    engine.flush_read_log().await;
+    housekeeping.abort();
+    assert_eq!(scene.readers().await, [READ]);
+    scene.restart(&old, 1).await;
+    assert_eq!(scene.readers().await, [READ, GAP]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_makes_a_gap_for_a_batched_role_and_a_reboot_after_a_stop_does_not() {
+    for (is_stopped, expected) in [(true, &[READ][..]), (false, &[READ, GAP])] {
+        let (mut scene, disk) = (Scene::new("batched").await, SimDisk::new(0));
+        let engine = scene.read_on(&disk).await;
+        let stopped = disk.read("read-log-custody").unwrap();
+        let housekeeping = tokio::spawn(engine.clone().housekeep());
+        engine.flush_read_log().await;
+        while disk.read("read-log-custody").unwrap() == stopped {
+            tokio::task::yield_now().await;
+        }
+        housekeeping.abort();
+        if is_stopped {
+            engine.read_log().close().await;
+        }
+        scene.restart(&disk.copy(0), 2).await;
+        assert_eq!(scene.readers().await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_projection_leaves_a_gap_unless_it_gave_up_its_folder() {
+    for (has_left, expected) in [(true, READ), (false, GAP)] {
+        let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+        let (engine, projection) =
+            (scene.read_on(&disk).await, scene.cluster.running.projection(1));
+        if has_left {
+            let housekeeping = tokio::spawn(engine.clone().housekeep());
+            engine.read_log().give_up_custody(&projection).await;
+            housekeeping.abort();
+            _ = housekeeping.await;
+            assert_eq!(say(&mut ann(&engine, "50ms").await, LOOKUP).await, ["error YD003"]);
+        }
+        scene.cluster.engines[0].read_log().account_for(&projection, "proj2").await;
+        assert_eq!(scene.readers().await, [expected]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_relies_on_a_folder_that_the_log_does_not_know() {
+    let scene = Scene::new("synced").await;
+    let engine = scene.process(&SimDisk::new(0), 1);
+    assert_eq!(say(&mut ann(&engine, "50ms").await, LOOKUP).await, ["error YD003"]);
+}
