@@ -17,7 +17,7 @@ error. After a timeout, `54000`, `YD001` or `YD003`, the insert before the faile
 
 It also cures a lead of the `races` tester: a `READ ONLY` transaction lost its snapshot with the held steps, and got `40001`.
 
-**Test.** `crates/wire/tests/wire/savepoints.rs`, and the regression `savepoint_dropped_write_lost`.
+**Test.** `crates/wire/tests/wire/savepoints.rs`, `tests/clients/test_savepoints.py` with psqlODBC itself, and the regression `savepoint_dropped_write_lost`.
 
 **Cost.** After `40001` inside a savepoint, the transaction can no longer be revived if the conflicting change is undone.
 
