@@ -28,4 +28,6 @@ A digest of the incarnations for each read of a sealed segment. No further read 
 
 A query that ends below the projection's position still rests on the replica's checks. The projection has no earlier hash, and a second replica's word would fail reads while only one is in reach. For the same reason, that the replica now refuses, backups and projections still take a mismatch for a fork.
 
+Pairs of faults then showed that an offline reader called foreign segments committed if the vote was destroyed too. It now knows nothing to be committed without the cluster's genesis.
+
 Two runs of one cluster that named the same incarnations are told apart only when the scrub gets there.

@@ -201,10 +201,10 @@ impl LogReader {
         self.scan.cluster
     }
 
-    /// How far the log is known to be committed. Later entries may or may not be.
+    /// How far the log is known to be committed. Later entries may or may not be. Nothing is
+    /// known of a log that lacks the genesis of the cluster that its vote names, or has no vote.
     pub fn committed(&self) -> Position {
-        let may_be_foreign = self.cluster().is_some() && !self.scan.is_founded();
-        if may_be_foreign { Position::ORIGIN } else { self.scan.commit }
+        if self.scan.is_founded() { self.scan.commit } else { Position::ORIGIN }
     }
 
     pub fn last(&self) -> Tip {

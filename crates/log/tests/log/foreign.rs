@@ -1,8 +1,10 @@
 //! Whole and well-formed files that belong to another history.
 
+use std::sync::Arc;
+
 use daybook_disk::{Disk, SimDisk};
 use daybook_format::{ClusterId, Position};
-use daybook_log::{LogError, Sizes};
+use daybook_log::{LogError, LogReader, Sizes};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::{CLUSTER, Cluster, OTHER_CLUSTER};
@@ -63,6 +65,14 @@ fn another_clusters_open_segment_is_set_aside_even_if_it_lies_past_the_end() {
     assert!(cluster.status(1).confirmed);
     cluster.heal_and_check();
     assert_kept(&theirs, &cluster.machines[1].disk);
+}
+
+#[test]
+fn segments_with_no_vote_to_name_their_cluster_are_not_called_committed() {
+    let theirs: Files = sealed(&idle(OTHER_CLUSTER, 3, 400).machines[0].disk).into_iter().collect();
+    let reader = LogReader::open(Arc::new(disk_of(&theirs))).unwrap();
+    assert!(reader.last().position > Position::ORIGIN);
+    assert_eq!(reader.committed(), Position::ORIGIN);
 }
 
 /// The folder as 0.3.0 would have written it: salts with no mark, and a vote with no flags.
