@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::sync::OnceLock;
 
+use daybook_query::Limits;
 use daybook_value::{Cast, Coercion, Context, Dependence, Result, SqlError, SqlState, Type, Value};
 
 /// One argument of a Bind message.
@@ -15,6 +16,41 @@ pub enum Argument<'a> {
     Null,
     Text(&'a [u8]),
     Binary(&'a [u8]),
+}
+
+impl<'a> Argument<'a> {
+    pub(crate) fn bytes(self) -> &'a [u8] {
+        match self {
+            Self::Null => &[],
+            Self::Text(bytes) | Self::Binary(bytes) => bytes,
+        }
+    }
+
+    /// One of the same form.
+    pub(crate) fn with(self, bytes: &[u8]) -> Argument<'_> {
+        match self {
+            Self::Null => Argument::Null,
+            Self::Text(_) => Argument::Text(bytes),
+            Self::Binary(_) => Argument::Binary(bytes),
+        }
+    }
+}
+
+/// Input of this length cannot take long to read, whatever it is.
+const SHORT_BYTES: usize = 256;
+
+/// Reads so many bytes of arguments on a shared thread. `None` if that takes too long, as even a
+/// short list of numbers such as `1e100000` does.
+pub(crate) fn read_briefly<T>(
+    limits: &Limits,
+    bytes: usize,
+    read: impl FnOnce() -> Result<T>,
+) -> Option<Result<T>> {
+    if bytes <= SHORT_BYTES {
+        return Some(read());
+    }
+    let account = limits.brief_account();
+    Some(account.charge(read)).filter(|read| read.is_ok() || !account.is_past_turnover())
 }
 
 /// Where a call's arguments came from.
@@ -141,6 +177,13 @@ impl Arguments {
         self.given.heap_bytes()
     }
 
+    /// The length of the text that a plan which wants `types` must parse.
+    pub fn bytes_to_parse(&self, types: &[Type]) -> usize {
+        let (given, values) = self.given();
+        let unread = given.iter().zip(types).zip(values).filter(|((from, to), _)| from != to);
+        unread.filter_map(|(_, value)| value.as_str()).map(str::len).sum()
+    }
+
     /// What runs have added to that. Text can take many times its length once it is read.
     pub fn read_bytes(&self) -> usize {
         self.readings().skip(1).map(Reading::heap_bytes).sum()
@@ -186,6 +229,7 @@ impl Arguments {
         }
         let (context, are_literals) = (self.context(context), self.are_literals());
         let convert = |(place, &to): (usize, &Type)| {
+            daybook_memory::check()?;
             assign(&values[place], (given[place], to), &context)
                 .map_err(|error| if are_literals { error } else { about_parameter(error, place) })
         };

@@ -13,6 +13,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
 use tokio::time::Instant;
 
+use crate::arguments::read_briefly;
 use crate::budget::Budget;
 use crate::caller::Caller;
 use crate::description::stale;
@@ -142,9 +143,23 @@ impl Job {
         Layout { columns: planned.columns.clone().unwrap_or_default(), context }
     }
 
-    /// The call's arguments, in the types that this plan wants.
-    pub fn arguments(&self, planned: &Planned, context: &Context) -> Result<Cow<'_, [Value]>> {
-        self.call.arguments.read(&planned.parameters, context)
+    /// The call's arguments, in the types that this plan wants. `None` if reading them is too long
+    /// for this pace.
+    pub fn arguments(
+        &self,
+        planned: &Planned,
+        context: &Context,
+        pace: Pace,
+    ) -> Result<Option<Cow<'_, [Value]>>> {
+        let (arguments, types) = (&self.call.arguments, &planned.parameters);
+        let read = || arguments.read(types, context);
+        match pace {
+            Pace::Brief => {
+                read_briefly(&self.shared().options.limits, arguments.bytes_to_parse(types), read)
+                    .transpose()
+            }
+            Pace::Patient => read().map(Some),
+        }
     }
 
     /// Gives `work` what the executor needs to know of the session, on a thread that may block.
@@ -202,7 +217,9 @@ impl Job {
         let (budget, kept) = (&Budget::new(self, pace), planned.catalog.as_ref());
         let view = HostView::new(sight.snapshot, sight.host_reads);
         self.within_budget(budget, (view, sight.today), kept, |context| {
-            let arguments = &self.arguments(planned, context.settings)?;
+            let Some(arguments) = &self.arguments(planned, context.settings, pace)? else {
+                return Ok(false);
+            };
             let env = Env::new(sight.reader, arguments, context);
             let record = |may_block| match sight.is_recorded_apart {
                 true => Ok(()),

@@ -140,11 +140,12 @@ fn only_statement(sql: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 fn parse_whole<T>(
-    tokens: Vec<TokenWithSpan>,
+    mut tokens: Vec<TokenWithSpan>,
     rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     check: impl FnOnce(&T) -> Result<()>,
 ) -> Result<T> {
     shape::check_shape(&tokens)?;
+    respell::qualified_calls(&mut tokens);
     let _room = daybook_memory::book(tokens.iter().map(tree_bytes).sum())?;
     let stack_bytes = nested::stack_bytes(&tokens);
     let mut parser = Parser::new(&DIALECT)

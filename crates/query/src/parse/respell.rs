@@ -33,6 +33,19 @@ pub(super) fn is_word(token: &TokenWithSpan, text: &str) -> bool {
     matches!(&token.token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
 }
 
+/// Makes the word in `a.trim(` a plain name. The parser would read the brackets as a special form
+/// and then again as a call, which doubles its work at each level.
+pub(super) fn qualified_calls(tokens: &mut [TokenWithSpan]) {
+    for start in 0..tokens.len() {
+        if let [period, name, bracket, ..] = &mut tokens[start..]
+            && (&period.token, &bracket.token) == (&Token::Period, &Token::LParen)
+            && let Token::Word(word) = &mut name.token
+        {
+            word.keyword = sqlparser::keywords::Keyword::NoKeyword;
+        }
+    }
+}
+
 /// Makes `a ISNULL` an `a IS NULL`. The parser would take the word for an alias.
 pub(super) fn is_null(tokens: &mut Vec<TokenWithSpan>) {
     if !tokens.iter().any(|token| is_word(token, "isnull")) {

@@ -1,5 +1,6 @@
 //! No word of the grammar, however often it is repeated, may overflow a stack or panic.
 
+use daybook_memory::{Account, Allowance};
 use daybook_query::parse;
 use sqlparser::keywords::ALL_KEYWORDS;
 
@@ -132,4 +133,32 @@ fn any_part_of_a_statement_is_parsed_or_refused() {
         }
     }
     assert_eq!(outcome("ON CONFLICT DO NOTHING"), Err("42601".into()));
+}
+
+/// What it allocates stands for the parser's work, which backtracking would double at each level.
+#[test]
+fn no_keyword_makes_the_parser_backtrack_at_every_level() {
+    let forms = [
+        ("K(", ")"),
+        ("K(a.", ")"),
+        ("K (SELECT ", ")"),
+        ("K((", "))"),
+        ("K[", "]"),
+        ("a K (", ")"),
+        ("K(", " AS a)"),
+        ("(a).K(", ").a"),
+    ];
+    for keyword in ALL_KEYWORDS {
+        for (open, close) in forms {
+            for innermost in ["b", "1 +"] {
+                let open = open.replace('K', keyword).repeat(16);
+                let sql = format!("SELECT {open}{innermost}{}", close.repeat(16));
+                let (bytes, turnover_bytes) = (1 << 30, 16 << 20);
+                let account =
+                    Account::new(Allowance { bytes, process_bytes: usize::MAX, turnover_bytes });
+                account.charge(|| drop(parse(&sql)));
+                assert!(!account.is_past_turnover(), "{sql}");
+            }
+        }
+    }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use daybook_query::{Binder, Env, ast};
-use daybook_value::{Dependence, Result, SqlError, Type, Value, binary, text};
+use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
 
 use super::{Session, Then};
-use crate::arguments::{Argument, Arguments, Origin, about_parameter};
+use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
 use crate::budget::Budget;
 use crate::errors::is_transient;
 use crate::host::HostNames;
@@ -20,26 +20,33 @@ use crate::{Call, RowStream, Statement};
 
 impl Session {
     /// There must be one argument for each of [`Statement::parameters`].
-    pub fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
+    pub async fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
         let context = self.context();
-        let read = |(place, &argument)| {
-            let declared = statement.declared_type(place);
-            let (ty, value) = match argument {
-                Argument::Null => (declared, Ok(Value::Null)),
-                Argument::Text(bytes) => {
-                    (declared, text::utf8(bytes).and_then(|it| text::parse(declared, it, &context)))
-                }
-                Argument::Binary(bytes) => {
-                    let ty = statement.parameters()[place];
-                    (ty, binary::parse(ty, bytes))
-                }
-            };
-            Ok((ty, value.map_err(|error| about_parameter(error, place))?))
+        let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
+        let read = || decode(&statement, arguments, &context);
+        let (types, values) = match read_briefly(&self.shared().options.limits, bytes, read) {
+            Some(decoded) => decoded?,
+            None => Box::pin(self.decode_on_thread(&statement, arguments, &context)).await?,
         };
-        let (types, values) = arguments.iter().enumerate().map(read).collect::<Result<_>>()?;
         let mut call = Call::with(statement, Arguments::new(Origin::Bind(context), types, values));
         call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
         Ok(call)
+    }
+
+    async fn decode_on_thread(
+        &self,
+        statement: &Statement,
+        arguments: &[Argument<'_>],
+        context: &Context,
+    ) -> Result<(Vec<Type>, Vec<Value>)> {
+        let (statement, context) = (statement.clone(), context.clone());
+        let copies: Vec<_> =
+            arguments.iter().map(|it| (it.with(&[]), it.bytes().to_vec())).collect();
+        let work = move || {
+            let arguments: Vec<_> = copies.iter().map(|(form, bytes)| form.with(bytes)).collect();
+            decode(&statement, &arguments, &context)
+        };
+        self.caller().on_thread(work).await?
     }
 
     /// Whether a call is a query, or `EXECUTE` of one.
@@ -109,6 +116,29 @@ impl Session {
         };
         Ok(Call { settings, expected: outer.expected.clone(), ..Call::with(statement, arguments?) })
     }
+}
+
+fn decode(
+    statement: &Statement,
+    arguments: &[Argument<'_>],
+    context: &Context,
+) -> Result<(Vec<Type>, Vec<Value>)> {
+    let read = |(place, &argument)| {
+        let declared = statement.declared_type(place);
+        let (ty, value) = match argument {
+            Argument::Null => (declared, Ok(Value::Null)),
+            Argument::Text(bytes) => {
+                (declared, text::utf8(bytes).and_then(|it| text::parse(declared, it, context)))
+            }
+            Argument::Binary(bytes) => {
+                let ty = statement.parameters()[place];
+                (ty, binary::parse(ty, bytes))
+            }
+        };
+        daybook_memory::check()?;
+        Ok((ty, value.map_err(|error| about_parameter(error, place))?))
+    };
+    arguments.iter().enumerate().map(read).collect()
 }
 
 /// `None` if the arguments may take too long for this pace.

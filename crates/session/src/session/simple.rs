@@ -32,7 +32,7 @@ impl Session {
         }
         let as_sent =
             |it: &Option<&'a str>| it.map_or(Argument::Null, |it| Argument::Text(it.as_bytes()));
-        self.bind(statement, &arguments.iter().map(as_sent).collect::<Vec<_>>())
+        self.bind(statement, &arguments.iter().map(as_sent).collect::<Vec<_>>()).await
     }
 
     async fn request(&mut self, calls: Result<Vec<Call>>) -> Result<Vec<Outcome>> {

@@ -193,6 +193,9 @@ impl Attempt {
                 match &planned.plan {
                     Plan::Write(plan) if pace == Pace::Brief && !plan.is_direct() => Ok(None),
                     Plan::Write(plan) => {
+                        let Some(arguments) = job.arguments(&planned, &job.context(), pace)? else {
+                            return Ok(None);
+                        };
                         let shows_rows = plan.columns().len() > plan.stamps().len();
                         if (shows_rows || source.copies_rows) && source.is_shared {
                             let today = self.sight().today;
@@ -206,7 +209,7 @@ impl Attempt {
                                 job.witness_read(asked, (position, today), pace == Pace::Patient)?;
                             }
                         }
-                        self.write(order, (&planned, plan), pace).map(Some)
+                        self.write(order, (&planned, plan), &arguments, pace).map(Some)
                     }
                     Plan::Read(plan) => {
                         let (mut rows, mut locks) = (Rows::default(), Vec::new());
@@ -320,15 +323,15 @@ impl Attempt {
         &mut self,
         order: &Order,
         (planned, plan): (&Planned, &daybook_write::Plan),
+        arguments: &[Value],
         pace: Pace,
     ) -> Result<Effect> {
         let job = &order.job;
         if order.is_in_block && !plan.stamps().is_empty() {
             return Err(stamp_too_early());
         }
-        let arguments = job.arguments(planned, &job.context())?;
         let done =
-            job.write(Target { pace, ..self.target(order) }, &arguments, |run| plan.execute(run))?;
+            job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run))?;
         let (catalogs, reads_past) = ((&*self.committed, &*self.catalog), order.past.is_some());
         let binding = (!order.is_alone)
             .then(|| Box::new(Binding::of_write(plan, &done, catalogs, reads_past)));

@@ -127,7 +127,12 @@ impl Function {
         let takes_pattern = self.name.starts_with("regexp_")
             || self.name.contains('~') && self.args.len() == 2
             || self.name == "substring" && self.args.get(1) == Some(&Type::Text);
+        // These compare each member of one argument with each of the other.
+        let pairs_members = self.args.first() == Some(&Type::Jsonb)
+            && (["@>", "<@", "?|", "?&"].contains(&self.name)
+                || self.name == "-" && self.args.last().is_some_and(|keys| keys.is_array()));
         takes_pattern
+            || pairs_members
             || ON_TEXT.contains(&self.name)
             || ON_NUMERIC.contains(&self.name) && self.result == Type::NUMERIC
     }

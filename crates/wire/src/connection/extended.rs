@@ -52,14 +52,14 @@ impl Connection {
         self.held.note_replaced(name, before);
     }
 
-    pub(super) fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
+    pub(super) async fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let name: Text = fields.text()?.into();
         let statement = self.session.statement(fields.text()?)?;
-        let bound = self.open_portal(name, statement.clone(), fields);
+        let bound = self.open_portal(name, statement.clone(), fields).await;
         bound.inspect_err(|_| self.session.note_failure_of(&statement))
     }
 
-    fn open_portal(
+    async fn open_portal(
         &mut self,
         name: Text,
         statement: Statement,
@@ -73,7 +73,7 @@ impl Connection {
         {
             formats.check_count(columns.len(), "columns")?;
         }
-        let call = self.session.bind(statement.clone(), &arguments)?;
+        let call = self.session.bind(statement.clone(), &arguments).await?;
         self.portals.insert(Portal {
             _arguments: self.session.claim_arguments(&call)?,
             number: self.session.open_portal(&name)?,

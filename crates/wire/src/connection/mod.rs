@@ -158,7 +158,11 @@ impl Connection {
             return Err(terminated());
         }
         match input.next_within(MAX_MESSAGE_BYTES)? {
-            Some(frame) => self.handle(frame.tag, input.fields(&frame), input).await,
+            Some(frame) => {
+                // Messages that have already arrived would otherwise keep the thread to the last.
+                tokio::task::consume_budget().await;
+                self.handle(frame.tag, input.fields(&frame), input).await
+            }
             None => {
                 self.receive(input).await?;
                 if self.is_ready {
@@ -270,7 +274,7 @@ impl Connection {
             _ => Flow::Extended,
         };
         match tag {
-            tag::BIND => self.bind(fields)?,
+            tag::BIND => self.bind(fields).await?,
             tag::EXECUTE => self.execute(fields, input).await?,
             tag::SYNC => self.sync().await?,
             tag::QUERY => Box::pin(self.query(fields, input)).await?,

@@ -45,6 +45,7 @@ impl Connection {
         input: &Input,
     ) -> Result<(), Fault> {
         while let Some(call) = calls.next() {
+            tokio::task::consume_budget().await;
             let then = if calls.len() == 0 { Then::Sync } else { Then::More };
             let reply = self.execute_call(call, then).await?;
             self.deliver(reply, Presentation::SIMPLE, input).await?;

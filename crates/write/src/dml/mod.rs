@@ -95,7 +95,8 @@ impl Dml {
             dml.privileges |= Privileges::SELECT;
         }
         dml.is_direct &= dml.returning.exprs().all(is_brief);
-        dml.is_direct &= !dml.rules.checks.iter().any(|check| check.test.is_volatile());
+        dml.is_direct &= matches!(dml.verb, Verb::Delete(_))
+            || dml.rules.checks.iter().all(|check| is_brief(&check.test));
         Ok(dml)
     }
 
