@@ -116,6 +116,9 @@ bitflags::bitflags! {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub owner: RoleId,
+    /// The role whose privileges a view reads with, if that is not its owner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads_as: Option<RoleId>,
     /// Invariant: none is empty.
     pub grants: BTreeMap<RoleId, Privileges>,
     /// The last name of a dropped table or view.
@@ -127,7 +130,18 @@ pub struct Access {
 
 impl Access {
     pub fn owned_by(owner: RoleId) -> Self {
-        Self { owner, grants: BTreeMap::new(), dropped_as: None, was_replaced: false }
+        Self {
+            owner,
+            reads_as: None,
+            grants: BTreeMap::new(),
+            dropped_as: None,
+            was_replaced: false,
+        }
+    }
+
+    /// The role whose privileges a view reads its sources with.
+    pub fn reader(&self) -> RoleId {
+        self.reads_as.unwrap_or(self.owner)
     }
 
     /// What a role holds in its own name, as the owner or by a grant.
@@ -149,9 +163,18 @@ impl Catalog {
         self.any_inherited(role, |inherited| inherited == group)
     }
 
-    /// The role whose privileges a view reads its sources with, and who may alter a relation.
+    /// Who may alter a relation.
     pub fn owner(&self, relation: Space) -> RoleId {
         self.access(relation).map_or(RoleId::ADMINISTRATOR, |access| access.owner)
+    }
+
+    /// See [`Access::reader`].
+    pub fn reader(&self, view: Space) -> RoleId {
+        self.access(view).map_or(RoleId::ADMINISTRATOR, Access::reader)
+    }
+
+    pub fn is_dropped(&self, relation: Space) -> bool {
+        self.access(relation).is_some_and(|access| access.dropped_as.is_some())
     }
 
     pub fn owns(&self, role: RoleId, relation: Space) -> bool {

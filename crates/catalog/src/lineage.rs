@@ -61,11 +61,17 @@ pub fn defined_by(entry: &Body<'_>, table: Space) -> Result<Option<Arc<Table>>> 
 
 /// The retained positions at which a relation other than `table` had its name.
 pub fn namesakes(reader: &dyn Reader, table: &Table) -> Result<Vec<Range<Position>>> {
-    let quoted = serde_json::to_string(&table.name).expect("a name always encodes");
+    let others = bearers(reader, &table.name)?.into_iter().filter(|(id, _)| *id != table.id);
+    Ok(others.map(|(_, span)| span).collect())
+}
+
+/// Each retained definition of a relation with this name, as its id and the positions that have it.
+pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Position>)>> {
+    let quoted = serde_json::to_string(name).expect("a name always encodes");
     let mut records = reader.history(&relations_range())?;
-    let (mut spans, mut holder) = (Vec::<Range<Position>>::new(), Vec::new());
+    let (mut spans, mut holder) = (Vec::<(Space, Range<Position>)>::new(), Vec::new());
     while let Some(record) = records.next()? {
-        if let Some(span) = spans.last_mut().filter(|_| holder == record.key) {
+        if let Some((_, span)) = spans.last_mut().filter(|_| holder == record.key) {
             span.end = record.position;
         }
         holder.clear();
@@ -73,8 +79,8 @@ pub fn namesakes(reader: &dyn Reader, table: &Table) -> Result<Vec<Range<Positio
         let may_have_name = str::from_utf8(record.value).map_or(true, |it| it.contains(&quoted));
         if record.op != Op::Delete && may_have_name {
             let relation: Relation = decode(record.value)?;
-            if relation.name() == table.name && relation.id() != table.id {
-                spans.push(record.position..Position::UNCOMMITTED);
+            if relation.name() == name {
+                spans.push((relation.id(), record.position..Position::UNCOMMITTED));
                 holder.extend_from_slice(record.key);
             }
         }

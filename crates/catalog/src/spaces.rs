@@ -27,6 +27,9 @@ pub const PUBLIC_SCHEMA: Space = Space(8);
 pub const SWEEPS: Space = Space(9);
 /// Each role's password, if it has been changed.
 pub const PASSWORDS: Space = Space(16);
+/// A key for each index that was dropped unfinished, so that a repeat of its request is told so
+/// after that history has expired.
+pub const ABANDONED: Space = Space(17);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);

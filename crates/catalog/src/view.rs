@@ -1,5 +1,7 @@
 //! A view's definition.
 
+use std::collections::BTreeMap;
+
 use daybook_format::Space;
 use daybook_value::Type;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,9 @@ pub struct View {
     pub columns: Vec<ViewColumn>,
     /// What the names in `sql` meant when it was written.
     pub sources: Vec<Source>,
+    /// For each `regclass` constant in `sql` whose object has been renamed, what to write today.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub renamed: BTreeMap<String, String>,
     /// Whether earlier positions have another query under the same id.
     pub was_replaced: bool,
 }

@@ -15,7 +15,7 @@ use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_value::{Result, Value};
 
 use crate::functions::FUNCTIONS;
-pub use crate::names::Names;
+pub use crate::names::{Names, classes_of, public_class};
 use crate::tables::TABLES;
 
 /// The ids of this crate's tables and functions start here, clear of any other host's.

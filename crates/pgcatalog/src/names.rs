@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, RoleId};
+use daybook_catalog::{Catalog, Relation, RoleId, Table};
 use daybook_query::sqlparser::dialect::PostgreSqlDialect;
 use daybook_query::sqlparser::parser::Parser;
 use daybook_query::{identifier, is_catalog_name};
@@ -72,21 +72,36 @@ pub fn namespace_named(text: &str) -> Option<Oid> {
     NAMESPACES.iter().find(|namespace| namespace.1 == name).map(|namespace| namespace.0)
 }
 
+fn parts_of(table: &Table) -> impl Iterator<Item = (Oid, String)> {
+    let indexes = indexes(table).map(|i| (index_oid(table.id, i.space), i.name.clone()));
+    indexes.chain(sequences(table).map(|s| (s.oid(), s.name())))
+}
+
+/// The OID and name of a relation, and of each of its indexes and sequences.
+pub fn classes_of(relation: &Relation) -> impl Iterator<Item = (Oid, String)> {
+    let parts = relation.as_table().into_iter().flat_map(|table| parts_of(table));
+    [(oid_of(relation.id()), relation.name().to_owned())].into_iter().chain(parts)
+}
+
+/// The name that a `regclass` constant has in the schema `public`, if that is where it points.
+pub fn public_class(text: &str) -> Option<String> {
+    let (schema, name) = split(text)?;
+    is_in_public(schema.as_deref(), &name).then_some(name)
+}
+
+fn is_in_public(schema: Option<&str>, name: &str) -> bool {
+    schema.map_or_else(|| !is_catalog_name(&PgCatalog, name), |schema| schema == "public")
+}
+
 impl Schema<'_> {
     /// The OID and name of each index and sequence.
     fn parts(self) -> impl Iterator<Item = (Oid, String)> {
-        self.tables().flat_map(|table| {
-            let indexes = indexes(table).map(|i| (index_oid(table.id, i.space), i.name.clone()));
-            indexes.chain(sequences(table).map(|s| (s.oid(), s.name())))
-        })
+        self.tables().flat_map(parts_of)
     }
 
     pub(crate) fn class_named(self, text: &str) -> Option<Oid> {
         let (schema, name) = split(text)?;
-        let is_public = match schema.as_deref() {
-            None => !is_catalog_name(&PgCatalog, &name),
-            Some(schema) => schema == "public",
-        };
+        let is_public = is_in_public(schema.as_deref(), &name);
         if let Some(relation) = self.catalog.relation(&name).filter(|_| is_public) {
             return self.sees(relation.id()).then(|| oid_of(relation.id()));
         }

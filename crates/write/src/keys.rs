@@ -1,6 +1,7 @@
 //! Writing the system's own keys.
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, spaces};
+use daybook_format::Space;
 use daybook_projection::Transaction;
 use daybook_store::Reader;
 use daybook_value::Result;
@@ -19,8 +20,20 @@ pub(crate) fn set(txn: &mut Transaction, key: Vec<u8>, value: Option<Vec<u8>>) -
     written.map(|()| existed).map_err(write_error)
 }
 
+/// The key which says that an index was dropped before it was valid.
+pub(crate) fn abandoned(index: Space) -> Vec<u8> {
+    [spaces::ABANDONED.prefix(), index.prefix()].concat()
+}
+
 /// Returns whether the two differ.
 pub(crate) fn write_catalog(txn: &mut Transaction, old: &Catalog, new: &Catalog) -> Result<bool> {
+    for table in old.tables() {
+        for index in table.indexes.iter().filter(|index| !index.valid) {
+            if new.table_by_id(table.id).and_then(|table| table.index(index.space)).is_none() {
+                set(txn, abandoned(index.space), Some(Vec::new()))?;
+            }
+        }
+    }
     let changes = new.changes_since(old);
     changes
         .into_iter()

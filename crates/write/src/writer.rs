@@ -4,13 +4,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_catalog::{CatalogCache, ClusterKey};
+use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
-use daybook_format::{Label, Position, Timestamp};
+use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, Transaction};
 use daybook_value::{Result, SqlError, SqlState};
 
-use crate::ddl::backfill;
+use crate::ddl::backfill::{self, Build};
 use crate::identity::Reserves;
 use crate::{commit_error, retention, sweep};
 
@@ -30,16 +30,37 @@ pub type SettingCheck = fn(&str, &str) -> Result<()>;
 /// What must happen between a transaction's commit and its acknowledgement.
 #[derive(Clone, Debug, Default)]
 pub struct FollowUp {
-    /// It may have left indexes to be filled.
-    pub(crate) builds: bool,
+    /// The indexes that it left to be filled.
+    pub(crate) builds: Vec<Build>,
     /// It took something away, so no projection may still answer without it.
     pub(crate) everywhere: bool,
-    pub(crate) is_repeat: bool,
+    /// Only its entry tells which indexes it left.
+    pub(crate) has_unlisted_builds: bool,
 }
 
 impl FollowUp {
     /// For a repeat of a request, whose first try may have stopped anywhere after its commit.
-    pub const ALL: Self = Self { builds: true, everywhere: true, is_repeat: true };
+    /// `builds` is what [`FollowUp::builds`] gave then, if that was recorded.
+    pub fn of_repeat(builds: Option<&[(u32, u32)]>) -> Self {
+        let listed = builds.unwrap_or_default().iter();
+        Self {
+            builds: listed
+                .map(|&(table, index)| Build::repeated(Space(table), Space(index)))
+                .collect(),
+            everywhere: true,
+            has_unlisted_builds: builds.is_none(),
+        }
+    }
+
+    /// Forgets the builds that the transaction did not leave in the catalog that it commits.
+    pub fn settle(&mut self, catalog: &Catalog) {
+        self.builds = self.builds.iter().filter_map(|build| build.left_in(catalog)).collect();
+    }
+
+    /// The table's id and the index's space, for each index to be filled.
+    pub fn builds(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.builds.iter().map(|build| (build.table.0, build.index.0))
+    }
 }
 
 /// Why a [`FollowUp`] was not completed.
@@ -49,6 +70,8 @@ pub enum Stopped {
     Undone(SqlError),
     /// What its statement added is still there. The error's hint says how to go on.
     Unfinished(SqlError),
+    /// Its record does not list its builds, and its entry has expired.
+    Unknown,
 }
 
 /// The terms of the transactions that follow a commit. Each has the whole wait limit, since their
@@ -108,12 +131,13 @@ impl Writer {
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
-        if work.builds {
-            for build in
-                backfill::begun_at(self, position, work.is_repeat).map_err(backfill::interrupted)?
-            {
-                after.position = build.finish(&after).await?;
-            }
+        let mut builds = work.builds;
+        if work.has_unlisted_builds {
+            let begun = backfill::begun_at(self, position).map_err(backfill::interrupted)?;
+            builds = begun.ok_or(Stopped::Unknown)?;
+        }
+        for build in builds {
+            after.position = build.finish(position, &after).await?;
         }
         Ok(after.position)
     }

@@ -72,6 +72,11 @@ async fn a_corrupted_index_decides_no_answer_and_no_write() {
         ("DELETE FROM rx WHERE code = 5 RETURNING id", ""),
         ("DELETE FROM wards WHERE id IN (4, 5) RETURNING id", "4; 5"),
         ("INSERT INTO fills VALUES (5)", "(23503)"),
+        ("CREATE TABLE refills (code INT); INSERT INTO refills VALUES (17)", ""),
+        ("ALTER TABLE refills ADD FOREIGN KEY (code) REFERENCES rx (code)", "(23503)"),
+        ("ALTER TABLE refills ADD CONSTRAINT f FOREIGN KEY (code) REFERENCES rx (code) NOT VALID", ""),
+        ("ALTER TABLE refills VALIDATE CONSTRAINT f", "(23503)"),
+        ("UPDATE refills SET code = 99999; ALTER TABLE refills VALIDATE CONSTRAINT f", ""),
         ("INSERT INTO rx VALUES (1, 1, 1) ON CONFLICT DO NOTHING RETURNING id", "1"),
         (
             "INSERT INTO rx VALUES (2, 5, 2) ON CONFLICT (code) DO UPDATE SET n = 1 RETURNING id",

@@ -1,7 +1,8 @@
 //! Giving operands the types that their uses want.
 
 use daybook_value::{
-    Cast, Coercion, Context, Dependence, Function, Result, SqlError, SqlState, Type, common_type,
+    Cast, Coercion, Context, Dependence, Function, Result, SqlError, SqlState, Type, Value,
+    common_type,
 };
 use sqlparser::ast;
 
@@ -69,6 +70,8 @@ impl Binder<'_> {
         if from == to {
             return Ok(expr);
         }
+        let expr =
+            if (from, to) == (Type::Unknown, Type::RegClass) { self.class(expr) } else { expr };
         let mut cast = Cast::resolve(from, to, coercion)?;
         cast.zone = self.own_zone(cast.dependence());
         if cast.is_noop() {
@@ -89,6 +92,17 @@ impl Binder<'_> {
             }
         }
         Ok(Expr::Cast { cast, input: Box::new(expr) })
+    }
+
+    /// In a stored view, a `regclass` constant follows its object through renames.
+    fn class(&mut self, name: Expr) -> Expr {
+        let view = self.views.last().and_then(|view| view.id);
+        let (Some(id), Some(Value::Text(written))) = (view, name.as_const()) else { return name };
+        let written = written.to_string();
+        let view = self.catalog.relation_by_id(id).and_then(|it| it.as_view());
+        let today = view.and_then(|view| view.renamed.get(&written));
+        self.classes.insert((id, written));
+        today.map_or(name, |today| Expr::constant(today.as_str()))
     }
 
     /// Inside a view, its author's zone, for whatever may depend on one.

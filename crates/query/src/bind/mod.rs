@@ -60,6 +60,7 @@ pub struct Binder<'a> {
     /// Every table put in scope, in order of slots, with the view that names it.
     scanned: Vec<(TableSlots, Arc<Table>, Option<Space>)>,
     columns: BTreeSet<ColumnUse>,
+    classes: BTreeSet<(Space, String)>,
     /// Whether the next query to be bound may have `FOR UPDATE`.
     may_lock: bool,
     locked: Vec<Locked>,
@@ -94,6 +95,8 @@ pub struct Bound {
     pub relations: Vec<RelationUse>,
     /// The tables' columns that are named, or taken by `*`, `USING`, `NATURAL` or an alias's list.
     pub columns: BTreeSet<ColumnUse>,
+    /// The `regclass` constants of stored views, as written, each with its view.
+    pub classes: Box<[(Space, String)]>,
     /// The views among the relations, as they were defined at the position read.
     pub views: Vec<Arc<View>>,
     /// The tables of `FOR UPDATE`.
@@ -140,7 +143,12 @@ impl Bound {
     /// Whether `role` may read everything, by `today`'s grants.
     pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
         self.relations.iter().try_for_each(|used| {
-            let reader = used.through.map_or(role, |view| today.owner(view));
+            // No grant may be able to give a view back what it has lost of the past.
+            let is_past = |&view: &Space| today.is_dropped(view) || today.is_dropped(used.id);
+            let needs_no_view =
+                |view: &Space| is_past(view) && today.allows(role, used.id, Privileges::SELECT);
+            let view = used.through.filter(|view| !needs_no_view(view));
+            let reader = view.map_or(role, |view| today.reader(view));
             today.check(reader, used.id, &used.name, Privileges::SELECT)
         })?;
         for Locked { table, .. } in &self.locked {
@@ -191,6 +199,7 @@ impl<'a> Binder<'a> {
             relations: Vec::new(),
             scanned: Vec::new(),
             columns: BTreeSet::new(),
+            classes: BTreeSet::new(),
             may_lock: false,
             locked: Vec::new(),
             expanded: Vec::new(),
@@ -316,6 +325,7 @@ impl<'a> Binder<'a> {
             parameters,
             relations: self.relations,
             columns: self.columns,
+            classes: self.classes.into_iter().collect(),
             locked: self.locked,
             views: self.expanded,
             has_fence: self.has_fence,

@@ -109,6 +109,7 @@ impl Binder<'_> {
                 let parts: Vec<_> =
                     table.schema_name.iter().chain(&table.table_name).cloned().collect();
                 let (node, scope) = self.table(&parts.into(), None)?;
+                scope.visible().for_each(|column| self.note_use(&column.value));
                 Ok(Query { node, columns: scope.visible().cloned().collect() })
             }
             ast::SetExpr::Insert(_)

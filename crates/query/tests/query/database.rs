@@ -69,6 +69,7 @@ impl Database {
                         zone: String::new(),
                         columns,
                         sources,
+                        renamed: Default::default(),
                         was_replaced: false,
                     });
                 }

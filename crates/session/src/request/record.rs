@@ -26,6 +26,8 @@ pub struct Record {
     pub error: Option<SqlError>,
     /// Its acknowledgement waited for more than its entry, so a repeat's must too.
     pub has_follow_up: bool,
+    /// The table and the index of each build that it left. Versions before 3 did not say.
+    pub builds: Option<Vec<(u32, u32)>>,
 }
 
 /// An error that has left while its request could still go on: from a savepoint, or to its first
@@ -178,7 +180,9 @@ impl Record {
             }
         }
         steps[..undecided].iter_mut().for_each(|step| step.part = Part::Either);
-        Self { steps, error, has_follow_up }
+        let mut effects = steps.iter().flat_map(|step| &step.result);
+        let may_build = effects.any(|it| matches!(it.command(), "CREATE INDEX" | "ALTER TABLE"));
+        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new) }
     }
 }
 

@@ -40,6 +40,7 @@ impl Work {
     /// Proposes the run's writes, with a record of the first `steps` if the request has an id.
     pub(super) async fn propose(&mut self, steps: usize) -> Result<Finish> {
         self.choose_late_row();
+        self.settle_follow_ups();
         let ack = if self.steps.iter().any(needs_entry) { Ack::OnApply } else { Ack::OnNotice };
         self.attempts.set_ack(ack);
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
@@ -71,6 +72,12 @@ impl Work {
             self.fate = Fate::InDoubt;
         }
         finish
+    }
+
+    fn settle_follow_ups(&mut self) {
+        let catalog = &self.run.as_ref().expect("a run has begun").catalog;
+        let effects = self.steps.iter_mut().flat_map(|step| &mut step.result);
+        effects.flat_map(|effect| &mut effect.follow_up).for_each(|it| it.settle(catalog));
     }
 
     /// Lets a lone statement take its result from the commit, if nobody has that result yet and
@@ -213,6 +220,7 @@ impl Work {
                         error
                     }
                     Stopped::Undone(cause) => unfinished(position, &cause, "Add it again."),
+                    Stopped::Unknown => builds_unknown(position),
                     Stopped::Unfinished(cause) => {
                         unfinished(position, &cause, cause.hint.as_deref().unwrap_or_default())
                     }
@@ -246,6 +254,15 @@ fn unfinished(position: Position, cause: &SqlError, hint: &str) -> SqlError {
     SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
         .with_detail(cause.to_string())
         .with_hint(format!("Do not repeat the transaction. {hint}"))
+}
+
+fn builds_unknown(position: Position) -> SqlError {
+    let message = format!(
+        "the transaction committed at position {position}, but whether it finished its indexes is \
+         no longer known"
+    );
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_hint("Do not repeat the transaction. Look for its indexes in pg_index.")
 }
 
 fn unreadable(position: Position, cause: &SqlError) -> SqlError {

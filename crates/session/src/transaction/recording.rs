@@ -52,10 +52,12 @@ impl Work {
         }
         recorded.extend(asides.map(|(_, aside)| aside.clone()));
         let last = steps.last().filter(|last| last.order.changes_savepoints());
+        let follow_ups = steps.iter().flat_map(|it| &it.result).flat_map(|it| &it.follow_up);
         Record {
             steps: recorded,
             error: self.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
-            has_follow_up: steps.iter().flat_map(|it| &it.result).any(|it| it.follow_up.is_some()),
+            has_follow_up: follow_ups.clone().next().is_some(),
+            builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
         }
     }
 

@@ -76,7 +76,8 @@ impl Script for Work {
             }
             let mut effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
             if let Some(effect) = effects.next().filter(|_| repeat.record.has_follow_up) {
-                effect.follow_up = Some(Box::new(FollowUp::ALL));
+                effect.follow_up =
+                    Some(Box::new(FollowUp::of_repeat(repeat.record.builds.as_deref())));
             }
             self.fate = Fate::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));

@@ -12,7 +12,7 @@
 use daybook_catalog::{Catalog, Index, Lineage, Table};
 use daybook_format::{KeyRange, Position, Space};
 use daybook_projection::Transaction;
-use daybook_store::{Reader, VersionRef};
+use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::past_entries::{self, Tracing};
@@ -28,39 +28,34 @@ const BATCH_BYTES: usize = 1 << 20;
 /// An index that is maintained, but not yet valid.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Build {
-    table: Space,
-    /// Where the table's rows are. `TRUNCATE` cannot move them during a build.
-    rows: Space,
-    index: Space,
+    pub table: Space,
+    pub index: Space,
+    /// [`Index::resumed`], as the statement left it.
+    pub resumed: u32,
     /// Whether it is an error if the index goes before it is valid.
-    is_required: bool,
+    pub is_required: bool,
 }
 
-/// The builds that the entry at `position` began or took up again. The entry itself says which,
-/// so a statement that was rolled back has none, and a repeat of its request finds the same ones.
-pub(crate) fn begun_at(writer: &Writer, position: Position, is_repeat: bool) -> Result<Vec<Build>> {
+/// The builds of a request whose record does not list them, from its entry at `position`. `None`
+/// if that has expired.
+pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Option<Vec<Build>>> {
     let latest = writer.projection.view().latest();
+    if position <= latest.horizon() {
+        return Ok(None);
+    }
     let definitions = |at| writer.catalogs.definitions(&latest.snapshot_at(at)?);
-    let after = definitions(position.max(latest.horizon()))?;
-    // Once the entry has expired, any build that is as old may be its own.
-    let before =
-        (position > latest.horizon()).then(|| definitions(position.previous())).transpose()?;
+    let (before, after) = (definitions(position.previous())?, definitions(position)?);
     let mut builds = Vec::new();
     for table in after.tables() {
-        let earlier = before.as_ref().and_then(|before| before.table_by_id(table.id));
+        let earlier = before.table_by_id(table.id);
         let is_begun = |index: &&Index| {
             let earlier = earlier.and_then(|table| table.index(index.space));
             !index.valid && earlier.is_none_or(|earlier| earlier.resumed != index.resumed)
         };
-        builds.extend(table.indexes.iter().filter(is_begun).map(|index| Build {
-            table: table.id,
-            rows: table.space(),
-            index: index.space,
-            // A repeat cannot tell whether the first try dropped it.
-            is_required: index.unique || is_repeat,
-        }));
+        let begun = table.indexes.iter().filter(is_begun);
+        builds.extend(begun.map(|index| Build::repeated(table.id, index.space)));
     }
-    Ok(builds)
+    Ok(Some(builds))
 }
 
 /// Fills an index in the statement's own transaction, and says whether it covers the past.
@@ -104,18 +99,53 @@ fn is_missing(reader: &dyn Reader, index: &Index, key: &[u8], value: &[u8]) -> R
 }
 
 impl Build {
-    /// Fills the index and marks it valid. If the rows do not allow it, drops it. If anything else
-    /// stops the work, the index stays maintained and unused, and the work can be done again.
-    pub async fn finish(self, after: &AfterCommit<'_>) -> Result<Position, Stopped> {
-        let writer = after.writer;
-        // An earlier try may have finished it, whatever has become of it since.
-        let latest = writer.projection.view().latest();
-        let lineage = Lineage::read(&latest, self.table).map_err(interrupted)?;
+    /// A repeat cannot tell whether the first try dropped the index, so it requires each.
+    pub fn repeated(table: Space, index: Space) -> Self {
+        Self { table, index, resumed: 0, is_required: true }
+    }
+
+    /// The build as a transaction's last catalog has it, unless a later statement has undone,
+    /// finished or taken over the work.
+    pub fn left_in(self, catalog: &Catalog) -> Option<Self> {
+        let (_, index) = self.find(catalog).ok()?;
+        let is_left = !index.valid && index.resumed == self.resumed;
+        is_left.then_some(Self { is_required: index.unique, ..self })
+    }
+
+    /// If the index has been valid, whatever has become of it since, a position no later than that.
+    fn finished_at(
+        self,
+        begun: Position,
+        latest: &Snapshot,
+        today: &Catalog,
+    ) -> Result<Option<Position>> {
+        let lineage = Lineage::read(latest, self.table)?;
         let valid_at = lineage.first(|table| table.index(self.index).is_some_and(|it| it.valid));
         if valid_at != Position::UNCOMMITTED {
-            return Ok(after.position.max(valid_at));
+            return Ok(Some(valid_at));
         }
-        let mut left = Some(self.rows.range());
+        let has_come_and_gone = begun <= latest.horizon()
+            && self.find(today).is_err()
+            && latest.get(&keys::abandoned(self.index))?.is_none();
+        Ok(has_come_and_gone.then_some(begun))
+    }
+
+    /// Fills the index and marks it valid. If the rows do not allow it, drops it. If anything else
+    /// stops the work, the index stays maintained and unused, and the work can be done again.
+    pub async fn finish(
+        self,
+        begun: Position,
+        after: &AfterCommit<'_>,
+    ) -> Result<Position, Stopped> {
+        let writer = after.writer;
+        let latest = writer.projection.view().latest();
+        let today = writer.catalogs.of(&latest).map_err(interrupted)?;
+        if let Some(position) = self.finished_at(begun, &latest, &today).map_err(interrupted)? {
+            return Ok(after.position.max(position));
+        }
+        // `TRUNCATE` cannot move the rows during a build.
+        let rows = today.table_by_id(self.table).map_or(self.table, |table| table.space());
+        let mut left = Some(rows.range());
         let mut filled = Ok(());
         while let Some(range) = left.take() {
             match after.transact(|txn| self.fill(writer, txn, &range)).await {
@@ -124,7 +154,7 @@ impl Build {
                 Err(error) => return Err(interrupted(error)),
             }
         }
-        let mut tracing = Tracing::of(self.rows);
+        let mut tracing = Tracing::of(rows);
         while let (Tracing::From(key, position), Ok(())) = (&tracing, &filled) {
             let batch = |txn: &mut Transaction| {
                 let catalog = writer.catalogs.of(txn.snapshot())?;

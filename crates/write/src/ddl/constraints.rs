@@ -183,7 +183,9 @@ impl Editor<'_, '_> {
     }
 
     fn validate_foreign_key(&self, table: &Table, foreign: &ForeignKey) -> Result<()> {
-        validate::all_rows(self.run, table, Rule::Foreign(foreign.clone()), |row| {
+        let parent =
+            if foreign.parent == table.id { table.clone() } else { self.table(foreign.parent) };
+        validate::all_rows(self.run, table, Rule::Foreign(foreign.clone(), parent.into()), |row| {
             let key = parent_key(foreign, row).unwrap_or_default();
             no_parent(self.run, &self.catalog, table, foreign, &key)
         })

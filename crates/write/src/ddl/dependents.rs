@@ -103,7 +103,7 @@ impl Editor<'_, '_> {
     }
 
     /// Binds a query of the whole view, which must have the columns that it was declared with.
-    fn read(&self, catalog: &Catalog, view: &View) -> Result<Bound> {
+    pub(super) fn read(&self, catalog: &Catalog, view: &View) -> Result<Bound> {
         let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(&view.name)))?;
         let mut binder = Binder::new(catalog, self.run.extensions, Vec::new());
         let plan = binder.query(&query)?;

@@ -1,6 +1,6 @@
 //! `GRANT` and `REVOKE` on tables, views and the schema, and changes of owner.
 
-use daybook_catalog::{Privileges, Relation, RoleId, spaces};
+use daybook_catalog::{Privileges, Relation, RoleId, bearers, spaces};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -80,9 +80,8 @@ impl Editor<'_, '_> {
             for &grantee in &grantees {
                 if is_revoke && grantee == access.owner {
                     refuse_if(is_live, "revoking from the owner")?;
-                    // With an heir, a dropped view would read with the heir's privileges.
                     if changed.contains(Privileges::SELECT) {
-                        access.owner = RoleId::NOBODY;
+                        (access.owner, access.reads_as) = (RoleId::NOBODY, Some(access.reader()));
                     }
                 }
                 access.grants.entry(grantee).or_default().set(changed, !is_revoke);
@@ -121,7 +120,7 @@ impl Editor<'_, '_> {
     }
 
     /// A name means the dropped relations that last had it if no live one has it now. A revoke
-    /// always means them too, so that it leaves nothing readable under that name.
+    /// always means them too, and those that had it earlier, since `AS OF` finds them by it.
     fn relations_called(
         &self,
         direction: Direction,
@@ -137,7 +136,13 @@ impl Editor<'_, '_> {
         let mut found =
             Vec::from_iter(self.catalog.relation(&name).map(|r| (r.id(), name.clone())));
         if found.is_empty() || direction == Direction::Revoke {
-            found.extend(self.dropped(direction).filter(|(_, last_name)| *last_name == name));
+            let earlier = match direction {
+                Direction::Grant => Vec::new(),
+                Direction::Revoke => bearers(self.run.txn.snapshot(), &name)?,
+            };
+            let has_had_it = |id| earlier.iter().any(|(bearer, _)| *bearer == id);
+            let dropped = self.dropped(direction);
+            found.extend(dropped.filter(|(id, last_name)| *last_name == name || has_had_it(*id)));
         }
         if found.is_empty() { Err(names::no_relation(&name)) } else { Ok(found) }
     }
@@ -187,7 +192,8 @@ impl Editor<'_, '_> {
             .with_detail("Its earlier queries would gain the new owner's privileges.")
             .with_hint("Drop the view, and create it again as the new owner."));
         }
-        self.catalog.access_mut(relation.id()).owner = owner;
+        let access = self.catalog.access_mut(relation.id());
+        (access.owner, access.reads_as) = (owner, None);
         self.follow_up().everywhere = true;
         Ok(())
     }

@@ -9,7 +9,7 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast;
 
-use super::backfill;
+use super::backfill::{self, Build};
 use super::{Editor, already_exists};
 use crate::errors::refuse_if;
 use crate::limits::{self, MAX_INDEXES, MAX_KEY_COLUMNS};
@@ -183,7 +183,10 @@ impl Editor<'_, '_> {
                 (index.valid, index.covers_past) = (true, covers_past);
             }
         } else {
-            self.follow_up().builds = true;
+            let resumed = table.index(space).map_or(0, |index| index.resumed);
+            let build =
+                Build { table: table.id, index: space, resumed, is_required: wanted.unique };
+            self.follow_up().builds.push(build);
         }
         self.catalog.put_relation(table);
         Ok(())

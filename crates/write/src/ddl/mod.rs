@@ -7,6 +7,7 @@
 mod alter_table;
 pub(crate) mod backfill;
 mod checks;
+mod classes;
 mod columns;
 mod comments;
 mod constraints;
@@ -73,7 +74,9 @@ pub(crate) fn execute(
     run: &mut Execution<'_>,
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| {
-        editor.edit(statement).and_then(|()| editor.check_definitions())
+        editor.edit(statement)?;
+        editor.follow_classes(statement)?;
+        editor.check_definitions()
     })
 }
 

@@ -18,6 +18,7 @@ use daybook_value::{Result, SqlError, Value};
 use foldhash::HashSet;
 
 use crate::Execution;
+use crate::dml::holders::is_stray;
 use crate::run::ROWS_PER_CHECK;
 
 /// A thread takes about this many versions at a time.
@@ -31,7 +32,8 @@ pub(super) enum Rule {
     NotNull(usize),
     /// With the places that it reads.
     Check(Expr, Vec<usize>),
-    Foreign(ForeignKey),
+    /// With its parent.
+    Foreign(ForeignKey, Box<Table>),
 }
 
 struct Test {
@@ -57,7 +59,7 @@ pub(super) fn all_rows(
     let (places, parents) = match &rule {
         Rule::NotNull(place) => (std::slice::from_ref(place), None),
         Rule::Check(_, places) => (&places[..], None),
-        Rule::Foreign(foreign) => (&foreign.columns[..], Some(foreign.parent_key.range())),
+        Rule::Foreign(foreign, _) => (&foreign.columns[..], Some(foreign.parent_key.range())),
     };
     let parent_versions = parents.as_ref().map_or(Ok(0), |parents| txn.estimate(parents))?;
     let test = Arc::new(Test {
@@ -77,7 +79,8 @@ pub(super) fn all_rows(
     let (env, mut rows, mut row) = (run.env(), txn.scan(part)?, Vec::new());
     while let Some(stored) = rows.next()? {
         test.decode(stored.key, stored.value, &mut row)?;
-        if !test.passes(&row, &env, |parent| Ok(txn.get(parent)?.is_some()))? {
+        let has_parent = |key: &[u8]| test.is_parent(key, txn.get(key)?, txn.snapshot());
+        if !test.passes(&row, &env, has_parent)? {
             return Err(refuse(&row));
         }
         env.check()?;
@@ -127,7 +130,7 @@ impl Test {
         match &self.rule {
             Rule::NotNull(place) => Ok(!row[*place].is_null()),
             Rule::Check(test, _) => Ok(test.eval(row, env)? != Value::Bool(false)),
-            Rule::Foreign(foreign) => {
+            Rule::Foreign(foreign, _) => {
                 let parts = foreign.columns.iter().map(|&place| &row[place]);
                 if parts.clone().any(Value::is_null) {
                     return Ok(true);
@@ -161,6 +164,12 @@ impl Test {
         self.has_all(parents.into_iter().collect(), at)
     }
 
+    /// Whether what was found at `key` stands for a row of the parent.
+    fn is_parent(&self, key: &[u8], found: Option<Version>, at: &Snapshot) -> Result<bool> {
+        let (Rule::Foreign(_, parent), Some(found)) = (&self.rule, found) else { return Ok(false) };
+        Ok(!is_stray(at, parent, key, &found)?)
+    }
+
     fn has_all(&self, mut parents: Vec<Vec<u8>>, at: &Snapshot) -> Result<bool> {
         parents.sort_unstable();
         let mut get = at.getter();
@@ -168,7 +177,7 @@ impl Test {
             self.referred.add(parent);
             let is_live = match self.own_parents.get(parent) {
                 Some(&is_live) => is_live,
-                None => get(parent)?.is_some(),
+                None => self.is_parent(parent, get(parent)?, at)?,
             };
             if !is_live {
                 return Ok(false);

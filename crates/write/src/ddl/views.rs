@@ -74,6 +74,7 @@ impl Editor<'_, '_> {
             zone: self.zone(),
             columns,
             sources,
+            renamed: Default::default(),
             was_replaced,
         });
         Ok(())

@@ -11,7 +11,7 @@ mod conflict;
 mod deferred;
 mod delete;
 mod foreign;
-mod holders;
+pub(crate) mod holders;
 mod insert;
 mod late;
 mod loader;

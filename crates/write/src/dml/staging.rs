@@ -309,7 +309,7 @@ impl<'s> Staging<'s> {
     #[inline]
     fn is_update(&self, run: &Execution<'_>, key: &[u8]) -> Result<bool> {
         match run.txn.get(key)? {
-            Some(found) if !is_stray(run.txn, self.table(), key, &found)? => {
+            Some(found) if !is_stray(run.txn.snapshot(), self.table(), key, &found)? => {
                 Err(self.duplicate(run, key))
             }
             Some(_) => Ok(true),

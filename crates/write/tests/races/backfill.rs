@@ -135,7 +135,7 @@ fn an_unfinished_key_is_the_only_one_and_the_same_statement_finishes_it() {
 #[test]
 fn a_repeat_finishes_its_own_build_or_says_that_it_failed() {
     let cluster = full_table();
-    let repeat = |position| cluster.nodes[0].follow_up(FollowUp::ALL, position, false);
+    let repeat = |position| cluster.nodes[0].follow_up(FollowUp::of_repeat(None), position, false);
     interrupt(&cluster, "CREATE INDEX ON t (hits)");
     interrupt(&cluster, "CREATE INDEX ON t (a)");
     let resumed = interrupt(&cluster, "CREATE INDEX ON t (a)");
@@ -153,6 +153,40 @@ fn a_repeat_of_a_finished_build_succeeds_whatever_became_of_the_index() {
     let begun = interrupt(&cluster, "CREATE UNIQUE INDEX i ON t (u)");
     for later in ["SELECT 1", "TRUNCATE t", "DROP INDEX i"] {
         cluster.ok(later);
-        cluster.nodes[0].follow_up(FollowUp::ALL, begun, false).unwrap();
+        cluster.nodes[0].follow_up(FollowUp::of_repeat(None), begun, false).unwrap();
     }
+}
+
+#[test]
+fn past_the_horizon_a_repeat_has_its_own_builds_and_their_outcomes() {
+    let cluster = full_table();
+    let begin = |sql| {
+        let mut open = cluster.begin();
+        open.run(sql).unwrap();
+        let position = open.try_commit().unwrap();
+        (Vec::from_iter(open.follow_up.unwrap().builds()), position)
+    };
+    let repeat = |(builds, position): &(Vec<_>, Position)| {
+        cluster.nodes[0].follow_up(FollowUp::of_repeat(Some(builds)), *position, false)
+    };
+    let finished = begin("CREATE UNIQUE INDEX i ON t (u)");
+    repeat(&finished).unwrap();
+    cluster.ok("DROP INDEX i");
+    let failed = begin("CREATE UNIQUE INDEX ON t (a)");
+    repeat(&failed).unwrap_err();
+    let unfinished = begin("CREATE INDEX ON t (hits)");
+    begin("CREATE UNIQUE INDEX ON t (a)");
+    cluster.ok("GRANT SELECT ON t TO PUBLIC");
+    let revoke = begin("REVOKE ALL ON t FROM PUBLIC");
+    let last = interrupt(&cluster, "CREATE INDEX ON t (a, u)");
+    cluster.ok(&format!("CALL daybook.advance_horizon({last})"));
+
+    repeat(&revoke).unwrap();
+    repeat(&finished).unwrap();
+    repeat(&failed).unwrap_err();
+    let unlisted = cluster.nodes[0].follow_up(FollowUp::of_repeat(None), failed.1, false);
+    assert_eq!(unlisted.unwrap_err().code, SqlState::STATEMENT_COMPLETION_UNKNOWN);
+    assert_eq!(cluster.checked_indexes("t"), [false, false, false]);
+    repeat(&unfinished).unwrap();
+    assert_eq!(cluster.checked_indexes("t"), [true, false, false]);
 }

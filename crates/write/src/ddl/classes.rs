@@ -1,0 +1,88 @@
+//! Views with a constant such as `'rx'::regclass`, which follows a rename and prevents a drop.
+//!
+//! Such a name is looked up when the view is read, so no statement may let it come to mean
+//! another object.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use daybook_catalog::View;
+use daybook_pgcatalog::{classes_of, public_class};
+use daybook_value::{Result, quote_identifier};
+use sqlparser::ast::{AlterTableOperation, DropBehavior, Statement};
+
+use super::Editor;
+
+impl Editor<'_, '_> {
+    pub(super) fn follow_classes(&mut self, statement: &Statement) -> Result<()> {
+        let freed = self.freed_names();
+        let views = self.catalog.views().filter(|view| freed.keys().any(|it| may_name(view, it)));
+        let mut orphans = Vec::new();
+        for view in Vec::from_iter(views.cloned()) {
+            self.run.env().check()?;
+            let Some(old) = self.before.relation_by_id(view.id).and_then(|it| it.as_view()) else {
+                continue;
+            };
+            let Ok(bound) = self.read(self.before, old) else { continue };
+            let mut followed = View::clone(&view);
+            for (_, written) in bound.classes.into_iter().filter(|(id, _)| *id == view.id) {
+                let name = public_class(view.renamed.get(&written).unwrap_or(&written));
+                match name.and_then(|name| freed.get_key_value(&name)) {
+                    Some((_, Some(new))) => {
+                        let new = format!("public.{}", quote_identifier(new));
+                        followed.renamed.insert(written, new);
+                    }
+                    Some((name, None)) => orphans.push((Arc::clone(&view), name)),
+                    None => {}
+                }
+            }
+            self.catalog.put_relation(followed);
+        }
+        orphans.into_iter().try_for_each(|(view, name)| {
+            self.drop_views(vec![view], &format!("drop {name}"), cascades(statement))
+        })?;
+        // A view that the drop took with it may be named in the same way.
+        match self.freed_names().len() > freed.len() {
+            true => self.follow_classes(statement),
+            false => Ok(()),
+        }
+    }
+
+    /// The names that the statement has taken from their objects, each with any new name.
+    fn freed_names(&self) -> BTreeMap<String, Option<String>> {
+        let mut freed = BTreeMap::new();
+        for old in self.before.relations() {
+            let new = self.catalog.relation_by_id(old.id());
+            if new.is_some_and(|new| std::ptr::eq(old, new)) {
+                continue;
+            }
+            let now = BTreeMap::from_iter(new.into_iter().flat_map(classes_of));
+            let gone = classes_of(old).filter(|(_, name)| !now.values().any(|it| it == name));
+            freed.extend(gone.map(|(oid, name)| (name, now.get(&oid).cloned())));
+        }
+        freed
+    }
+}
+
+/// Spares most views their binding. Quotes and escapes can hide only a name with other characters.
+fn may_name(view: &View, name: &str) -> bool {
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+    !is_plain
+        || !view.renamed.is_empty()
+        || view.sql.to_ascii_lowercase().contains(&name.to_ascii_lowercase())
+}
+
+fn cascades(statement: &Statement) -> bool {
+    use AlterTableOperation::{DropColumn, DropConstraint};
+    match statement {
+        Statement::Drop { cascade, .. } => *cascade,
+        Statement::AlterTable(alter) => alter.operations.iter().any(|operation| {
+            matches!(
+                operation,
+                DropColumn { drop_behavior: Some(DropBehavior::Cascade), .. }
+                    | DropConstraint { drop_behavior: Some(DropBehavior::Cascade), .. }
+            )
+        }),
+        _ => false,
+    }
+}
