@@ -4,9 +4,14 @@ use daybook_format::{ClusterId, Incarnation, Kind, LogId, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// For each replica, its incarnations in order, with the position that first named each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incarnations(Vec<Vec<(Position, Incarnation)>>);
+pub struct Incarnations {
+    /// For each replica, its incarnations in order, with the position that first named each.
+    named: Vec<Vec<(Position, Incarnation)>>,
+    /// The position of each genesis. A footer has them at its end, but only since 0.4.0.
+    #[serde(skip)]
+    pub geneses: Vec<Position>,
+}
 
 impl Incarnations {
     /// What a cluster's genesis names for a replica. No process ever runs as it.
@@ -14,15 +19,17 @@ impl Incarnations {
         Incarnation(xxh3_64_with_seed(&cluster.0, id.0.into()))
     }
 
-    /// The position of this cluster's genesis, if the log has it.
+    /// The position of this cluster's genesis, if the log has it and no later one. The log of a
+    /// cluster that was restored from this one has both.
     pub fn founded_at(&self, cluster: ClusterId) -> Option<Position> {
-        self.first_named(LogId(0), Self::founding(cluster, LogId(0)))
+        let at = self.first_named(LogId(0), Self::founding(cluster, LogId(0)));
+        at.filter(|at| self.geneses.last().is_none_or(|latest| latest <= at))
     }
 
     /// A digest of what was named up to `last`. It tells a log from those of other clusters, even
     /// from one that was restored from it, without a look at the entries.
     pub fn lineage(&self, last: Position) -> u64 {
-        let named = self.0.iter().zip(0..).flat_map(|(history, id)| {
+        let named = self.named.iter().zip(0..).flat_map(|(history, id)| {
             let early = history.iter().take_while(move |(position, _)| *position <= last);
             early.map(move |(position, incarnation)| [id, position.get(), incarnation.0])
         });
@@ -38,6 +45,7 @@ impl Incarnations {
     pub fn record(&mut self, position: Position, kind: &Kind) {
         match kind {
             Kind::Genesis { incarnations, .. } => {
+                self.geneses.push(position);
                 self.name(position, incarnations.iter().copied().map(Some))
             }
             Kind::Incarnations(incarnations) => self.name(position, incarnations.iter().copied()),
@@ -47,10 +55,10 @@ impl Incarnations {
 
     fn name(&mut self, position: Position, names: impl Iterator<Item = Option<Incarnation>>) {
         for (index, name) in names.enumerate() {
-            if self.0.len() <= index {
-                self.0.push(Vec::new());
+            if self.named.len() <= index {
+                self.named.push(Vec::new());
             }
-            let history = &mut self.0[index];
+            let history = &mut self.named[index];
             let changed = name.filter(|&name| history.last().is_none_or(|last| last.1 != name));
             history.extend(changed.map(|name| (position, name)));
         }
@@ -58,11 +66,12 @@ impl Incarnations {
 
     /// Forgets what the entries after `last` named.
     pub fn truncate(&mut self, last: Position) {
-        self.0.iter_mut().for_each(|history| history.retain(|&(position, _)| position <= last));
+        self.geneses.retain(|&position| position <= last);
+        self.named.iter_mut().for_each(|history| history.retain(|&(position, _)| position <= last));
     }
 
     fn history(&self, id: LogId) -> &[(Position, Incarnation)] {
-        self.0.get(id.index()).map_or(&[], Vec::as_slice)
+        self.named.get(id.index()).map_or(&[], Vec::as_slice)
     }
 
     /// The incarnation named last.

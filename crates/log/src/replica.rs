@@ -51,8 +51,13 @@ impl Replica {
             });
         }
         let scan = Scan::of(data, Some(config.cluster), &config.sizes)?;
+        // A lone replica has nobody to mend it.
         if let Some(loss) = scan.loss().filter(|_| config.replicas == 1) {
             return Err(loss);
+        }
+        // Nor does it ever refill, so its log always has its genesis.
+        if config.replicas == 1 && !scan.is_founded() && scan.last != Tip::ORIGIN {
+            return Err(LogError::ForeignLog);
         }
         let marker = Marker::open(&*marker, &config)?;
         let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));

@@ -251,16 +251,15 @@ impl Scan {
     pub fn check_cluster(&self) -> Result<(), LogError> {
         let Some(cluster) = self.cluster else { return Ok(()) };
         let has_foreign_segment = self.rejected.iter().any(|segment| !segment.is_sealed());
-        let is_passed_genesis = |it: &Segment| {
-            it.after < self.joined() && it.name() == Segment::founding(it.after, cluster).name()
-        };
+        let is_own_but_covered =
+            |it: &Segment| it.after < self.catalog.sealed_end() && it.is_marked(cluster);
         let is_foreign = match self.founded_at() {
             Some(genesis) => has_foreign_segment && genesis == self.last.position,
             // Only a refill may lack the genesis. It writes no open segment before it gets there.
             None => {
                 has_foreign_segment
                     || self.joined() > self.catalog.sealed_end()
-                    || self.overlapped.iter().any(is_passed_genesis)
+                    || self.overlapped.iter().any(is_own_but_covered)
             }
         };
         if is_foreign { Err(LogError::ForeignLog) } else { Ok(()) }

@@ -69,7 +69,14 @@ pub fn read_footer(segment: &Segment, file: &dyn File) -> Result<Option<Footer>,
     let end = file.size().map_err(LogError::io("read", &name))?.saturating_sub(8);
     let pointer = read_span(file, &name, end..end + 8)?;
     let start = u64::from_le_bytes(pointer.try_into().expect("eight bytes were read"));
-    let footer = record::decode::<Footer>(&read_span(file, &name, start..end)?, &name)?;
+    let bytes = read_span(file, &name, start..end)?;
+    let footer = match record::decode::<(Footer, Vec<Position>)>(&bytes, &name)? {
+        Some((mut footer, geneses)) => {
+            footer.summary.incarnations.geneses = geneses;
+            Some(footer)
+        }
+        None => record::decode(&bytes, &name)?,
+    };
     let is_kin = |it: &Footer| match segment.layout {
         Layout::Sealed { lineage: Some(ours) } => {
             it.summary.incarnations.lineage(segment.last) == ours
@@ -211,8 +218,9 @@ impl Draft {
         let (tip, (term, time)) = self.ending.expect("a sealed segment has entries");
         let (name, sealed) = (self.name, Segment::sealed(self.after, tip.position).name());
         incarnations.truncate(tip.position);
+        let geneses = incarnations.geneses.clone();
         let (summary, offset) = (Summary { tip, term, time, incarnations }, self.index.bytes);
-        let mut bytes = record::encode(&Footer { summary, index: self.index });
+        let mut bytes = record::encode(&(Footer { summary, index: self.index }, geneses));
         bytes.extend_from_slice(&offset.to_le_bytes());
         self.file.write_at(offset, &bytes).map_err(LogError::io("write", name))?;
         self.file.sync().map_err(LogError::sync(name))?;

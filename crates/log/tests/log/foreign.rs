@@ -75,6 +75,37 @@ fn segments_with_no_vote_to_name_their_cluster_are_not_called_committed() {
     assert_eq!(reader.committed(), Position::ORIGIN);
 }
 
+#[test]
+fn the_log_of_a_cluster_restored_from_this_one_is_refused() {
+    let mut cluster = idle(CLUSTER, 3, 100);
+    let bundle = restore(&cluster.machines[0].disk, 80, OTHER_CLUSTER, 3);
+    let mut heir = unpacked(&bundle, 3, 5);
+    heir.id = OTHER_CLUSTER;
+    let mut heir = heir.started().with_clients();
+    heir.write(400);
+    cluster.cut_power(0);
+    let (own, theirs) = (files_of(&cluster.machines[0].disk), &heir.machines[0].disk);
+    let own_vote = [("vote".to_owned(), own["vote"].clone())];
+    let with_sealed: Files = own.into_iter().chain(sealed(theirs)).collect();
+    for mixed in [with_sealed, files_of(theirs).into_iter().chain(own_vote).collect()] {
+        cluster.machines[0].disk = disk_of(&mixed);
+        assert!(matches!(cluster.try_start(0), Err(LogError::ForeignLog)));
+        assert_eq!(files_of(&cluster.machines[0].disk), mixed);
+    }
+}
+
+#[test]
+fn a_stray_segment_past_the_end_costs_a_lone_replica_none_of_its_own() {
+    let (name, bytes) = sealed(&idle(OTHER_CLUSTER, 1, 800).machines[0].disk).pop().unwrap();
+    let mut cluster = idle(CLUSTER, 1, 200);
+    cluster.cut_power(0);
+    let disk = cluster.machines[0].disk.clone();
+    disk.replace(&name, &bytes).unwrap();
+    assert!(matches!(cluster.try_start(0), Err(LogError::ForeignLog)));
+    disk.remove(&name).unwrap();
+    cluster.heal_and_check();
+}
+
 /// The folder as 0.3.0 would have written it: salts with no mark, and a vote with no flags.
 fn unmarked(files: Files) -> Files {
     let convert = |(name, mut bytes): (String, Vec<u8>)| {

@@ -6,7 +6,7 @@ use daybook_disk::{Disk, RealDisk, SimDisk};
 use daybook_format::{Body, ClusterId, LogId, Now, Position, Tip};
 use daybook_log::{Config, Genesis, LogBuilder, LogError, LogReader, Replica, Sizes, create};
 
-use crate::cluster::{CLUSTER, Cluster};
+use crate::cluster::{CLUSTER, Cluster, OTHER_CLUSTER};
 
 const GENESIS: Genesis = Genesis { cluster: CLUSTER, replicas: 3, body: Body::EMPTY };
 
@@ -45,6 +45,7 @@ fn a_restored_log_keeps_its_history_and_runs_as_a_new_cluster() {
     let old = LogReader::open(Arc::new(stopped_folder().0)).unwrap();
     let point = Position::new(150);
     let mut cluster = Cluster::quiet(3, 1, Sizes::tiny());
+    cluster.id = OTHER_CLUSTER;
     cluster.history = Default::default();
     (0..3).for_each(|machine| cluster.cut_power(machine));
     for machine in 0..3 {
@@ -54,7 +55,10 @@ fn a_restored_log_keeps_its_history_and_runs_as_a_new_cluster() {
         while after < point {
             after = builder.append(&old.entries(after, point).unwrap().entries).unwrap().position;
         }
-        assert_eq!(builder.finish(GENESIS).unwrap().position, point.next());
+        assert_eq!(
+            builder.finish(Genesis { cluster: OTHER_CLUSTER, ..GENESIS }).unwrap().position,
+            point.next()
+        );
         cluster.swap_disk(machine, disk);
     }
     cluster.clients.push(crate::client::Client::new(77));
