@@ -166,6 +166,8 @@ pub(crate) struct Ack {
     pub rewind: Option<Rewind>,
     pub assembled: Option<Assembled>,
     pub confirmed: bool,
+    /// Its disk stands in for one that was lost.
+    pub is_blank: bool,
     /// Its disk is full or far behind, and it wants no entries.
     pub stalled: bool,
 }

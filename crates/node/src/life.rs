@@ -56,7 +56,10 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
     let (network, events) = Network::start(membership.clone());
     let (role, driver) = match name {
         Peer::Log(id) => {
-            let folder = marker::folder(&options.marker_root, cluster, member);
+            let mut folder = marker::folder(&options.marker_root, cluster, member);
+            if membership.roster().logs().count() == 1 {
+                folder = marker::for_lone(folder, &options.data);
+            }
             let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
             let (log, driver) = LogHandle::start(id, &membership, disk, marker, &network, events)?;
             (Role::Log(log), driver)

@@ -36,6 +36,16 @@ pub fn folder(root: &Path, cluster: ClusterId, replica: &Member) -> PathBuf {
     root.join(format!("{cluster}-{}-{key}", replica.name))
 }
 
+/// A lone replica refuses to start behind its marker, and a copy of its cluster may be run on the
+/// same machine. So each of its data folders has a marker of its own.
+pub(crate) fn for_lone(folder: PathBuf, data: &Path) -> PathBuf {
+    let data = data.canonicalize().unwrap_or_else(|_| data.into());
+    let hash = daybook_format::KeyHash::of(data.as_os_str().as_encoded_bytes());
+    let mut name = folder.into_os_string();
+    name.push(format!("-{}", hex::encode(hash.0)));
+    name.into()
+}
+
 pub(crate) struct MarkerPlace {
     pub disk: Arc<dyn Disk>,
     pub boot: u128,

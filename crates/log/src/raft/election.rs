@@ -377,6 +377,11 @@ fn own_vote(core: &Core) -> Voter {
     Voter { member: core.member(), granted: true, disk }
 }
 
+/// Whether this disk is blank, given that there has been a leader.
+pub fn is_blank_under_leader(core: &Core) -> bool {
+    matches!(own_vote(core).disk, DiskState::Empty | DiskState::Unused)
+}
+
 /// Marks a disk that votes for a log which ends with the genesis, as the first leader's did.
 fn note_vote_for(core: &mut Core, last: Position) {
     core.storage.is_founder |= core.storage.founded_at() == Some(last);

@@ -136,7 +136,8 @@ impl Follower {
                 last: tip.position,
                 bytes: bytes.len(),
             });
-            let ack = Ack { to, round, durable, rewind, assembled, confirmed, stalled };
+            let is_blank = super::election::is_blank_under_leader(core);
+            let ack = Ack { to, round, durable, rewind, assembled, confirmed, is_blank, stalled };
             core.say(leader, Says::Ack(ack));
         }
     }

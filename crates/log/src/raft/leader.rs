@@ -1,6 +1,6 @@
 //! Leading one term: committing, confirming reads, and knowing when to stop.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS};
@@ -50,6 +50,8 @@ pub struct Leader {
     sequencer: Sequencer,
     pub handover: Handover,
     pub grace_until: Time,
+    /// For each blank disk that has answered, the first round that was sent after that.
+    blanks: BTreeMap<(LogId, Incarnation), u64>,
 }
 
 impl Leader {
@@ -85,6 +87,7 @@ impl Leader {
             sequencer: Sequencer::new(last, table),
             handover: Handover::new(core),
             grace_until: now,
+            blanks: BTreeMap::new(),
         };
         // This is also Raft's first entry of a term. Until it commits, the leader does not know
         // which of the entries that it inherited are committed (section 8).
@@ -151,6 +154,9 @@ impl Leader {
     }
 
     pub fn take_ack(&mut self, core: &mut Core, id: LogId, incarnation: Incarnation, ack: Ack) {
+        if ack.is_blank && !self.may_fill(core, (id, incarnation)) {
+            return;
+        }
         let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else {
             return;
         };
@@ -160,6 +166,15 @@ impl Leader {
             reached("log-incarnation-named");
             self.append_incarnations(core);
         }
+    }
+
+    /// A blank disk is ignored until a majority of others has answered since. If most disks are
+    /// lost, they may have elected another leader and committed more. This one, which never heard
+    /// of that, would fill them with its own log and hide the loss.
+    fn may_fill(&mut self, core: &Core, blank: (LogId, Incarnation)) -> bool {
+        let round = self.blanks.get(&blank).copied().unwrap_or_else(|| self.fresh_round());
+        self.blanks.insert(blank, round);
+        self.reports(core).filter(|report| report.round >= round).count() >= core.config.majority()
     }
 
     /// Counts a follower's silence from `until`, unless it answers sooner.

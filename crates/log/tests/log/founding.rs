@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_disk::SimDisk;
 use daybook_format::{Body, ClusterId, Position};
-use daybook_log::{Genesis, LogBuilder, LogReader, Sizes, Trouble};
+use daybook_log::{Genesis, Input, LogBuilder, LogReader, Sizes, Trouble};
 
 use crate::cluster::{CLUSTER, Cluster, OTHER_CLUSTER};
 
@@ -82,6 +82,34 @@ fn a_majority_from_bundles_elects_nobody() {
 
         cluster.swap_disk(lost[0], whole);
         cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn a_deposed_leader_does_not_fill_a_majority_of_lost_disks() {
+    for is_empty in [false, true] {
+        for (cluster, bundle) in new_clusters().filter(|(it, _)| it.replicas == 3) {
+            let mut cluster = cluster.started().with_clients();
+            let [old, a, b, ..] = cluster.cast();
+            cluster.split(&[old]);
+            cluster.machines[old].is_paused = true;
+            cluster.write(10);
+            let whole = cluster.machines[a].disk.clone();
+            let blank = if is_empty { SimDisk::new(0) } else { bundle };
+            [a, b].into_iter().for_each(|machine| cluster.kill(machine));
+            [a, b].into_iter().for_each(|machine| reinstall(&mut cluster, machine, &blank));
+            cluster.split(&[]);
+            cluster.machines[old].is_paused = false;
+            // Its own long pause earns it time, as a busy spell does.
+            for _ in 0..10 {
+                cluster.give(old, Input::WasBusy);
+                cluster.run(100);
+            }
+            cluster.run(2000);
+            assert_never_led(&mut cluster, old);
+            cluster.swap_disk(a, whole);
+            cluster.heal_and_check();
+        }
     }
 }
 
