@@ -107,6 +107,11 @@ impl Scan {
             segment.last = limit.unwrap_or(segment.last);
             scan.catalog.open[number] = segment;
         }
+        // With no vote, no genesis and no mark, nothing says that these are this cluster's.
+        let is_unmarked = cluster.is_some_and(|id| !scan.catalog.is_all_marked(id));
+        if ballot.is_none() && is_unmarked && !scan.is_founded() {
+            return Err(LogError::ForeignLog);
+        }
         scan.check_cluster()?;
         Ok(scan)
     }

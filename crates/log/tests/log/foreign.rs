@@ -60,6 +60,9 @@ fn another_clusters_open_segment_is_set_aside_even_if_it_lies_past_the_end() {
     theirs.retain(|name, _| name.ends_with(".open"));
     let mut cluster = idle(CLUSTER, 3, 10);
     cluster.kill(1);
+    let own = std::mem::replace(&mut cluster.machines[1].disk, disk_of(&theirs));
+    assert!(matches!(cluster.try_start(1), Err(LogError::ForeignLog)));
+    cluster.machines[1].disk = own;
     theirs.iter().for_each(|(name, bytes)| cluster.machines[1].disk.replace(name, bytes).unwrap());
     cluster.start(1);
     assert!(cluster.status(1).confirmed);
