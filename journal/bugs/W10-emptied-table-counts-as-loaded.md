@@ -8,7 +8,7 @@ whose tables had been emptied or dropped.
 **Cause.** "Was emptied" was tested as "is empty now", which needs `SELECT`. Dumps made no test.
 
 **Fix.** `daybook.request_rows(id, table)` reads the table's history: a row of that request is left, or the table has been empty since, or
-neither is known. Only the first counts as loaded. The second loads a file of one part again. All else exits with 1 and names `--again`.
+neither is known. Only the first counts as loaded. The second loads a file of one part again, if the table is still empty (W58). All else exits with 1 and names `--again`.
 
 **Not taken.** Storing the position of the last `TRUNCATE`. It would miss `DELETE`, and all that 0.3.0 emptied.
 

@@ -41,7 +41,8 @@ pub struct Column {
 
 /// Reads a table's name. As in SQL, a plain one is folded to lower case, and a quoted one is not.
 pub fn table_name(text: &str) -> Result<String, String> {
-    let text = text.strip_prefix("public.").unwrap_or(text);
+    let schemas = ["public.", "\"public\"."];
+    let text = schemas.iter().find_map(|schema| text.strip_prefix(schema)).unwrap_or(text);
     let name = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(quoted) => quoted.replace("\"\"", "\""),
         None if text.chars().all(|c| c.is_alphanumeric() || c == '_') => text.to_ascii_lowercase(),

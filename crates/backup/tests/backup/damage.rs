@@ -16,7 +16,10 @@ const CONTENT_START: usize = 23;
 fn named<T>(outcome: Result<T, BackupError>) -> (String, Damage) {
     match outcome.map(drop) {
         Err(BackupError::Damaged { file, damage }) => (file, damage),
-        Err(BackupError::Headless { damage, .. }) => ("head".into(), damage),
+        Err(error @ BackupError::Headless { damage, .. }) => {
+            assert!(error.to_string().contains("file head "), "{error}");
+            ("head".into(), damage)
+        }
         other => panic!("no file was named: {other:?}"),
     }
 }

@@ -54,17 +54,17 @@ impl LocalArgs {
         }
     }
 
-    pub(super) fn open(&self, held: &HeldHome) -> anyhow::Result<Config> {
+    pub(super) async fn open(&self, held: &HeldHome) -> anyhow::Result<Config> {
         let home = &held.home;
         if home.config_path().exists() {
-            return self.reopen(home);
+            return self.reopen(home).await;
         }
         let layout = self.layout()?;
         let settings = shared_settings(Settings::default(), layout.projections.len());
         Ok(daybook_node::create(held, &layout, settings)?)
     }
 
-    fn reopen(&self, home: &Home) -> anyhow::Result<Config> {
+    async fn reopen(&self, home: &Home) -> anyhow::Result<Config> {
         let mut config = home.config()?;
         let (layout, dir) = (config.layout(), self.dir.display());
         let (logs, projections) = (layout.logs.len(), layout.projections.len());
@@ -80,6 +80,8 @@ impl LocalArgs {
         );
         let authority = Authority::open(home, config.cluster)?;
         if let Some(base) = self.base_port {
+            // The original of a copy answers only at the old ports.
+            super::survey_own(home, &config).await?;
             move_ports(home, &authority, &mut config, base)?;
         }
         renew_if_due(home, &authority, &config)?;

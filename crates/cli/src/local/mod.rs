@@ -38,6 +38,31 @@ pub struct LocalCluster {
     _held: HeldHome,
 }
 
+/// Refuses if a node answers from another folder, as the original of a copy does.
+async fn survey_own(home: &Home, config: &Config) -> anyhow::Result<Survey> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    let is_held = |name| {
+        let folder = File::open(home.data_folder(name));
+        folder.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    };
+    loop {
+        let survey = Survey::take(config.cluster, &config.roster).await;
+        let other = survey.nodes.iter().find(|it| it.process.is_some() && !is_held(it.name));
+        match other {
+            None => return Ok(survey),
+            // It may have ended since it answered.
+            Some(_) if Instant::now() < deadline => sleep(POLL_GAP).await,
+            Some(other) => bail!(
+                "{} already runs from another folder than {}, so this one may be a copy of a \
+                 running cluster's. To make a separate cluster, use `daybook backup` and \
+                 `daybook restore`",
+                other.name,
+                home.folder().display()
+            ),
+        }
+    }
+}
+
 impl LocalCluster {
     /// Starts the cluster, runs `body` once it is ready, and stops it when `body` ends or a
     /// signal arrives.
@@ -49,7 +74,7 @@ impl LocalCluster {
         process::raise_open_file_limit();
         let home = Home::in_folder(&args.dir)?;
         let _held = hold(&home).await?;
-        let config = args.open(&_held)?;
+        let config = args.open(&_held).await?;
         let mut cluster = Self { home, config, children: BTreeMap::new(), _held };
         let life = async {
             cluster.start_all().await?;
@@ -69,33 +94,8 @@ impl LocalCluster {
         Survey::take(self.config.cluster, &self.config.roster).await
     }
 
-    /// Refuses if a node answers from another folder, as the original of a copy does.
-    async fn survey_own(&self) -> anyhow::Result<Survey> {
-        let deadline = Instant::now() + PREDECESSOR_WAIT;
-        let is_held = |name| {
-            let folder = File::open(self.home.data_folder(name));
-            folder.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
-        };
-        loop {
-            let survey = self.survey().await;
-            let other = survey.nodes.iter().find(|it| it.process.is_some() && !is_held(it.name));
-            match other {
-                None => return Ok(survey),
-                // It may have ended since it answered.
-                Some(_) if Instant::now() < deadline => sleep(POLL_GAP).await,
-                Some(other) => bail!(
-                    "{} already runs from another folder than {}, so this one may be a copy of a \
-                     running cluster's. To make a separate cluster, use `daybook backup` and \
-                     `daybook restore`",
-                    other.name,
-                    self.home.folder().display()
-                ),
-            }
-        }
-    }
-
     async fn start_all(&mut self) -> anyhow::Result<()> {
-        for node in self.survey_own().await?.nodes {
+        for node in survey_own(&self.home, &self.config).await?.nodes {
             match node.process {
                 Some(process) => say!("{} already runs, as process {}", node.name, process.pid),
                 None => self.start(node.name)?,

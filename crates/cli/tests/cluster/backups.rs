@@ -237,5 +237,10 @@ async fn up_does_not_take_a_running_cluster_for_its_copy() {
     fs::create_dir_all(cluster.scratch().join("copy/log1")).unwrap();
     copy.current_dir(cluster.dir()).args(["-rp", "cluster.toml", "keys", "../copy"]);
     assert!(copy.status().unwrap().success());
-    cluster.expect_refusal("up --dir copy", "already runs from another folder").await;
+    let config = || fs::read(cluster.scratch().join("copy/cluster.toml")).unwrap();
+    let before = config();
+    for words in ["up --dir copy", "up --dir copy --base-port 1100"] {
+        cluster.expect_refusal(words, "already runs from another folder").await;
+        assert_eq!(config(), before);
+    }
 }

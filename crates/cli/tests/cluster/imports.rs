@@ -34,9 +34,11 @@ enum Step {
     Widen,
     /// And type one row in.
     Empty,
+    /// Delete every row, and then insert it again.
+    PutBack,
 }
 
-const STEPS: [Step; 9] = [
+const STEPS: [Step; 10] = [
     Step::CorrectRow,
     Step::AddParent,
     Step::ChangeFirstRow,
@@ -46,6 +48,7 @@ const STEPS: [Step; 9] = [
     Step::OtherPartSize,
     Step::Widen,
     Step::Empty,
+    Step::PutBack,
 ];
 
 struct Load<'a> {
@@ -72,6 +75,12 @@ impl Load<'_> {
             Step::Widen => sql(format!("ALTER TABLE {table} ALTER n TYPE BIGINT")).await,
             Step::Empty => {
                 sql(format!("TRUNCATE {table}; INSERT INTO {table} VALUES (0, 1)")).await
+            }
+            Step::PutBack => {
+                sql(format!("CREATE TABLE {table}_copy (n INT, p INT)")).await;
+                sql(format!("INSERT INTO {table}_copy SELECT * FROM {table}")).await;
+                sql(format!("DELETE FROM {table}")).await;
+                sql(format!("INSERT INTO {table} SELECT * FROM {table}_copy")).await;
             }
         }
     }
@@ -188,13 +197,16 @@ async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
     save(&cluster, "north", "n\n1\n2\n");
     save(&cluster, "south", "n\n3\n4\n");
     let many = "INSERT INTO t SELECT generate_series(10, 2000)";
-    for emptying in [&["SELECT 1"][..], &["TRUNCATE t"], &["DELETE FROM t"], &[many, "TRUNCATE t"]]
-    {
+    cluster.run(&load("south")).await;
+    let emptyings = [&["TRUNCATE t"][..], &["DELETE FROM t"], &[many, "TRUNCATE t"]];
+    for (label, emptying) in emptyings.into_iter().enumerate() {
         for sql in emptying {
             cluster.sql("proj1", sql).await;
         }
-        for name in ["north", "south", "south", "north"] {
-            cluster.run(&load(name)).await;
+        for _ in 0..2 {
+            cluster.run(&load("north")).await;
+            cluster.expect_refusal(&load("south"), "look first").await;
+            cluster.run(&format!("{} --again {label}", load("south"))).await;
         }
         assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4"]);
     }
@@ -309,7 +321,9 @@ async fn an_import_stops_if_its_table_changes_between_two_parts() {
 #[tokio::test]
 async fn the_parts_that_0_3_0_loaded_are_recognised_and_those_that_failed_are_not() {
     let cluster = Cluster::up(1, 1).await;
-    let create = "CREATE TABLE t (n INT PRIMARY KEY, p INT REFERENCES t INITIALLY DEFERRED)";
+    let create = "CREATE TABLE t (n INT PRIMARY KEY, p INT);
+        CREATE TABLE parent (n INT PRIMARY KEY); INSERT INTO parent VALUES (1);
+        ALTER TABLE t ADD FOREIGN KEY (p) REFERENCES parent INITIALLY DEFERRED";
     cluster.sql("proj1", create).await;
     for (id, digest, row) in [
         ("401f61babe74f4675f20a2f952bd82c9/0", "ca39cac6cd27d1c1411f2464d6b6bf6c", "1, 1"),
@@ -319,25 +333,165 @@ async fn the_parts_that_0_3_0_loaded_are_recognised_and_those_that_failed_are_no
         ("ac24402b06147d142fb6fff27fb19327/0", "1 ac24402b06147d142fb6fff27fb19327", "5, 1"),
         ("78da0087c868e86c61be6c96448411ae/0", "1 78da0087c868e86c61be6c96448411ae", "6, 9"),
     ] {
-        let part = format!(
-            "BEGIN; SET LOCAL daybook_import.digest = '{digest}';
-            SET LOCAL daybook.request_id = 'import/1/{id}';
-            SELECT digest FROM (SELECT current_setting('daybook_import.digest') AS digest) AS part;
-            SAVEPOINT part; INSERT INTO t VALUES ({row}); COMMIT"
-        );
-        let sent = daybook_client::run(&cluster.connect("proj1").await, &part).await;
-        assert_eq!(sent.is_ok(), !row.ends_with('9'), "{row}");
+        assert_eq!(send_as_0_3_0(&cluster, id, digest, row).await, !row.ends_with('9'), "{row}");
     }
-    cluster.sql("proj1", "INSERT INTO t VALUES (9, 9)").await;
+    cluster.sql("proj1", "INSERT INTO parent VALUES (9)").await;
     save(&cluster, "one.csv", "n,p\n1,1\n");
     save(&cluster, "two.csv", "n,p\n2,1\n3,9\n");
     save(&cluster, "d.sql", &dump("COPY public.t (n, p) FROM stdin;\n4\t1\n5\t1\n6\t9\n\\.\n"));
     for (words, said) in [
+        ("d.sql", "after 2 from an earlier run"),
         ("--table t one.csv", "all 1 rows were already loaded"),
         ("--table t --part-rows 1 two.csv", "after 1 from an earlier run"),
-        ("d.sql", "after 2 from an earlier run"),
     ] {
         assert!(cluster.run(&format!("import {words}")).await.contains(said), "{words}");
     }
-    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4", "5", "6", "9"]);
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4", "5", "6"]);
+    // That release finds the part that this one added.
+    let next = "import/1/78da0087c868e86c61be6c96448411ae/0/1";
+    assert_eq!(
+        column(&cluster, &format!("SELECT daybook.request_succeeded('{next}')")).await,
+        ["t"]
+    );
+}
+
+/// Whether it committed.
+async fn send_as_0_3_0(cluster: &Cluster, id: &str, digest: &str, row: &str) -> bool {
+    let part =
+        format!("{}; SAVEPOINT part; INSERT INTO t VALUES ({row}); COMMIT", opening(id, digest));
+    daybook_client::run(&cluster.connect("proj1").await, &part).await.is_ok()
+}
+
+fn opening(id: &str, digest: &str) -> String {
+    format!(
+        "BEGIN; SET LOCAL daybook_import.digest = '{digest}';
+        SET LOCAL daybook.request_id = 'import/1/{id}';
+        SELECT digest FROM (SELECT current_setting('daybook_import.digest') AS digest) AS part"
+    )
+}
+
+/// What 0.3.0 names the parts of one row each, for the rows `4 1` and `5 1`.
+const OLD_PARTS: [&str; 2] =
+    ["2baf6df422d7457e32c8848fbdc3075d", "ac24402b06147d142fb6fff27fb19327"];
+
+fn save_rows(cluster: &Cluster, rows: &str) {
+    save(cluster, "d.sql", &dump(&format!("COPY public.t (n, p) FROM stdin;\n{rows}\\.\n")));
+}
+
+#[tokio::test]
+async fn a_dump_that_0_3_0_began_is_refused_if_a_later_part_may_be_loaded() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (n INT, p INT)").await;
+    for (name, row) in OLD_PARTS.into_iter().zip(["4, 1", "5, 1"]) {
+        assert!(send_as_0_3_0(&cluster, &format!("{name}/0"), &format!("1 {name}"), row).await);
+    }
+    save_rows(&cluster, "4\t1\n5\t2\n6\t1\n");
+    cluster.expect_refusal("import d.sql", "could be those from line 5 on").await;
+    save_rows(&cluster, "4\t1\n5\t1\n6\t1\n");
+    cluster.run("import d.sql").await;
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["4", "5", "6"]);
+}
+
+#[tokio::test]
+async fn a_dump_that_this_release_began_has_a_receipt_that_0_3_0_refuses() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (n INT, p INT)").await;
+    save_rows(&cluster, "4\t1\n5\t1\n");
+    cluster.run("import --part-rows 1 d.sql").await;
+    let (client, name) = (cluster.connect("proj1").await, OLD_PARTS[0]);
+    let answer = daybook_client::run(&client, &opening(&format!("{name}/0"), "")).await.unwrap();
+    let receipt = answer.last().unwrap().rows[0][0].as_deref().unwrap();
+    // It takes an empty receipt for none, and accepts one that has the digest after its first space.
+    assert_ne!(receipt.split_once(' ').unwrap().1, name);
+}
+
+/// Each id and digest is what 0.3.0 stored for the file, in a cluster's first table.
+#[tokio::test]
+async fn a_file_that_0_3_0_read_otherwise_is_not_loaded_again() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (c CHAR(3), f FLOAT8, d DATE[])").await;
+    save(&cluster, "t.csv", "c;f;d\n\"\";1.250;{01/02/2024}\n");
+    let (id, digest) = ("db54f1cc2fcd5cd34c954505d7b1a381/0", "aa4625c283b54163ef1deb3e41b67ccf");
+    assert!(send_as_0_3_0(&cluster, id, digest, "NULL, 1.25, '{2024-01-02}'").await);
+    let load = "import --table t --decimal comma --dates dmy t.csv";
+    cluster.expect_refusal(load, "read some of its values otherwise").await;
+    cluster.sql("proj1", "DELETE FROM t").await;
+    for _ in 0..2 {
+        cluster.run(load).await;
+        assert_eq!(column(&cluster, "SELECT f FROM t").await, ["1250"]);
+    }
+}
+
+#[tokio::test]
+async fn a_file_whose_rows_were_put_back_is_not_loaded_again() {
+    let cluster = Cluster::up(1, 1).await;
+    for (table, is_by_hand) in [("a", true), ("b", false)] {
+        cluster.sql("proj1", &format!("CREATE TABLE {table} (n INT)")).await;
+        save(&cluster, "t.csv", "n\n1\n2\n");
+        let load = format!("import --table {table} t.csv");
+        cluster.run(&load).await;
+        cluster.sql("proj1", &format!("DELETE FROM {table}")).await;
+        if is_by_hand {
+            cluster.sql("proj1", &format!("INSERT INTO {table} VALUES (1), (2)")).await;
+        } else {
+            cluster.run(&format!("{load} --again 2")).await;
+        }
+        cluster.expect_refusal(&load, "put back").await;
+        assert_eq!(column(&cluster, &format!("SELECT n FROM {table}")).await, ["1", "2"]);
+    }
+}
+
+#[tokio::test]
+async fn a_dump_that_passes_over_conflicts_counts_as_loaded_only_while_its_keys_are_there() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE k (n INT PRIMARY KEY); INSERT INTO k VALUES (1)").await;
+    let insert = |n| format!("INSERT INTO public.k VALUES ({n}) ON CONFLICT DO NOTHING;\n");
+    save(&cluster, "d.sql", &dump(&(insert(1) + &insert(2))));
+    cluster.run("import --part-rows 1 d.sql").await;
+    assert!(cluster.run("import d.sql").await.contains("already loaded"));
+    for change in ["DELETE FROM k WHERE n = 2", "TRUNCATE k; INSERT INTO k VALUES (3)"] {
+        cluster.sql("proj1", change).await;
+        let before = column(&cluster, "SELECT n FROM k").await;
+        cluster.expect_refusal("import d.sql", "emptied or dropped").await;
+        assert_eq!(column(&cluster, "SELECT n FROM k").await, before);
+    }
+    cluster.sql("proj1", "DROP TABLE k").await;
+    cluster.expect_refusal("import d.sql", "emptied or dropped").await;
+}
+
+#[tokio::test]
+async fn a_dump_with_every_name_quoted_loads_and_resumes() {
+    let cluster = Cluster::up(1, 1).await;
+    let table = r#""public"."B ""b""""#;
+    let copy = |rows| format!("COPY {table} (\"n\") FROM stdin;\n{rows}\\.\n");
+    save(&cluster, "data.sql", &dump(&copy("3\n")));
+    cluster.expect_refusal("import data.sql", "create it first").await;
+    let create = format!("CREATE TABLE {table} (\n    \"n\" integer\n);\n");
+    save(&cluster, "d.sql", &dump(&(create.clone() + &copy("1\nx\n"))));
+    cluster.expect_refusal("import --part-rows 1 d.sql", "The first 1 rows").await;
+    save(&cluster, "d.sql", &dump(&(create + &copy("1\n2\n"))));
+    for name in ["d.sql", "data.sql", "d.sql", "data.sql"] {
+        cluster.run(&format!("import {name}")).await;
+    }
+    assert_eq!(column(&cluster, &format!("SELECT n FROM {table}")).await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn an_abandoned_dump_holds_back_others_only_until_its_rows_have_gone() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE a (n INT); CREATE TABLE t (n INT, p INT)").await;
+    let body = "COPY public.a (n) FROM stdin;\n1\n\\.\nCOPY public.t (n) FROM stdin;\n1\nx\n\\.\n";
+    save(&cluster, "bad.sql", &dump(body));
+    cluster.expect_refusal("import --part-rows 1 bad.sql", "The first 2 rows").await;
+    save_rows(&cluster, "2\t1\n");
+    cluster.expect_refusal("import d.sql", "has not finished").await;
+    cluster.sql("proj1", "TRUNCATE t").await;
+    cluster.run("import --again 2 d.sql").await;
+    for month in [3, 4] {
+        save_rows(&cluster, &format!("{month}\t1\n"));
+        cluster.run("import d.sql").await;
+        let last = &column(&cluster, "SELECT position FROM daybook.applied").await[0];
+        cluster.sql("proj1", &format!("CALL daybook.advance_horizon({last})")).await;
+    }
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["2", "3", "4"]);
 }

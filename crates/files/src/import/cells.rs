@@ -118,11 +118,8 @@ impl Reading {
     /// Its numbers, such as that of `1,5 days`, are read as any others.
     fn interval(&self, mut field: &str, plain: &mut String) -> Result<Value, ValueProblem> {
         plain.clear();
-        while let Some(start) = field.find(|c: char| c.is_ascii_digit()) {
-            let rest = &field[start..];
-            let end = rest.find(|c: char| !c.is_ascii_digit() && !".,:".contains(c));
-            let run = rest[..end.unwrap_or(rest.len())].trim_end_matches(['.', ',']);
-            plain.push_str(&field[..start]);
+        while let Some((before, run, after)) = next_run(field) {
+            plain.push_str(before);
             if run.contains(':') {
                 plain.push_str(&run.replace(',', "."));
             } else if run.contains(['.', ',']) {
@@ -133,7 +130,7 @@ impl Reading {
             } else {
                 plain.push_str(run);
             }
-            field = &rest[run.len()..];
+            field = after;
         }
         plain.push_str(field);
         Ok(as_sql(Type::Interval, plain)?)
@@ -218,6 +215,19 @@ fn check_places(nanos: i32, places: Option<u8>, options: &Options) -> Result<(),
 fn is_float_word(text: &str) -> bool {
     let word = text.trim_start_matches(['+', '-']);
     ["nan", "inf", "infinity"].iter().any(|it| it.eq_ignore_ascii_case(word))
+}
+
+/// An interval's first number or time, between what comes before and after it.
+fn next_run(field: &str) -> Option<(&str, &str, &str)> {
+    let (before, rest) = field.split_at(field.find(|c: char| c.is_ascii_digit())?);
+    let end = rest.find(|c: char| !c.is_ascii_digit() && !".,:".contains(c));
+    let run = rest[..end.unwrap_or(rest.len())].trim_end_matches(['.', ',']);
+    Some((before, run, &rest[run.len()..]))
+}
+
+pub fn numbers_of_interval(field: &str) -> impl Iterator<Item = &str> {
+    let runs = std::iter::successors(next_run(field), |(_, _, after)| next_run(after));
+    runs.map(|(_, run, _)| run).filter(|run| !run.contains(':'))
 }
 
 /// The texts and NULLs of an array.

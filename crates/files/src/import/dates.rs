@@ -151,15 +151,12 @@ impl Spelling {
             _ => return None,
         };
         let (Year(year, count @ 4) | Small(year, count @ 2)) = year else { return None };
-        let is_span =
-            |(mark, shape): (&u8, &u8)| mark == shape || *shape == b'0' && mark.is_ascii_digit();
-        let hours = at.0.trim_ascii_start();
-        let may_be_span = [&b"00:00-00:00"[..], b"0:00-00:00", b"00:00 -00:00", b"0:00 -00:00"]
-            .iter()
-            .any(|shape| shape.len() == hours.len() && hours.iter().zip(*shape).all(is_span));
-        let (mut time, mut offset) = (None, None);
-        if at.eat("t") || at.eat(", ") || at.eat(" ") {
+        let (mut time, mut offset, mut may_be_span) = (None, None, false);
+        let has_t = at.eat("t");
+        if has_t || at.eat(", ") || at.eat(" ") {
+            let start = at.0;
             time = Some(at.time()?);
+            may_be_span = !has_t && is_end_of_span(&start[..start.len() - at.0.len()], at.0);
             offset = if at.0.is_empty() { None } else { Some(at.offset()?) };
         }
         let is_possible = day.min(month) >= 1 && day.min(month) <= 12 && day.max(month) <= 31;
@@ -235,6 +232,16 @@ impl Spelling {
         let date = date.ok_or(ValueProblem::Not("a day of the calendar"))?;
         Ok(Moment { local: date.to_datetime(self.time.unwrap_or_default()), offset: self.offset })
     }
+}
+
+/// Whether the offset after a time could be another time. The end of a span has seconds if its
+/// start has, which tells it from `08:00:00-05:00` as programs write it.
+fn is_end_of_span(time: &[u8], offset: &[u8]) -> bool {
+    let colons = |text: &[u8]| text.iter().filter(|&&byte| byte == b':').count();
+    offset.strip_prefix(b"-").is_some_and(|end| match colons(end) {
+        0 => end.len() <= 2 && colons(time) == 1,
+        count => count >= colons(time),
+    })
 }
 
 /// A date and time with nothing left open but, perhaps, its zone.

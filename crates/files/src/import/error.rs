@@ -45,10 +45,23 @@ pub enum ImportError {
     Shorter,
     #[error(
         "an earlier import of this file loaded table {}, but that has since been emptied or \
-         dropped, or those rows cannot be found in it. To load the whole file once more, add \
-         --again with a new label", shown(.0)
+         dropped, or those rows cannot be found in it. They may have been put back, or given \
+         other keys, so look first. If none of them is there, add --again with a new label, which \
+         loads the whole file once more", shown(.0)
     )]
     Gone(String),
+    #[error(
+        "a release before 0.4.0 loaded this file at position {0}, and read some of its values \
+         otherwise. To have them read anew, delete those rows, and add --again with a new label"
+    )]
+    ReadOtherwise(u64),
+    #[error(
+        "a release before 0.4.0 began to load this dump, and table {} may have rows written after \
+         position {position}, which could be those from line {line} on. If a loaded line has \
+         changed, put it back. Otherwise, load a copy of the dump that has only what the \
+         database lacks, with --again and a new label", shown(.table)
+    )]
+    MayBeLoaded { table: String, position: u64, line: u64 },
     #[error(
         "another dump's load into table {} has not finished, and this may be a changed copy of \
          it. To resume it, put its first rows back as they were. To load this one as well, add \
@@ -78,6 +91,8 @@ pub enum DumpProblem {
          first run pg_restore --file dump.sql"
     )]
     NotPlain,
+    #[error("the dump has rows for table {}, which does not exist; create it first", shown(.0))]
+    NoTable(String),
     #[error("the dump has been cut short")]
     CutShort,
     #[error("line {0} is a command for psql; make the dump without --create")]
@@ -295,7 +310,10 @@ impl fmt::Display for Stopped {
         }
         let is_refused = matches!(
             self.error,
-            ImportError::Differs { .. } | ImportError::Shorter | ImportError::Gone(_)
+            ImportError::Differs { .. }
+                | ImportError::Shorter
+                | ImportError::Gone(_)
+                | ImportError::MayBeLoaded { .. }
         );
         if (rows > 0 || is_in_doubt) && !is_refused {
             write!(f, " Run the same command again to go on: no row is loaded twice.")?;

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use super::error::{ImportError, LineProblem};
 use super::mapping::simplified;
 use super::options::Options;
-use super::records::{Record, Records};
+use super::records::{Field, Record, Records};
 use super::{dates, numbers};
 use crate::{Column, formula};
 
@@ -123,7 +123,7 @@ impl Sample {
             while rows.len() < SAMPLE_ROWS && (records.offset < SAMPLE_BYTES || rows.len() < 2) {
                 let line = records.line();
                 if options.skip_lines.contains(&line) {
-                    records.skip_record()?;
+                    records.skip_record(&mut record)?;
                     if records.line() == line {
                         break;
                     }
@@ -213,8 +213,15 @@ impl Sample {
     /// Refuses if a row above the header, with no empty line between, could be one of the data.
     fn pass_over(&self, place: usize) -> Result<usize, ImportError> {
         let header = &self.rows[place];
+        let below = &self.rows[place + 1..];
+        let fits = |(column, field): (usize, Field<'_>)| {
+            let is_alike = |text: &str| !text.is_empty() && is_data(text) == is_data(field.text);
+            field.text.is_empty() || below.iter().any(|row| is_alike(row.field(column).text))
+        };
         let may_be_data = |row: &Record| {
-            row.width() >= header.extent() && row.filled().count() * 2 > header.extent()
+            let filled = row.filled().count();
+            let is_like_data = filled > 1 && row.fields().enumerate().all(fits);
+            row.width() >= header.extent() && (filled * 2 > header.extent() || is_like_data)
         };
         for pair in self.rows[..=place].windows(2).rev() {
             if pair[1].line > pair[0].line + 1 && !pair[0].has_line_break() {
@@ -231,6 +238,9 @@ impl Sample {
 }
 
 fn data_in(row: &Record) -> Option<&str> {
-    row.filled()
-        .find(|text| numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some())
+    row.filled().find(|text| is_data(text))
+}
+
+fn is_data(text: &str) -> bool {
+    numbers::Spelling::of(text).is_some() || dates::Spelling::of(text).is_some()
 }

@@ -9,6 +9,7 @@ mod codes;
 mod dates;
 mod dump;
 mod error;
+mod former;
 mod layout;
 mod mapping;
 mod numbers;
@@ -135,7 +136,7 @@ impl Loader<'_> {
         let names = Names::new((table, id), options.again.as_deref().unwrap_or_default(), &checked);
         let series = names.find(&mut self.server).await?;
         let needs_empty = options.create && !self.loaded.is_created && !series.is_known;
-        if needs_empty && !self.server.is_empty(table).await? {
+        if needs_empty && self.server.has_rows_after(table, 0).await? {
             return Err(ImportError::TableExists(table.clone()));
         }
         let (mut stamps, mut is_noted) = (checked.stamps.iter().enumerate(), false);
@@ -148,6 +149,9 @@ impl Loader<'_> {
                 Slot::Taken(receipt) if Stamp::read(&receipt.digest).has_rows_of(&part.stamp) => {
                     self.loaded.earlier_rows += rows;
                     receipt.position
+                }
+                Slot::Taken(receipt) if checked.former.as_ref() == Some(&receipt.digest) => {
+                    return Err(ImportError::ReadOtherwise(receipt.position));
                 }
                 Slot::Taken(_) => {
                     let (first, last) = (part.first_line(), part.last_line());

@@ -9,17 +9,17 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::Stage;
 use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::records::Record;
 use super::rows::{Row, Source};
+use super::{Stage, former};
 
 /// A part ends with the row that takes it past this.
 pub const PART_BYTES: usize = 24 << 20;
 /// Past this many keys, finding a repeat is left to the server.
 const MAX_REMEMBERED_KEYS: usize = 7_000_000;
-const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+pub const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const COPY_TRAILER: &[u8] = b"\xff\xff";
 
 /// Where a part ends depends only on its own rows. So a correction further down the file leaves
@@ -83,6 +83,8 @@ pub struct Checked {
     pub ends: [String; 2],
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
+    /// For a file of one part, the receipt that a release before 0.4.0 may have given it.
+    pub former: Option<String>,
     /// Kept, since it is often the only one.
     pub first: Option<Part>,
 }
@@ -122,6 +124,9 @@ impl Converter {
             checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
+        if checked.stamps.len() == 1 {
+            checked.former = former::digest(self)?;
+        }
         let (bytes, ends) = (self.source.digest()?, [first.unwrap_or_default(), outline(&last)]);
         Ok(Checked { opening: opening.unwrap_or_default(), bytes, ends, ..checked })
     }
@@ -176,17 +181,22 @@ impl Converter {
         hash
     }
 
-    fn encode(&self, values: &[Value], out: &mut Vec<u8>) {
+    pub fn encode(&self, values: &[Value], out: &mut Vec<u8>) {
         out.extend((values.len() as i16).to_be_bytes());
         for (value, reading) in values.iter().zip(&self.readings) {
             binary::write_field(out, reading.column.ty, value);
         }
     }
 
-    fn seal(&self, mut data: Vec<u8>, fields: &Xxh3, lines: Vec<u64>, offset: u64) -> Part {
+    /// Ends a part's data, and gives the digest of its values.
+    pub fn close(&self, data: &mut Vec<u8>) -> String {
         data.extend(COPY_TRAILER);
         let names = self.readings.iter().map(|reading| reading.column.name.as_bytes());
-        let values = digest(names.chain([data.as_slice()]));
+        digest(names.chain([data.as_slice()]))
+    }
+
+    fn seal(&self, mut data: Vec<u8>, fields: &Xxh3, lines: Vec<u64>, offset: u64) -> Part {
+        let values = self.close(&mut data);
         let stamp = Stamp { values, fields: format!("{:x}", fields.digest128()), is_last: false };
         Part { stamp, data: data.into(), lines, offset }
     }

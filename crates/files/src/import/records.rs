@@ -70,6 +70,11 @@ impl Record {
         self.fields().filter(|field| !field.is_quoted && field.text.contains('"')).count()
     }
 
+    /// Whether a field that is not quoted ends as a quoted one does.
+    pub fn has_closing_quote(&self) -> bool {
+        self.fields().any(|field| !field.is_quoted && field.text.ends_with('"'))
+    }
+
     /// Its width without the empty fields at its end.
     pub fn extent(&self) -> usize {
         self.fields.iter().rposition(|(span, _)| !span.is_empty()).map_or(0, |last| last + 1)
@@ -195,8 +200,9 @@ impl<'a> Records<'a> {
     }
 
     /// Passes over the next record, or over one line if no well-formed record starts there.
-    pub fn skip_record(&mut self) -> Result<(), ImportError> {
-        match self.next(&mut Record::default()) {
+    /// Returns whether it was well formed, and so is in `record`.
+    pub fn skip_record(&mut self, record: &mut Record) -> Result<bool, ImportError> {
+        match self.next(record) {
             Err(ImportError::Line {
                 problem:
                     LineProblem::UnclosedQuote
@@ -204,8 +210,8 @@ impl<'a> Records<'a> {
                     | LineProblem::TooLong(_)
                     | LineProblem::TooWide(_),
                 ..
-            }) => self.skip_line().map(drop),
-            read => read.map(drop),
+            }) => self.skip_line().map(|_| false),
+            read => read,
         }
     }
 

@@ -39,13 +39,21 @@ impl Source {
         let mut records = Records::new(file, options, layout.separator);
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
+        // The last skipped line that was no whole record, whose row may go on.
+        let mut torn = None;
         loop {
-            let first = records.line();
-            let is_skipped = options.skip_lines.contains(&first);
-            if is_skipped {
-                records.skip_record()?;
-            } else if !records.next(&mut record)? {
+            let mut first = records.line();
+            let mut is_skipped = options.skip_lines.contains(&first);
+            let is_whole = match is_skipped {
+                true => records.skip_record(&mut record)?,
+                false => records.next(&mut record)?,
+            };
+            if !is_whole && (!is_skipped || records.line() == first) {
                 break;
+            } else if !is_whole {
+                torn = Some(first);
+            } else if let Some(start) = torn.take_if(|_| record.has_closing_quote()) {
+                (first, is_skipped) = (start, true);
             }
             if (first + 1..records.line()).any(|it| options.skip_lines.contains(&it) != is_skipped)
             {
@@ -53,9 +61,6 @@ impl Source {
                 return Err(LineProblem::PartlySkipped { first, last }.at(first).into());
             }
             if is_skipped {
-                if records.line() == first {
-                    break;
-                }
                 continue;
             }
             if self.is_gap(&record)? {

@@ -64,6 +64,12 @@ impl<'a> Names<'a> {
             sure.extend(server.notes(&name).await?);
             sure.push(name);
         }
+        if let Some(former) = &self.checked.former
+            && let root = self.name(former)
+            && server.receipt(&root, 0).await?.is_some_and(|it| it.digest == *former)
+        {
+            sure.push(root);
+        }
         for root in sure {
             if let Some(latest) = self.latest(server, &root).await? {
                 return self.resume(server, root, latest).await;
@@ -107,16 +113,18 @@ impl<'a> Names<'a> {
         latest: (String, Receipt),
     ) -> Result<Series, ImportError> {
         let first = Stamp::read(&latest.1.digest);
-        let is_whole = first.is_last || self.of_values() == Some(self.name(&first.values));
+        let is_whole = first.is_last
+            || self.of_values() == Some(self.name(&first.values))
+            || self.checked.former == Some(first.values);
+        // A load still in flight has this name too.
+        let next = self.after(&latest);
         let name = match server.fate(&latest.1, self.table).await? {
             RowsFate::Kept => latest.0,
-            // A load still in flight has this name too.
-            RowsFate::Emptied if is_whole && server.receipt(&latest.0, 1).await?.is_none() => {
-                self.after(&latest)
-            }
-            RowsFate::Emptied | RowsFate::Unknown => {
-                return Err(ImportError::Gone(self.table.into()));
-            }
+            RowsFate::Empty if is_whole && server.receipt(&latest.0, 1).await?.is_none() => next,
+            // Another run has loaded it just now.
+            _ if server.receipt(&next, 0).await?.is_some() => next,
+            // Whatever rows the table has may be the file's own, put back.
+            _ => return Err(ImportError::Gone(self.table.into())),
         };
         Ok(Series { root, name, is_known: true })
     }

@@ -49,7 +49,10 @@ pub struct Receipt {
 pub enum RowsFate {
     /// At least one has never been deleted.
     Kept,
-    Emptied,
+    /// The table has no rows.
+    Empty,
+    /// The table has been empty since. Its rows now may be the same ones, put back.
+    Refilled,
     /// None is known to be left, or the table itself is gone.
     Unknown,
 }
@@ -96,11 +99,12 @@ impl Server {
         self.ask(&format!("SELECT daybook.table_id({})", quote_literal(table))).await
     }
 
-    /// False, too, for a role that may not read it.
-    pub async fn is_empty(&mut self, table: &str) -> Result<bool, ClientError> {
-        match self.ask(&format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(table))).await {
-            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(false),
-            found => Ok(found?.is_none()),
+    /// Whether any row was written after a position. True, too, for a role that may not read it.
+    pub async fn has_rows_after(&mut self, table: &str, after: u64) -> Result<bool, ClientError> {
+        let table = quote_identifier(table);
+        match self.ask(&format!("SELECT 1 FROM {table} WHERE _position > {after} LIMIT 1")).await {
+            Err(error) if is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => Ok(true),
+            found => Ok(found?.is_some()),
         }
     }
 
@@ -153,7 +157,8 @@ impl Server {
         let answer = self.ask(&format!("SELECT daybook.request_rows({id}, {table})")).await?;
         Ok(match answer.as_deref() {
             Some("kept") => RowsFate::Kept,
-            Some("emptied") => RowsFate::Emptied,
+            Some("empty") => RowsFate::Empty,
+            Some("refilled") => RowsFate::Refilled,
             _ => RowsFate::Unknown,
         })
     }
@@ -239,6 +244,19 @@ impl Server {
             run(client, "ROLLBACK").await.map(drop)
         });
         rehearsed.await.map_err(|cause| refusal(cause, line))
+    }
+
+    /// Whether any of these `INSERT`s, which have no semicolon, would add a row. None does.
+    pub async fn would_insert(&mut self, statements: &[&str]) -> Result<bool, ClientError> {
+        self.persist(async |client| {
+            run(client, "BEGIN").await?;
+            let mut rows = 0;
+            for statement in statements {
+                rows += client.query_typed(&format!("{statement} RETURNING 1"), &[]).await?.len();
+            }
+            run(client, "ROLLBACK").await.map(|_| rows > 0)
+        })
+        .await
     }
 
     async fn ask(&mut self, sql: &str) -> Result<Option<String>, ClientError> {

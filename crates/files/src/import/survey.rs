@@ -6,7 +6,7 @@
 use daybook_value::{Type, Value};
 use unicode_normalization::is_nfc;
 
-use super::cells::{Reading, elements};
+use super::cells::{Reading, elements, numbers_of_interval};
 use super::codes::{self, Padding};
 use super::error::{ImportError, ValueProblem};
 use super::mapping::Mapped;
@@ -160,7 +160,7 @@ fn is_uuid(text: &str) -> bool {
 fn kind_of(ty: Type) -> Kind {
     match ty {
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_) => Kind::Number,
-        Type::Float4 | Type::Float8 => Kind::Number,
+        Type::Float4 | Type::Float8 | Type::Interval => Kind::Number,
         Type::Array(element) => kind_of(element.get()),
         Type::Date | Type::Timestamp(_) | Type::TimestampTz(_) => Kind::Date,
         _ => Kind::Text,
@@ -230,12 +230,15 @@ pub fn survey(
             if ty.is_some_and(|ty| kind_of(ty) == Kind::Text) || text.trim().is_empty() {
                 continue;
             }
+            let is_interval = ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Interval);
+            let mut see = |text: &str| match is_interval {
+                true => numbers_of_interval(text).for_each(|it| facts.see(row.record.line, it)),
+                false => facts.see(row.record.line, text.trim()),
+            };
             if ty.is_some_and(Type::is_array) {
-                let items = elements(text).unwrap_or_default();
-                let texts = items.iter().filter_map(Value::as_str);
-                texts.for_each(|item| facts.see(row.record.line, item.trim()));
+                elements(text).unwrap_or_default().iter().filter_map(Value::as_str).for_each(see);
             } else {
-                facts.see(row.record.line, text.trim());
+                see(text);
             }
         }
         Ok(())

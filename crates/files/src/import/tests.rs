@@ -286,9 +286,25 @@ fn no_type_loses_or_guesses_part_of_a_value() {
 fn codes_prove_no_decimal_mark_and_a_span_of_hours_is_no_offset() {
     refused("icd;v\n345.1;1,250\n345.10;2,500\n", "", "", &["1,250", "--decimal"]);
     assert_eq!(read("v\n2024-01-31 14:00-16:00", "", ""), "v text\n2024-01-31 14:00-16:00");
+    for span in ["8:00-9:00", "08:00:00-12:00:00", "9:00 AM-11:00", "8:00 -9:00", "8:30-11"] {
+        refused(format!("v\n2024-01-31 {span}"), "", "", &["span of hours"]);
+    }
+    for instant in [" 08:00:00-05:00", " 08:00:00-05", "T08:00-05:00", " 08:00 -0500"] {
+        let file = format!("v\n2024-01-31{instant}");
+        assert_eq!(read(file, "", ""), "v timestamptz\n2024-01-31 13:00:00+00");
+    }
     let morning = "v\n2024-01-31 08:00-12:00";
     refused(morning, "", "", &["span of hours", "--type"]);
     assert_eq!(read(morning, "v timestamptz", ""), "v timestamptz\n2024-01-31 20:00:00+00");
+}
+
+#[test]
+fn the_intervals_of_a_column_have_one_decimal_mark() {
+    let file = "a,v\nx,\"2,5 days\"\ny,1.250 days";
+    assert!(read(file, "a text, v interval", "").ends_with("y|1250 days"));
+    refused(file.replace("1.250", "1.5"), "a text, v interval", "", &["line 3", "--decimal"]);
+    let file = "a;v\nx;{\"2,5 days\",1.250 days}";
+    assert!(read(file, "a text, v interval[]", "").ends_with("\"1250 days\"}"));
 }
 
 #[test]
@@ -306,6 +322,10 @@ fn rows_above_the_header_are_not_passed_over() {
     let (file, table) = ("Adams,York\nname,town\nRossi,Hull\n", "name text, town text");
     refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);
     assert_eq!(read(file, table, "--header-line 2"), format!("{table}\nRossi|Hull"));
+    let file = "Adams,,1970-01-31,\nname,town,born,note\nRossi,Hull,1980-02-03,x\n";
+    for table in ["", "name text, town text, born date, note text"] {
+        refused(file, table, "", &["line 1", "Adams", "--header-line 2"]);
+    }
 }
 
 #[test]
@@ -317,4 +337,9 @@ fn a_row_of_several_lines_is_skipped_whole_or_not_at_all() {
     let rest = "a text, b text\nAda|York\nBob|Hull";
     assert_eq!(read(file, "", "--skip-lines 3,4,6"), rest);
     assert_eq!(read("a,b\nAda,York\nLee,\"5 pads\nBob,Hull\n", "", "--skip-lines 3"), rest);
+    for house in ["The \"Elms\"", "The 5\" house"] {
+        let file = format!("a,b\nAda,York\nLee,\"{house}\nFlat 2, London\"\nBob,Hull\n");
+        refused(&file, "", "--skip-lines 3", &["line 3", "lines 3 to 4"]);
+        assert_eq!(read(&file, "", "--skip-lines 3,4"), rest);
+    }
 }

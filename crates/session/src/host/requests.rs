@@ -39,8 +39,9 @@ fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>
     request::find(host.view.snapshot(), &key, lifetime)
 }
 
-/// `kept` if a row that the request inserted has never been deleted, or else `emptied` if the
-/// table has since had no rows, or else `unknown`. NULL if the request or the table is missing.
+/// `kept` if a row that the request inserted has never been deleted, or else `empty` if the table
+/// is, or else `refilled` if it has been since, or else `unknown`. NULL if the request or the table
+/// is missing.
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[1].as_str().and_then(|name| catalog.table(name));
@@ -52,9 +53,11 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let (range, now) = (table.space().range(), host.view.snapshot().position());
     host.view.depend_on(range.clone());
     let recent = host.view.snapshot().history_within(&range, at.previous(), now)?;
+    let whole = || host.view.snapshot().history(&range);
     Ok(Value::text(match () {
         () if any_life(host, recent, |born, died| born == at && died.is_none())? => "kept",
-        () if was_emptied(host, &range, at)? => "emptied",
+        () if !any_life(host, whole()?, |_, died| died.is_none())? => "empty",
+        () if was_emptied(host, &range, at)? => "refilled",
         () => "unknown",
     }))
 }

@@ -3,10 +3,12 @@
 //! The schema is one transaction, the rows go in parts, and each statement after them is a part
 //! too. A part is named by a hash of all that came before it, and its receipt says how many items
 //! it had. So a later run finds each part again, however it would have cut it, and whatever it has
-//! in that place. The first part is named by its first item, as all were before 0.4.0.
+//! in that place. The first part is named by its first item too, as all are in a load that a
+//! release before 0.4.0 began. Such a release can go on with those loads, and refuses any other.
 
 mod outline;
 mod reader;
+mod rivals;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
@@ -16,6 +18,7 @@ use daybook_value::SqlState;
 
 use self::outline::Outline;
 use self::reader::{Item, Kind, Reader};
+use self::rivals::Rivals;
 use super::error::ImportError;
 use super::parts::{PART_BYTES, digest};
 use super::server::{Piece, Receipt, RowsFate, Server, Shipment, Slot};
@@ -23,7 +26,28 @@ use super::{Event, Loaded, Options, Stage, Watcher};
 
 /// `INSERT`s in one part. Each takes far more memory in the server than a row of a `COPY`.
 const MAX_INSERTS: usize = 1000;
-const FINISHED: &str = "finished";
+const CHAINED: &str = " chained";
+
+/// What a part's receipt says of it.
+struct Mark<'a> {
+    count: usize,
+    /// Of the file, up to the part's end.
+    digest: &'a str,
+    /// The next part is named by `digest` alone.
+    is_chained: bool,
+}
+
+impl<'a> Mark<'a> {
+    fn read(text: &'a str) -> Self {
+        let plain = text.strip_suffix(CHAINED);
+        let (count, digest) = plain.unwrap_or(text).split_once(' ').unwrap_or_default();
+        Self { count: count.parse().unwrap_or(1), digest, is_chained: plain.is_some() }
+    }
+
+    fn text(&self) -> String {
+        format!("{} {}{}", self.count, self.digest, if self.is_chained { CHAINED } else { "" })
+    }
+}
 
 pub(super) async fn import(
     target: &Target,
@@ -46,9 +70,9 @@ pub(super) async fn import(
         reader: Reader::new(file)?,
         queue: outline.schema.iter().cloned().collect(),
         outline: &outline,
-        label,
         chain: label.into(),
         is_first: true,
+        is_chained: true,
         checked: BTreeSet::new(),
         part_rows: options.part_rows.get() as usize,
         reason,
@@ -57,19 +81,25 @@ pub(super) async fn import(
     if loader.item(0)?.is_none() {
         return Ok(());
     }
-    let (series, mut has_sent) = (loader.digest(1), false);
+    let tables = outline.filled.iter().filter(|_| outline.schema.is_empty());
+    let (tables, series) = (tables.map(String::as_str).collect(), loader.digest(1));
+    let rivals = Rivals { tables, series, label, reason, is_dry_run: options.dry_run };
+    let mut has_sent = false;
     while loader.item(0)?.is_some() {
         match loader.slot().await? {
             Slot::Taken(receipt) => loader.pass(&receipt).await?,
             Slot::Free(id) => {
                 if loader.is_first {
-                    loader.prepare().await?;
+                    rivals.check(&mut loader.server).await?;
+                    loader.rehearse().await?;
+                } else if !loader.is_chained && !has_sent {
+                    loader.check_rest_is_new().await?;
                 }
                 if options.dry_run {
                     break;
                 }
                 if !std::mem::replace(&mut has_sent, true) {
-                    loader.note_tables(&series).await?;
+                    rivals.begin(&mut loader.server).await?;
                 }
                 let (count, position) = loader.send(&id).await?;
                 loader.advance(count, position, false);
@@ -82,8 +112,8 @@ pub(super) async fn import(
     }
     if options.dry_run {
         *loader.loaded = Loaded { rows: outline.rows, ..Loaded::default() };
-    } else if let Some(table) = loader.shared_tables().next() {
-        loader.server.note((&series, FINISHED), table, reason).await?;
+    } else {
+        rivals.finish(&mut loader.server).await?;
     }
     Ok(())
 }
@@ -94,11 +124,12 @@ struct Loader<'a> {
     /// Read, and not yet loaded.
     queue: VecDeque<Item>,
     outline: &'a Outline,
-    label: &'a str,
     /// A hash of all that has been loaded.
     chain: String,
     /// No part has been passed or sent.
     is_first: bool,
+    /// No release before 0.4.0 began this load.
+    is_chained: bool,
     /// The tables that still have rows of an earlier run.
     checked: BTreeSet<String>,
     part_rows: usize,
@@ -106,7 +137,7 @@ struct Loader<'a> {
     loaded: &'a mut Loaded,
 }
 
-impl<'a> Loader<'a> {
+impl Loader<'_> {
     fn item(&mut self, place: usize) -> Result<Option<&Item>, ImportError> {
         while self.queue.len() <= place
             && let Some(item) = self.reader.next()?
@@ -119,45 +150,27 @@ impl<'a> Loader<'a> {
     }
 
     async fn slot(&mut self) -> Result<Slot, ImportError> {
-        match self.server.slot(&self.digest(1), 0).await? {
-            Slot::Free(_) if !self.is_first => Ok(self.server.slot(&self.chain, 1).await?),
-            slot => Ok(slot),
-        }
+        Ok(match self.is_chained && !self.is_first {
+            true => self.server.slot(&self.chain, 1).await?,
+            false => self.server.slot(&self.digest(1), 0).await?,
+        })
     }
 
-    /// The tables of a dump of data alone. No `CREATE TABLE` fails if a changed copy is loaded,
-    /// so each has a note of the dumps that have begun to fill it.
-    fn shared_tables(&self) -> impl Iterator<Item = &'a String> + use<'a> {
-        let outline = self.outline;
-        outline.filled.iter().filter(|_| outline.schema.is_empty())
-    }
-
-    async fn name_of(&mut self, table: &str) -> Result<Option<String>, ImportError> {
-        let id = self.server.identity(table).await?;
-        Ok(id.map(|id| digest([&id, self.label, "dumps"].map(str::as_bytes))))
-    }
-
-    async fn note_tables(&mut self, series: &str) -> Result<(), ImportError> {
-        for table in self.shared_tables() {
-            if let Some(name) = self.name_of(table).await? {
-                self.server.note((&name, series), table, self.reason).await?;
+    /// Without the chain, a loaded part whose first line has changed looks like one never sent.
+    /// It is not that if no row has been written since the part before it.
+    async fn check_rest_is_new(&mut self) -> Result<(), ImportError> {
+        let (next, line) = (self.queue[0].table(), self.queue[0].line);
+        let position = self.loaded.position.unwrap_or_default();
+        for table in &self.outline.filled {
+            let is_to_come = next.as_ref() == Some(table) || !self.checked.contains(table);
+            if is_to_come && self.server.has_rows_after(table, position).await? {
+                return Err(ImportError::MayBeLoaded { table: table.clone(), position, line });
             }
         }
         Ok(())
     }
 
-    /// Makes the checks that come before a dump's first part.
-    async fn prepare(&mut self) -> Result<(), ImportError> {
-        for table in self.shared_tables() {
-            let Some(name) = self.name_of(table).await? else { continue };
-            for other in self.server.notes(&name).await? {
-                if self.server.notes(&other).await?.is_empty()
-                    && self.server.receipt(&other, 0).await?.is_some()
-                {
-                    return Err(ImportError::Unfinished(table.clone()));
-                }
-            }
-        }
+    async fn rehearse(&mut self) -> Result<(), ImportError> {
         let statements = self.outline.schema.iter().chain(&self.outline.later);
         self.server.rehearse(&statements.map(piece).collect::<Vec<_>>()).await
     }
@@ -171,26 +184,35 @@ impl<'a> Loader<'a> {
 
     /// Moves past a part that an earlier run loaded, unless its tables or rows have gone.
     async fn pass(&mut self, receipt: &Receipt) -> Result<(), ImportError> {
-        let count = self.recognize(&receipt.digest)?;
+        let Mark { count, digest, is_chained } = Mark::read(&receipt.digest);
+        self.recognize(count, digest)?;
+        self.is_chained = is_chained;
         if self.queue[0].kind == Kind::Schema {
             for table in self.outline.created().filter(|_| count == self.outline.schema.len()) {
                 self.server.identity(&table).await?.ok_or(ImportError::Gone(table))?;
             }
         }
         let items = if self.queue[0].kind == Kind::Insert { count } else { 1 };
-        for item in self.queue.iter().take(items) {
-            let Some(table) = item.table().filter(|it| self.checked.insert(it.clone())) else {
-                continue;
-            };
-            match self.server.fate(receipt, &table).await? {
-                RowsFate::Kept => {}
-                // It may have inserted nothing.
-                RowsFate::Unknown if item.text.ends_with(" ON CONFLICT DO NOTHING;\n") => {}
-                RowsFate::Emptied | RowsFate::Unknown => return Err(ImportError::Gone(table)),
+        let tables: BTreeSet<_> = self.queue.iter().take(items).filter_map(Item::table).collect();
+        for table in &tables - &self.checked {
+            if self.server.fate(receipt, &table).await? == RowsFate::Kept {
+                self.checked.insert(table);
+            } else if !self.has_nothing_to_add(items, &table).await? {
+                return Err(ImportError::Gone(table));
             }
         }
         self.advance(count, receipt.position, true);
         Ok(())
+    }
+
+    /// A part may have inserted nothing, if it passes over the keys that a table already has.
+    async fn has_nothing_to_add(&mut self, count: usize, table: &str) -> Result<bool, ImportError> {
+        let items = self.queue.iter().take(count).filter(|it| it.table().as_deref() == Some(table));
+        let statements: Vec<_> = items.map(|it| it.text.trim_end_matches([';', '\n'])).collect();
+        Ok(self.queue[0].kind == Kind::Insert
+            && statements.iter().all(|it| it.ends_with(" ON CONFLICT DO NOTHING"))
+            && self.server.identity(table).await?.is_some()
+            && !self.server.would_insert(&statements).await?)
     }
 
     fn advance(&mut self, count: usize, position: u64, is_earlier: bool) {
@@ -206,13 +228,11 @@ impl<'a> Loader<'a> {
         self.queue.drain(..count);
     }
 
-    /// How many items an earlier run put in this part.
-    fn recognize(&mut self, receipt: &str) -> Result<usize, ImportError> {
-        let (count, digest) = receipt.split_once(' ').unwrap_or_default();
-        let count = count.parse().unwrap_or(1);
+    /// Refuses unless the next items are those that an earlier run put in this part.
+    fn recognize(&mut self, count: usize, digest: &str) -> Result<(), ImportError> {
         self.item(count)?;
         if self.digest(count) == digest {
-            return Ok(count);
+            return Ok(());
         }
         let lines = self.queue.iter().take(count).map(|item| item.line);
         Err(ImportError::Differs { first: self.queue[0].line, last: lines.max().unwrap_or(0) })
@@ -222,7 +242,8 @@ impl<'a> Loader<'a> {
     async fn send(&mut self, id: &str) -> Result<(usize, u64), ImportError> {
         let mut count = self.part_length()?;
         loop {
-            let digest = format!("{count} {}", self.digest(count));
+            let digest =
+                Mark { count, digest: &self.digest(count), is_chained: self.is_chained }.text();
             let items = &self.queue.make_contiguous()[..count];
             let lines: Vec<_> = items.iter().map(|item| item.line).collect();
             let whole = || items.iter().map(|item| item.text.as_str()).collect::<String>();

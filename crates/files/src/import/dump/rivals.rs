@@ -1,0 +1,86 @@
+//! The dumps of data alone that have begun to fill a table. No `CREATE TABLE` fails if a changed
+//! copy of one is loaded, so each table has a note of them.
+
+use super::Mark;
+use crate::import::error::{DumpProblem, ImportError};
+use crate::import::parts::digest;
+use crate::import::server::{Receipt, RowsFate, Server};
+
+const FINISHED: &str = "finished";
+const GONE: &str = "gone";
+
+/// One dump, among the others for its tables.
+pub struct Rivals<'a> {
+    /// None, if the dump has a schema.
+    pub tables: Vec<&'a str>,
+    pub series: String,
+    /// Of `--again`. Only a dump with the same one can hold this one back.
+    pub label: &'a str,
+    pub reason: &'a str,
+    pub is_dry_run: bool,
+}
+
+impl Rivals<'_> {
+    async fn name_of(&self, server: &mut Server, table: &str) -> Result<String, ImportError> {
+        let id = server.identity(table).await?.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
+        Ok(digest([&id, "dumps"].map(str::as_bytes)))
+    }
+
+    /// Refuses if one of the tables may have rows of another dump's unfinished load.
+    pub async fn check(&self, server: &mut Server) -> Result<(), ImportError> {
+        for &table in &self.tables {
+            let name = self.name_of(server, table).await?;
+            for note in server.notes(&name).await? {
+                let (other, label) = note.split_once(' ').unwrap_or_default();
+                if other == self.series || !server.notes(other).await?.is_empty() {
+                    continue;
+                }
+                let Some(last) = last_part(server, other).await? else { continue };
+                // Named by the last part, so that it lapses if the load goes on.
+                let verdict = digest([&name, &last.id].map(|it| it.as_bytes()));
+                if !server.notes(&verdict).await?.is_empty() {
+                    continue;
+                }
+                let is_rival = label == self.label;
+                let has_gone = match server.fate(&last, table).await? {
+                    RowsFate::Empty => true,
+                    // They may have been put back, unless `--again` says to go on regardless.
+                    RowsFate::Refilled => !is_rival && Mark::read(&last.digest).is_chained,
+                    RowsFate::Kept | RowsFate::Unknown => false,
+                };
+                if has_gone && !self.is_dry_run {
+                    server.note((&verdict, GONE), table, self.reason).await?;
+                } else if is_rival && !has_gone {
+                    return Err(ImportError::Unfinished(table.into()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// It comes before a run's first part.
+    pub async fn begin(&self, server: &mut Server) -> Result<(), ImportError> {
+        for &table in &self.tables {
+            let name = self.name_of(server, table).await?;
+            let note = format!("{} {}", self.series, self.label);
+            server.note((&name, &note), table, self.reason).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(&self, server: &mut Server) -> Result<(), ImportError> {
+        if let Some(table) = self.tables.first() {
+            server.note((&self.series, FINISHED), table, self.reason).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Or the first, if the parts are not chained.
+async fn last_part(server: &mut Server, series: &str) -> Result<Option<Receipt>, ImportError> {
+    let Some(mut last) = server.receipt(series, 0).await? else { return Ok(None) };
+    while let Some(next) = server.receipt(Mark::read(&last.digest).digest, 1).await? {
+        last = next;
+    }
+    Ok(Some(last))
+}
