@@ -6,7 +6,7 @@ use daybook_format::Space;
 use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, Relation, Source, Verifier, View};
+use crate::{Catalog, ClusterKey, Relation, Verifier, View};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -212,12 +212,8 @@ impl Catalog {
 
     /// Whether `view`, from any position, may show what its grants no longer stand for.
     pub fn has_replaced(&self, view: &View) -> bool {
-        let is_same = |today: &View| {
-            let ids = |source: &Source| source.id;
-            today.sql == view.sql && today.sources.iter().map(ids).eq(view.sources.iter().map(ids))
-        };
         match self.relation_by_id(view.id).and_then(Relation::as_view) {
-            Some(today) => today.was_replaced && !is_same(today),
+            Some(today) => today.was_replaced && !today.has_query_of(view),
             None => self.access(view.id).is_some_and(|access| access.was_replaced),
         }
     }

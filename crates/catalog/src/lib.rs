@@ -18,6 +18,7 @@ mod secret;
 mod sequence;
 pub mod spaces;
 mod table;
+mod upgrade;
 mod view;
 
 pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};

@@ -45,7 +45,7 @@ impl Lineage {
     }
 }
 
-fn definition_key(table: Space) -> Vec<u8> {
+pub(crate) fn definition_key(table: Space) -> Vec<u8> {
     [&relations_range().start[..], &table.prefix()].concat()
 }
 

@@ -50,6 +50,10 @@ pub(crate) fn relations_range() -> KeyRange {
     KeyRange::prefixed(&[&spaces::CATALOG.prefix()[..], &[RELATION]].concat())
 }
 
+pub(crate) fn access_key(relation: Space) -> Vec<u8> {
+    [&spaces::CATALOG.prefix()[..], &[ACCESS], &relation.prefix()].concat()
+}
+
 pub(crate) fn role_in(write: &daybook_format::Write<'_>) -> Option<crate::Role> {
     let is_role = write.key.starts_with(&[&spaces::CATALOG.prefix()[..], &[ROLE]].concat());
     is_role.then(|| decode(write.value).ok())?

@@ -47,6 +47,18 @@ pub struct Source {
     pub width: Option<usize>,
 }
 
+impl View {
+    pub(crate) fn has_query_of(&self, other: &Self) -> bool {
+        let ids = |source: &Source| source.id;
+        self.sql == other.sql && self.sources.iter().map(ids).eq(other.sources.iter().map(ids))
+    }
+
+    /// Whether 0.2.0 or an earlier release stored its query.
+    pub fn is_early(&self) -> bool {
+        self.zone.is_empty()
+    }
+}
+
 impl ViewColumn {
     /// Whether the view's query may now give it as `ty`. Up to 0.3.0, `history()` and `diff()` gave a
     /// `VARCHAR` its length.

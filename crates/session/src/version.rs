@@ -65,6 +65,9 @@ impl Engine {
         if version_at(&txn)? >= version {
             return Ok(());
         }
+        if version_at(&txn)? < ClusterVersion::OLDEST {
+            self.0.writer.mend_catalog(&mut txn)?;
+        }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;
         // So that no transaction or plan of the old version is used past this entry.
         let schema = txn.get(key::SCHEMA)?.map(|found| found.value).unwrap_or_default();

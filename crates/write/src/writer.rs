@@ -12,7 +12,7 @@ use daybook_value::{Result, SqlError, SqlState};
 
 use crate::ddl::backfill::{self, Build};
 use crate::identity::Reserves;
-use crate::{commit_error, retention, sweep};
+use crate::{commit_error, keys, retention, sweep};
 
 /// One for each process.
 pub struct Writer {
@@ -140,6 +140,13 @@ impl Writer {
             after.position = build.finish(position, &after).await?;
         }
         Ok(after.position)
+    }
+
+    /// Writes [`Catalog::mended`], in the transaction that upgrades an older release's log.
+    pub fn mend_catalog(&self, txn: &mut Transaction) -> Result<()> {
+        let old = self.catalogs.of(txn.snapshot())?;
+        let mended = old.mended(txn.snapshot(), &self.catalogs)?;
+        keys::write_catalog(txn, &old, &mended).map(drop)
     }
 
     /// Moves the horizon if the retention period has passed over more history, and works at

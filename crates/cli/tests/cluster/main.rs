@@ -7,6 +7,7 @@ mod cosigning;
 mod crashes;
 mod evidence;
 mod files;
+mod first_release;
 mod harness;
 mod imports;
 mod logins;

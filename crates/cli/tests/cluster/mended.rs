@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use crate::harness::Cluster;
+use tokio::process::Command;
+
 use crate::stored::untar;
 
 /// Runs each statement, which must give these rows, as `1|a; 2|b`, or this SQLSTATE in brackets.
@@ -10,14 +11,15 @@ async fn tell(story: &[(&str, &str)]) {
     let mut cluster = untar(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/mended")).await;
     cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
     for (sql, expected) in story {
-        assert_eq!(answer(&cluster, sql).await, *expected, "{sql}");
+        assert_eq!(answer(cluster.command("sql --csv"), sql).await, *expected, "{sql}");
     }
     cluster.kill_everything().await;
     cluster.run("verify --data daybook-data/proj1 --log daybook-data/log1").await;
 }
 
-async fn answer(cluster: &Cluster, sql: &str) -> String {
-    let output = cluster.command("sql --csv").arg(sql).output().await.unwrap();
+/// `command` is `daybook sql --csv`.
+pub async fn answer(mut command: Command, sql: &str) -> String {
+    let output = command.arg(sql).output().await.unwrap();
     if !output.status.success() {
         let error = String::from_utf8(output.stderr).unwrap();
         let is_code = |word: &&str| word.len() == 7 && word.starts_with('(') && word.ends_with(')');

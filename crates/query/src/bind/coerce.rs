@@ -96,13 +96,13 @@ impl Binder<'_> {
 
     /// In a stored view, a `regclass` constant follows its object through renames.
     fn class(&mut self, name: Expr) -> Expr {
-        let view = self.views.last().and_then(|view| view.id);
-        let (Some(id), Some(Value::Text(written))) = (view, name.as_const()) else { return name };
+        let (Some(view), Some(Value::Text(written))) = (self.stored_view(), name.as_const()) else {
+            return name;
+        };
         let written = written.to_string();
-        let view = self.catalog.relation_by_id(id).and_then(|it| it.as_view());
-        let today = view.and_then(|view| view.renamed.get(&written));
-        self.classes.insert((id, written));
-        today.map_or(name, |today| Expr::constant(today.as_str()))
+        let today = view.renamed.get(&written).map(|today| Expr::constant(today.as_str()));
+        self.classes.insert((view.id, written));
+        today.unwrap_or(name)
     }
 
     /// Inside a view, its author's zone, for whatever may depend on one.

@@ -7,6 +7,7 @@ mod call;
 mod coerce;
 mod compare;
 mod cte;
+mod early;
 mod expand_array;
 mod expr;
 mod fence;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Relation, Table, spaces};
+use daybook_catalog::{Catalog, Relation, Table, View, spaces};
 use daybook_format::Space;
 use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, TimeZone, Type};
 use sqlparser::ast;
@@ -37,6 +37,11 @@ impl Binder<'_> {
 
     fn open_view(&self) -> Option<Space> {
         self.views.iter().rev().find_map(|view| view.id)
+    }
+
+    /// The stored view whose own query is being bound.
+    pub(super) fn stored_view(&self) -> Option<&Arc<View>> {
+        self.catalog.relation_by_id(self.views.last()?.id?)?.as_view()
     }
 
     /// Finds a table or view, and notes that it is read.
@@ -96,7 +101,13 @@ impl Binder<'_> {
                 (Some(sql), _) => {
                     self.view(OpenView { id: None, catalog: None, zone: None }, sql)?
                 }
-                (None, Some(table)) => self.virtual_table(&name, table, &[])?,
+                (None, Some(table)) => {
+                    let mut query = self.virtual_table(&name, table, &[])?;
+                    if self.stored_view().is_some_and(|view| view.is_early()) {
+                        super::early::restore_columns(&name, &mut query.columns);
+                    }
+                    query
+                }
                 (None, None) => return Err(no_relation(schema, &name)),
             },
         };

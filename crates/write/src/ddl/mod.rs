@@ -75,6 +75,7 @@ pub(crate) fn execute(
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| {
         editor.edit(statement)?;
+        editor.catalog.name_clashing_sequences();
         editor.follow_classes(statement)?;
         editor.check_definitions()
     })
@@ -191,7 +192,10 @@ impl Editor<'_, '_> {
         let has_part = |table: &Table| {
             table.key_name == name
                 || table.indexes.iter().any(|index| index.name == name)
-                || table.columns.iter().any(|column| column.sequence.as_deref() == Some(name))
+                || table
+                    .columns
+                    .iter()
+                    .any(|column| table.sequence_name(column).as_deref() == Some(name))
         };
         self.catalog.relation(name).is_some() || self.catalog.tables().any(|t| has_part(t))
     }

@@ -67,6 +67,7 @@ impl Editor<'_, '_> {
             return Err(SqlError::unsupported(format_args!("a view of public.{}", source.name))
                 .with_hint("A system catalog has that name. Rename the relation."));
         }
+        self.catalog.access_mut(id).reads_as = None;
         self.catalog.put_relation(View {
             id,
             name,

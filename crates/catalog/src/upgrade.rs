@@ -1,0 +1,109 @@
+//! Mending what releases up to 0.3.0 stored, in the entry that commits cluster version 4.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_format::{Actor, KeyRange, Op, Position, Space};
+use daybook_store::{Reader, Snapshot};
+use daybook_value::Result;
+use serde::de::DeserializeOwned;
+
+use crate::lineage::definition_key;
+use crate::record::{access_key, decode};
+use crate::{Access, Catalog, CatalogCache, Column, Relation, RoleId, Table, View};
+
+impl Catalog {
+    /// `self` is the catalog of `at`.
+    pub fn mended(&self, at: &Snapshot, catalogs: &CatalogCache) -> Result<Self> {
+        let mut mended = self.clone();
+        for (id, access) in self.accesses() {
+            if self.table_by_id(id).is_some() {
+                continue;
+            }
+            let versions = retained::<Relation>(at, &definition_key(id))?;
+            let views = Vec::from_iter(versions.iter().filter_map(|(position, relation)| {
+                Some((*position, Arc::clone(relation.as_view()?)))
+            }));
+            let Some((_, last)) = views.last() else { continue };
+            // 0.1.0 marked only the definition.
+            if access.dropped_as.is_some() && last.was_replaced && !access.was_replaced {
+                mended.access_mut(id).was_replaced = true;
+            }
+            if self.is_superuser(access.owner)
+                && let Some(author) = borrower(id, &views, at, catalogs)?
+            {
+                mended.access_mut(id).reads_as = Some(author);
+            }
+        }
+        mended.name_clashing_sequences();
+        Ok(mended)
+    }
+
+    /// Up to 0.2.0 a sequence had no name of its own, and two could be given the same.
+    pub fn name_clashing_sequences(&mut self) {
+        let is_unnamed = |column: &Column| column.identity.is_some() && column.sequence.is_none();
+        if !self.tables().flat_map(|table| &table.columns).any(is_unnamed) {
+            return;
+        }
+        let mut taken = BTreeSet::from_iter(self.relations().map(|it| it.name().to_owned()));
+        for table in self.tables() {
+            taken.extend(table.indexes.iter().map(|index| index.name.clone()));
+            taken.extend(table.columns.iter().filter_map(|column| column.sequence.clone()));
+            taken.insert(table.key_name.clone());
+        }
+        let mut clashes = Vec::new();
+        for table in self.tables() {
+            for (place, column) in table.columns.iter().enumerate() {
+                if let (None, Some(name)) = (&column.sequence, table.sequence_name(column))
+                    && !taken.insert(name.to_string())
+                {
+                    clashes.push((table.id, place, name.into_owned()));
+                }
+            }
+        }
+        for (id, place, name) in clashes {
+            let mut table = Table::clone(self.table_by_id(id).expect("it was just seen"));
+            let mut numbered = (1..).map(|number| format!("{name}{number}"));
+            table.columns[place].sequence = numbered.find(|name| taken.insert(name.clone()));
+            self.put_relation(table);
+        }
+    }
+}
+
+/// The role that last gave a view its query or its owner, if it thereby borrowed `SUPERUSER`.
+fn borrower(
+    id: Space,
+    views: &[(Position, Arc<View>)],
+    at: &Snapshot,
+    catalogs: &CatalogCache,
+) -> Result<Option<RoleId>> {
+    let accesses = retained::<Access>(at, &access_key(id))?;
+    let written = last_change(views, |old, new| old.has_query_of(new));
+    let given = last_change(&accesses, |old, new| old.owner == new.owner);
+    let position = written.max(given);
+    let actor = at.stamp(position)?.actor;
+    let actor = Actor::decode(&actor).role;
+    if catalogs.of(at)?.role_named(actor).is_some_and(|role| role.id == RoleId::ADMINISTRATOR) {
+        return Ok(None);
+    }
+    let then = catalogs.of(&at.snapshot_at(position.max(at.horizon()))?)?;
+    let author = then.role_named(actor).map_or(RoleId::NOBODY, |it| it.id);
+    Ok((then.is_superuser(then.owner(id)) && !then.is_superuser(author)).then_some(author))
+}
+
+/// The oldest version counts as a change.
+fn last_change<T>(versions: &[(Position, T)], is_same: impl Fn(&T, &T) -> bool) -> Position {
+    let changed = versions.windows(2).rfind(|pair| !is_same(&pair[0].1, &pair[1].1));
+    changed.map(|pair| &pair[1]).or(versions.first()).map_or(Position::ORIGIN, |it| it.0)
+}
+
+/// A record's retained values, oldest first.
+fn retained<T: DeserializeOwned>(at: &Snapshot, key: &[u8]) -> Result<Vec<(Position, T)>> {
+    let (mut records, mut values) = (at.history(&KeyRange::single(key))?, Vec::new());
+    while let Some(record) = records.next()? {
+        if record.op != Op::Delete {
+            values.push((record.position, decode(record.value)?));
+        }
+    }
+    Ok(values)
+}
