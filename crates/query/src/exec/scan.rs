@@ -31,6 +31,8 @@ pub(crate) struct ScanPlan {
     pub is_point: bool,
     pub shortcut: Option<Box<Shortcut>>,
     pub rescan: Option<Box<Rescan>>,
+    /// Where to put each version's [`Scan::rank`].
+    pub rank: Option<Slot>,
     /// Each stage reads more columns, then tests these conditions. Most rows are thus
     /// dropped before their other columns, or their entry's time and actor, are read.
     stages: Vec<(Decoder, Vec<Expr>)>,
@@ -75,6 +77,7 @@ impl ScanPlan {
             is_point,
             shortcut: None,
             rescan: None,
+            rank: None,
             stages,
             holds: false,
             used,
@@ -105,6 +108,7 @@ impl ScanPlan {
         );
         *self = Self {
             holds: true,
+            rank: self.rank,
             used: wanted | later,
             wants_until: now.wants_until || later.contains(&self.scan.slots.until()),
             wants_op: now.wants_op || later.contains(&self.scan.slots.op()),
@@ -158,6 +162,9 @@ impl ScanPlan {
             if !all_true(tests, row, env)? {
                 return Ok(false);
             }
+        }
+        if let Some(slot) = self.rank {
+            row[slot.0] = self.scan.rank(version)?;
         }
         Ok(true)
     }

@@ -171,14 +171,20 @@ impl Planner<'_> {
             let (kind, ordinal) = (relation.kind, relation.ordinal);
             let mut carried = Vec::from_iter(&slots & &relation.filled);
             conditions.extend(relation.last.iter().cloned());
+            let is_keyed = matches!(access, Access::Keyed { .. });
             let (mut inner, method) = self.inner_side(relation, access, &slots, numbered)?;
             if identities[member] == [ordinal] {
-                // Marks depend on the cuts into parts, so those of two runs cannot be compared.
-                let runs_once = outer.is_none() || matches!(method, Method::Hash { .. });
-                inner = inner.then(cost::ROW, |input| match runs_once {
-                    true => Op::Mark { input, slot: ordinal },
-                    false => Op::Number { input, slot: ordinal, carried: carried.clone() },
-                });
+                if let (true, Op::Scan(plan)) = (is_keyed, &mut inner.op) {
+                    // Each lookup gives other rows, so their numbers could not be compared.
+                    plan.rank = Some(ordinal);
+                } else {
+                    // Marks depend on the cuts into parts, so those of two runs cannot be compared.
+                    let runs_once = outer.is_none() || matches!(method, Method::Hash { .. });
+                    inner = inner.then(cost::ROW, |input| match runs_once {
+                        true => Op::Mark { input, slot: ordinal },
+                        false => Op::Number { input, slot: ordinal, carried: carried.clone() },
+                    });
+                }
                 carried.push(ordinal);
             }
             if let (None, Op::Scan(plan), false) = (&outer, &mut inner.op, all_later.is_empty()) {

@@ -57,6 +57,7 @@ macro_rules! stories {
 }
 
 stories!(
+    added_key_joins,
     added_keys,
     changes,
     conflicts,

@@ -13,9 +13,9 @@ mod holders;
 mod versions;
 
 use daybook_catalog::{Index, Table};
-use daybook_format::Position;
+use daybook_format::{Op, Position};
 use daybook_store::{Reader, Snapshot, VersionRef};
-use daybook_value::Result;
+use daybook_value::{Result, Value};
 
 pub(super) use self::history::IndexAge;
 use self::holders::{Holder, Piece};
@@ -32,6 +32,16 @@ impl Scan {
     /// The index of the key that this scan's versions are put together by.
     pub fn added_key(&self) -> Option<&Index> {
         self.table.added_key().filter(|_| self.versions != Versions::Live)
+    }
+
+    /// A value that sorts as the history of an added key is ordered, whichever path found the version.
+    pub(super) fn rank(&self, version: &VersionRef) -> Result<Value> {
+        let index = self.added_key().expect("other scans are ordered by their columns");
+        let mut rank = self.table.entry_key(index, version.key, version.value)?;
+        rank.extend(version.position.get().to_be_bytes());
+        rank.push(u8::from(version.op != Op::Delete));
+        rank.extend(version.key);
+        Ok(Value::bytes(&rank))
     }
 }
 
