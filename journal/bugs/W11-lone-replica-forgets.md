@@ -14,7 +14,7 @@ The marker proved the loss, but that only made the replica unconfirmed. Alone it
 
 ## Fix
 
-A lone replica that is behind its marker does not start. Nor does one whose folder has a segment beyond what can be read. A damaged footer is made again from the segment's entries. `status` says that a lone replica's damage needs a backup.
+A lone replica that is behind its marker does not start. Nor does one whose folder has a segment beyond what can be read, or no open segment. A damaged footer is made again from the segment's entries. `status` says that a lone replica's damage needs a backup.
 
 ## Tests
 

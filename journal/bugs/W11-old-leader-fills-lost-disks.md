@@ -18,7 +18,7 @@ An acknowledgement says whether its disk is blank. The leader ignores it until a
 
 ## Tests
 
-`founding::a_deposed_leader_does_not_fill_a_majority_of_lost_disks`, and `recovery/old_leader_fills_bundles`. The rule only drops messages, which the model already allows.
+`founding::a_deposed_leader_does_not_fill_a_majority_of_lost_disks`, and `recovery/old_leader_fills_bundles`. The model had left out a survivor that leads. It now has it, and finds the mistake `FillAnyBlank`.
 
 ## Cost
 
@@ -26,4 +26,6 @@ A refill may begin one heartbeat later.
 
 ## Other ways, and what is left
 
-A leader that had already found a replica far behind tells it to fetch without waiting for an answer. A blank disk in that replica's place would then be filled. That case has not been tried.
+A leader that had already found a replica far behind tells it to fetch without waiting for an answer. So that word now names the incarnation that it is for, and a blank disk ignores another's.
+
+The model still leaves out a surviving candidate that holds votes from the lost disks. It may win with them, and then meets this rule.

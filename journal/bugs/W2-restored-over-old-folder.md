@@ -32,4 +32,4 @@ The design put the cluster id in footers and frames. That would have left every 
 
 At first open segments had no mark, and hashes were to be enough. The simulator then stalled on about one seed in 250: a foreign file past the log's end makes a hole whose far side claims commits, and mending rightly waits for those. Giving up would have hidden a real loss on a majority, so the mark was added. A folder from 0.3.0 is without it until its open segments are sealed.
 
-The `segments` tester, a model, broke the first version twice (`recovery/restored_log_passes_for_original`, `recovery/lone_sets_own_log_aside`). The log of a cluster restored from this one has this one's genesis too, so footers now list each genesis, and the latest must be ours. A footer from 0.3.0 has no list, so such a descendant's still passes. And a stray sealed segment past the end made a replica set its own open segments aside. It now refuses to start, and changes nothing.
+The `segments` tester, a model, broke the first version twice (`recovery/restored_log_passes_for_original`, `recovery/lone_sets_own_log_aside`). The log of a cluster restored from this one has this one's genesis too, so footers now list each genesis, and the latest must be ours. A footer from 0.3.0 has no list, so a start reads the few entries that could be one. And a stray sealed segment past the end made a replica set its own open segments aside. It now refuses to start, and changes nothing.

@@ -26,6 +26,14 @@ impl Incarnations {
         at.filter(|at| self.geneses.last().is_none_or(|latest| latest <= at))
     }
 
+    /// Where a genesis may be, in a log that ends at `last`. It names the first replica anew, and
+    /// so does the entry after it.
+    pub fn possible_geneses(&self, last: Position) -> Vec<Position> {
+        let renamed: Vec<_> = self.history(LogId(0)).iter().map(|named| named.0).collect();
+        let is_possible = |at: &Position| *at == last || renamed.binary_search(&at.next()).is_ok();
+        renamed.iter().copied().filter(is_possible).collect()
+    }
+
     /// A digest of what was named up to `last`. It tells a log from those of other clusters, even
     /// from one that was restored from it, without a look at the entries.
     pub fn lineage(&self, last: Position) -> u64 {

@@ -191,6 +191,8 @@ pub(crate) struct Rewind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Far {
     pub leader: LogId,
+    /// The incarnation that the leader has heard from. A blank disk in its place must wait.
+    pub to: Option<Incarnation>,
     /// Where the leader's sealed segments end.
     pub sealed: Position,
     /// Bytes of entries committed in a second, lately.

@@ -59,6 +59,12 @@ impl Replica {
         if config.replicas == 1 && !scan.is_founded() && scan.last != Tip::ORIGIN {
             return Err(LogError::ForeignLog);
         }
+        // A segment is sealed only once a later one has been written to.
+        let sealed = scan.catalog.sealed_end();
+        if config.replicas == 1 && sealed > Position::ORIGIN && scan.catalog.open.is_empty() {
+            let (position, file) = (sealed.next(), "an open segment that is missing".into());
+            return Err(LogError::Damaged { position, file });
+        }
         let marker = Marker::open(&*marker, &config)?;
         let mending = Mending::new(config.clone(), scan, ChaCha8Rng::seed_from_u64(config.seed));
         Ok(Self { config, phase: Phase::of(Box::new(mending), Box::new(marker), now)? })

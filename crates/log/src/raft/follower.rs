@@ -4,9 +4,10 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, Incarnation, LogId, MAX_BODY_BYTES, Position, Tip};
 
+use super::election::is_blank_under_leader;
 use crate::LogError;
 use crate::core::Core;
-use crate::message::{Ack, Append, Assembled, Rewind, Says};
+use crate::message::{Ack, Append, Assembled, Far, Rewind, Says};
 
 /// Made anew for each term.
 #[derive(Debug, Default)]
@@ -39,7 +40,10 @@ impl Follower {
         self.round = self.round.max(append.round);
         self.leader_commit = self.leader_commit.max(append.commit);
         core.me.must_hold = core.me.must_hold.max((core.term(), append.incarnations_at));
-        core.storage.catch_up.aim(append.far.map(|far| (append.before, far)));
+        let may_fetch =
+            |far: &Far| far.to == Some(core.me.incarnation) || !is_blank_under_leader(core);
+        let far = append.far.filter(may_fetch);
+        core.storage.catch_up.aim(far.map(|far| (append.before, far)));
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched
@@ -136,7 +140,7 @@ impl Follower {
                 last: tip.position,
                 bytes: bytes.len(),
             });
-            let is_blank = super::election::is_blank_under_leader(core);
+            let is_blank = is_blank_under_leader(core);
             let ack = Ack { to, round, durable, rewind, assembled, confirmed, is_blank, stalled };
             core.say(leader, Says::Ack(ack));
         }

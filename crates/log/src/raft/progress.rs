@@ -148,7 +148,8 @@ impl Progress {
             let tip = core.storage.commit_tip();
             let stretch = Stretch { before: tip, after: tip, ..Stretch::default() };
             let write_rate = core.storage.write_rate.bytes_per_second;
-            let far = Far { leader, sealed, write_rate, is_needed };
+            let to = self.report.map(|report| report.member.incarnation);
+            let far = Far { leader, to, sealed, write_rate, is_needed };
             self.send_piece(core, notice, &stretch, 0..0, Some(far));
         }
     }

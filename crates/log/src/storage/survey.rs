@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use daybook_disk::Disk;
-use daybook_format::ClusterId;
 use daybook_format::probe::reached;
+use daybook_format::{ClusterId, Header, Kind};
 
 use super::catalog::Catalog;
 use super::sealed::{self, Summary};
@@ -80,12 +80,12 @@ fn newest_summary(
     };
     let (disk, newest) = (&*catalog.disk, catalog.sealed(number));
     let previous = || match number.checked_sub(1) {
-        Some(number) => sealed::read_summary(disk, &catalog.sealed(number)),
+        Some(number) => read_summary(catalog, &catalog.sealed(number)),
         None => Ok(Some(Summary::default())),
     };
     let is_founded =
         |it: &Summary| cluster.is_some_and(|id| it.incarnations.founded_at(id).is_some());
-    let found = match sealed::read_summary(disk, &newest)? {
+    let found = match read_summary(catalog, &newest)? {
         Some(summary) if is_founded(&summary) => Some((summary, false)),
         // A restored cluster's first segments come before its genesis. No later one does.
         Some(summary) => {
@@ -98,6 +98,24 @@ fn newest_summary(
         }
     };
     Ok(found.ok_or(newest))
+}
+
+/// A footer from before 0.4.0 does not list the geneses, so the entries are asked.
+fn read_summary(catalog: &Catalog, segment: &Segment) -> Result<Option<Summary>, LogError> {
+    let mut summary = sealed::read_summary(&*catalog.disk, segment)?;
+    let Some(Summary { incarnations, .. }) = summary.as_mut() else { return Ok(None) };
+    if incarnations.geneses.is_empty() {
+        for at in incarnations.possible_geneses(segment.last) {
+            let stretch = match catalog.read(at.previous(), at, 1) {
+                Err(LogError::Damaged { .. }) => continue,
+                stretch => stretch?,
+            };
+            let header = stretch.entries.entries().flatten().flat_map(Header::decode).next();
+            let is_genesis = header.is_some_and(|(it, _)| matches!(it.kind, Kind::Genesis { .. }));
+            incarnations.geneses.extend(is_genesis.then_some(at));
+        }
+    }
+    Ok(summary)
 }
 
 /// A sealed file that has taken another's place by its name alone, and whose footer is not sound.

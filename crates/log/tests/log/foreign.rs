@@ -78,6 +78,22 @@ fn segments_with_no_vote_to_name_their_cluster_are_not_called_committed() {
     assert_eq!(reader.committed(), Position::ORIGIN);
 }
 
+/// With footers as 0.3.0 wrote them. A list of one or two early positions ends each of these.
+fn without_geneses(files: &Files) -> Files {
+    let mut files = files.clone();
+    for (_, bytes) in files.iter_mut().filter(|(name, _)| name.ends_with(".sealed")) {
+        let pointer = bytes.split_off(bytes.len() - 8);
+        let footer = bytes.split_off(u64::from_le_bytes(pointer[..].try_into().unwrap()) as usize);
+        let content = footer[12..].strip_suffix(&[2, 1, 81]).or(footer[12..].strip_suffix(&[1, 1]));
+        let (content, length) = content.map(|it| (it, it.len() as u32)).unwrap();
+        bytes.extend(
+            [&xxh3_64(content).to_le_bytes(), &length.to_le_bytes()[..], content, &pointer]
+                .concat(),
+        );
+    }
+    files
+}
+
 #[test]
 fn the_log_of_a_cluster_restored_from_this_one_is_refused() {
     let mut cluster = idle(CLUSTER, 3, 100);
@@ -90,7 +106,8 @@ fn the_log_of_a_cluster_restored_from_this_one_is_refused() {
     let (own, theirs) = (files_of(&cluster.machines[0].disk), &heir.machines[0].disk);
     let own_vote = [("vote".to_owned(), own["vote"].clone())];
     let with_sealed: Files = own.into_iter().chain(sealed(theirs)).collect();
-    for mixed in [with_sealed, files_of(theirs).into_iter().chain(own_vote).collect()] {
+    let with_vote: Files = files_of(theirs).into_iter().chain(own_vote).collect();
+    for mixed in [with_sealed, with_vote].into_iter().flat_map(|it| [without_geneses(&it), it]) {
         cluster.machines[0].disk = disk_of(&mixed);
         assert!(matches!(cluster.try_start(0), Err(LogError::ForeignLog)));
         assert_eq!(files_of(&cluster.machines[0].disk), mixed);

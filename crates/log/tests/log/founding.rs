@@ -87,10 +87,15 @@ fn a_majority_from_bundles_elects_nobody() {
 
 #[test]
 fn a_deposed_leader_does_not_fill_a_majority_of_lost_disks() {
-    for is_empty in [false, true] {
+    for (is_empty, was_far) in [(false, false), (true, false), (false, true), (true, true)] {
         for (cluster, bundle) in new_clusters().filter(|(it, _)| it.replicas == 3) {
             let mut cluster = cluster.started().with_clients();
             let [old, a, b, ..] = cluster.cast();
+            if was_far {
+                cluster.kill(b);
+                cluster.write(400);
+                cluster.start(b);
+            }
             cluster.split(&[old]);
             cluster.machines[old].is_paused = true;
             cluster.write(10);

@@ -168,6 +168,16 @@ fn a_lone_replica_that_has_rebooted_sees_a_loss_by_a_later_segment() {
 }
 
 #[test]
+fn a_lone_replica_that_has_rebooted_misses_its_open_segments() {
+    let mut cluster = Cluster::running(1, 4);
+    cluster.write(200);
+    cluster.cut_power(0);
+    let disk = &cluster.machines[0].disk;
+    files(disk, ".open").iter().for_each(|name| disk.remove(name).unwrap());
+    assert!(matches!(cluster.try_start(0), Err(LogError::Damaged { .. })));
+}
+
+#[test]
 fn a_lone_replica_mends_any_footer_from_its_own_entries() {
     let mut cluster = Cluster::running(1, 4);
     cluster.write(400);

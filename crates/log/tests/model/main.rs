@@ -195,6 +195,7 @@ fn each_mistake_is_found_within_the_same_bounds() {
         (Rule::HeirSkipsLogCheck, HANDOVER),
         (Rule::TrustBundles, BUNDLES),
         (Rule::AnyVoteFounds, BUNDLES),
+        (Rule::FillAnyBlank, BUNDLES),
         (Rule::DistrustFounders, FOUNDING),
     ] {
         assert!(counterexample(rule, budget).is_some(), "{rule:?} broke nothing");

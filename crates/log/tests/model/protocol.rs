@@ -31,6 +31,7 @@ pub enum Rule {
     TrustBundles,
     DistrustFounders,
     AnyVoteFounds,
+    FillAnyBlank,
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
@@ -231,12 +232,12 @@ impl Cluster {
         (it.term, it.voted, it.is_founder) = (1, None, false);
     }
 
-    /// The others are installed again, and this one has seen a leader. It may be asking for votes,
-    /// but has none yet.
+    /// The others are installed again, and this one has seen a leader. It may be leading, or
+    /// asking for votes of which it has none yet.
     pub fn reinstall_all_but(&mut self, survivor: Process) -> Option<()> {
         let it = &self.replicas[survivor];
         let is_leading = matches!(it.role, Role::Leader { .. });
-        (it.last() > 1 && !is_leading && it.answers == [None; REPLICAS]).then_some(())?;
+        (it.last() > 1 && (is_leading || it.answers == [None; REPLICAS])).then_some(())?;
         (0..REPLICAS).filter(|&id| id != survivor).for_each(|id| self.install(id));
         self.is_reinstalled = true;
         Some(())
@@ -337,6 +338,12 @@ impl Cluster {
         last: Position,
         tells_commit: bool,
     ) -> Option<()> {
+        let is_blank = |it: &Replica| it.last() == 0 || (it.last() == 1 && !it.is_founder);
+        if self.has_genesis && is_blank(&self.replicas[follower]) && rule != Rule::FillAnyBlank {
+            let term = self.replicas[leader].term;
+            let witnesses = self.replicas.iter().filter(|it| !is_blank(it) && it.term <= term);
+            (witnesses.count() >= MAJORITY).then_some(())?;
+        }
         let [sender, it] = self
             .replicas
             .get_disjoint_mut([leader, follower])

@@ -47,7 +47,7 @@ impl World {
         };
         self.note(|| format!("FAULT {slip:?} of {name} at {node:?}"));
         self.mark_damaged(node);
-        self.machine(node).has_foreign_file |= matches!(slip, CopyForeign);
+        self.machine(node).foreign_files.extend(matches!(slip, CopyForeign).then(|| name.clone()));
         if self.rng.random_bool(0.7) {
             let power_lost = self.rng.random();
             self.crash(node, power_lost);

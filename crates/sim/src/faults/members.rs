@@ -54,7 +54,7 @@ impl World {
         if with_copy_of_disk {
             new.machine.disk = old.machine.disk.copy(self.rng.random());
             new.machine.damaged = old.machine.damaged;
-            new.machine.has_foreign_file = old.machine.has_foreign_file;
+            new.machine.foreign_files = old.machine.foreign_files.clone();
         }
         (new.forgetful, new.owed, old.replaced) = (true, old.owed, true);
         self.logs.push(new);

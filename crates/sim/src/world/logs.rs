@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_disk::SimDisk;
+use daybook_disk::{Disk, SimDisk};
 use daybook_format::protocol::{Answer, FromLog};
 use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
 use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK, Trouble};
@@ -113,6 +113,9 @@ impl World {
             (config.timing.heartbeat, config.timing.election) = (TICK, TICK * 6);
             config.timing.ping = TICK;
         }
+        let Machine { disk, foreign_files, has_foreign_file, .. } = &mut log.machine;
+        let names = disk.list().unwrap_or_default();
+        *has_foreign_file = foreign_files.iter().any(|name| names.contains(name));
         let (data, marker) = (Arc::new(log.machine.disk.clone()), Arc::new(log.marker.clone()));
         let replica = Replica::open(config, data, marker, log.machine.clocks(self.now));
         log.replica = Some(replica.map_err(|error| error.to_string())?);

@@ -32,7 +32,9 @@ pub struct Machine {
     pub flaky: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
-    /// It has been given a file of another cluster.
+    /// The names of the files of another cluster that it has been given.
+    pub foreign_files: Vec<String>,
+    /// Whether one of those was on its disk when its process started.
     pub has_foreign_file: bool,
     /// Whether the coming crash of the disk takes the power with it.
     pub crash_cuts_power: bool,
@@ -59,6 +61,7 @@ impl Machine {
             full: false,
             flaky: false,
             damaged: false,
+            foreign_files: Vec::new(),
             has_foreign_file: false,
             crash_cuts_power: false,
             kept_down: false,

@@ -94,6 +94,7 @@ pub fn run(mut scene: Scene, harm: impl Fn(&Scene, usize) -> Option<Files>, back
             cluster.machines[machine].marker = SimDisk::new(0);
         }
         let Some(new) = files else { continue };
+        cluster.machines[machine].has_harmed_files = true;
         if let Crash::Unnoticed = crash {
             cluster.start(machine);
         }
