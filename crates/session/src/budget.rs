@@ -1,7 +1,7 @@
 //! What one run of a statement may spend: its time, its memory, and the thread that it is on.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use daybook_memory::Account;
@@ -19,6 +19,8 @@ pub struct Budget<'a> {
     pub deadline: Option<Instant>,
     /// Kept apart from the error, which an expression may swallow.
     has_declined: AtomicBool,
+    /// How many random values the run has drawn, in its query of the past too.
+    pub draws: AtomicU64,
 }
 
 impl<'a> Budget<'a> {
@@ -31,6 +33,7 @@ impl<'a> Budget<'a> {
             cancel: &job.caller.is_canceled,
             deadline: (!timeout.is_zero()).then(|| Instant::now() + timeout),
             has_declined: AtomicBool::new(false),
+            draws: AtomicU64::new(0),
         }
     }
 

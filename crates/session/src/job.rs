@@ -186,14 +186,7 @@ impl Job {
             limits: budget.limits,
             cancel: budget.cancel,
             deadline: budget.deadline,
-            host: &SessionHost {
-                job: self,
-                view: view.into(),
-                today,
-                catalog,
-                budget,
-                draws: 0.into(),
-            },
+            host: &SessionHost { job: self, view: view.into(), today, catalog, budget },
         })
     }
 

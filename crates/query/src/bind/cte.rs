@@ -72,7 +72,7 @@ impl Binder<'_> {
     }
 
     /// `None` if the query depends on an outer one's row.
-    fn share(&mut self, query: &Query) -> Result<Option<(Expr, Vec<Column>)>> {
+    pub(super) fn share(&mut self, query: &Query) -> Result<Option<(Expr, Vec<Column>)>> {
         let branch = query.clone().into_branch();
         if branch.outputs.is_empty() || !branch.node.free(&branch.outputs).is_empty() {
             return Ok(None);
@@ -81,7 +81,7 @@ impl Binder<'_> {
     }
 
     /// The rows whose values are in `array`, in new slots.
-    fn rows_in(&mut self, array: Expr, like: &[Column]) -> Result<Query> {
+    pub(super) fn rows_in(&mut self, array: Expr, like: &[Column]) -> Result<Query> {
         let columns = self.fresh_columns(like)?;
         let generator =
             Generator { source: Source::Work, args: vec![array], slots: slots_in(&columns) };

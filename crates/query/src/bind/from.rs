@@ -20,11 +20,20 @@ enum Side {
 }
 
 impl Binder<'_> {
-    pub(super) fn bind_from(&mut self, from: &[ast::TableWithJoins]) -> Result<(Join, Scope)> {
+    /// `has_target` says that the items will be joined to the table that a statement writes.
+    pub(super) fn bind_from(
+        &mut self,
+        from: &[ast::TableWithJoins],
+        has_target: bool,
+    ) -> Result<(Join, Scope)> {
         check_depth(from.len() * crate::tree::STAGE_DEPTH)?;
         let (mut join, mut scope) = (Join::default(), Scope::default());
         for item in from {
-            let (node, names) = self.beside(&mut scope, |binder| binder.join_tree(item))?;
+            let is_alone = from.len() == 1 && item.joins.is_empty() && !has_target;
+            let (node, names) = self.beside(&mut scope, |binder| match is_alone {
+                true => binder.factor(&item.relation),
+                false => binder.join_tree(item),
+            })?;
             scope.extend(names)?;
             join.members.push(self.member(node, JoinKind::Inner, Vec::new())?);
         }
@@ -47,7 +56,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn join_tree(&mut self, item: &ast::TableWithJoins) -> Result<(Node, Scope)> {
-        let (mut node, mut scope) = self.factor(&item.relation)?;
+        let (mut node, mut scope) = self.joined_factor(&item.relation)?;
         for join in &item.joins {
             use ast::JoinOperator as J;
             let ast::Join { relation, global: false, join_operator } = join else {
@@ -61,7 +70,8 @@ impl Binder<'_> {
                 J::FullOuter(constraint) => (Side::Full, Some(constraint)),
                 _ => return Err(unsupported(join)),
             };
-            let (right, names) = self.beside(&mut scope, |binder| binder.factor(relation))?;
+            let (right, names) =
+                self.beside(&mut scope, |binder| binder.joined_factor(relation))?;
             let on;
             (scope, on) = self.join_condition(scope, names, side, constraint)?;
             node = self.join(node, right, side, on, &scope)?;
@@ -196,6 +206,26 @@ impl Binder<'_> {
         };
         let matched = Branch { node: self.attach(left, right, JoinKind::Left, on)?, outputs: all };
         Ok(Node::Append { slots, branches: vec![matched, unmatched] })
+    }
+
+    /// A join may run an item again for each row of the others. So one that draws values is run
+    /// once and kept, unless it depends on a row or is inside a query that may.
+    fn joined_factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {
+        let was_volatile = std::mem::take(&mut self.is_volatile);
+        let bound = self.factor(factor);
+        let draws = self.is_volatile;
+        self.is_volatile |= was_volatile;
+        let (node, scope) = bound?;
+        let is_derived = !matches!(factor, ast::TableFactor::NestedJoin { .. })
+            && !matches!(node, Node::Scan(_));
+        if !(draws && is_derived && self.scopes().all(|outer| outer.columns.is_empty())) {
+            return Ok((node, scope));
+        }
+        let query = super::Query { node, columns: scope.columns.clone() };
+        let Some((array, like)) = self.share(&query)? else { return Ok((query.node, scope)) };
+        let kept = self.rows_in(array, &like)?;
+        let name = scope.tables.first().map_or("", |table| &table.name);
+        Ok((kept.node, Scope::of(name, kept.columns, None)?))
     }
 
     fn factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {

@@ -289,7 +289,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Target> {
         let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
         let scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
-        let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
+        let (others, scope) = self.apart(0, |binder| binder.bind_from(from, true))?;
         let needed = slots_of(scope.visible().map(|column| &column.value.expr));
         self.level().scope.extend(scope)?;
         // Spare slots are taken only for a real join, so that a lookup's row stays short.

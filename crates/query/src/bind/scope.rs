@@ -242,7 +242,7 @@ impl Binder<'_> {
         bound
     }
 
-    fn scopes(&self) -> impl Iterator<Item = &Scope> {
+    pub(super) fn scopes(&self) -> impl Iterator<Item = &Scope> {
         self.levels
             .iter()
             .rev()

@@ -132,7 +132,7 @@ fn random_uuid(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
             .with_detail("A query gives the same answer each time that it reads one position.")
             .with_hint("Use it in a default, an INSERT or an UPDATE, with RETURNING."));
     }
-    let draw = host.draws.fetch_add(1, Relaxed);
+    let draw = host.budget.draws.fetch_add(1, Relaxed);
     let input = [&caller.seed[..], &number.to_be_bytes(), &draw.to_be_bytes()].concat();
     let hash = ring::digest::digest(&ring::digest::SHA256, &input);
     let mut bytes = *hash.as_ref().first_chunk::<16>().expect("SHA-256 gives 32 bytes");

@@ -8,7 +8,6 @@ mod requests;
 mod sessions;
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicU64;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_during};
@@ -154,8 +153,6 @@ pub struct SessionHost<'a> {
     /// The catalog at the position read, if the statement reads `pg_catalog`.
     pub catalog: &'a Catalog,
     pub budget: &'a Budget<'a>,
-    /// How many random values this run of the statement has drawn.
-    pub draws: AtomicU64,
 }
 
 impl SessionHost<'_> {
