@@ -14,7 +14,7 @@ written, so a load goes on after a change of type. A file that has become shorte
 **Not taken.** Naming a file by its first raw line: files with the same title or line of units would all be refused. Refusing every
 new file while a load is unfinished: large files are loaded side by side.
 
-**What is left.** A stopped file whose first and last rows have both been changed is a new file, and so is an edited one after a whole load.
+**What is left.** A stopped file whose first and last rows have both been changed is a new file. For an edited one after a whole load, see W58.
 Loads by 0.3.0 have only their old name.
 
 **Cost.** One more pass to hash the file, and one entry before a file of one part, or three before a larger one.

@@ -137,9 +137,8 @@ async fn in_any_order(is_dump: bool) {
         assert!(!load.run(&story).await, "{story}");
         load.take(steps[0]).await;
         let is_whole = runs_between && load.run(&story).await;
-        // So is one whose first row is edited after a whole load.
-        let edits_first = steps[1] == Step::ChangeFirstRow || is_dump && changes_first(&steps[1]);
-        if is_whole && edits_first {
+        // So is a dump whose first row is edited after a whole load.
+        if is_whole && is_dump && changes_first(&steps[1]) {
             continue;
         }
         load.take(steps[1]).await;
@@ -420,6 +419,24 @@ async fn a_file_that_0_3_0_read_otherwise_is_not_loaded_again() {
         cluster.run(load).await;
         assert_eq!(column(&cluster, "SELECT f FROM t").await, ["1250"]);
     }
+}
+
+#[tokio::test]
+async fn an_edited_copy_of_a_loaded_file_is_refused_while_its_rows_are_there() {
+    let cluster = Cluster::up(1, 1).await;
+    cluster.sql("proj1", "CREATE TABLE t (n INT)").await;
+    let load = |rows: &str| {
+        save(&cluster, "t.csv", &format!("n {rows}").replace(' ', "\n"));
+        "import --table t t.csv"
+    };
+    cluster.run(load("1 2 3 4")).await;
+    for rows in ["9 2 3 4", "1 9 3 4", "1 2 9 4", "1 2 3 4 5", "0 1 2 3 4", "2 3 4", "3 4 5"] {
+        cluster.expect_refusal(load(rows), "edited copy").await;
+    }
+    cluster.sql("proj1", "DELETE FROM t").await;
+    cluster.run(load("1 2 9 4")).await;
+    cluster.expect_refusal(load("1 2 3 4"), "look first").await;
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "9", "4"]);
 }
 
 #[tokio::test]

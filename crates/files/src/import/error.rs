@@ -51,6 +51,12 @@ pub enum ImportError {
     )]
     Gone(String),
     #[error(
+        "this file starts or ends with two rows that another file loaded, from position {0}, so it \
+         may be an edited copy. Delete that file's rows, or leave them out of this one. To load all \
+         of this one beside them, add --again with a new label"
+    )]
+    Edited(u64),
+    #[error(
         "a release before 0.4.0 loaded this file at position {0}, and read some of its values \
          otherwise. To have them read anew, delete those rows, and add --again with a new label"
     )]

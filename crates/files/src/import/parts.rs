@@ -81,6 +81,8 @@ pub struct Checked {
     pub bytes: String,
     /// Of the first and the last row, in a way that no encoding or quoting changes.
     pub ends: [String; 2],
+    /// Of the first two rows and of the last two, as written. None for a file of one row.
+    pub pairs: Vec<String>,
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
     /// For a file of one part, the receipt that a release before 0.4.0 may have given it.
@@ -101,8 +103,13 @@ impl Converter {
         let (mut checked, mut opening) = (Checked::default(), None);
         let (mut keys, mut bytes) = (HashMap::new(), Vec::new());
         let (mut first, mut last) = (None, Record::default());
+        let (mut first_pair, mut previous) = (None, Record::default());
         let inspect = |row: &Row<'_>, values: &[Value]| {
+            if first.is_some() {
+                first_pair.get_or_insert_with(|| pair(&last, row.record));
+            }
             first.get_or_insert_with(|| outline(row.record));
+            mem::swap(&mut previous, &mut last);
             last.copy(row.record);
             opening.get_or_insert_with(|| digest(row.record.fields().map(|f| f.text.as_bytes())));
             bytes.clear();
@@ -124,6 +131,7 @@ impl Converter {
             checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
+        checked.pairs = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
         if checked.stamps.len() == 1 {
             checked.former = former::digest(self)?;
         }
@@ -200,6 +208,11 @@ impl Converter {
         let stamp = Stamp { values, fields: format!("{:x}", fields.digest128()), is_last: false };
         Part { stamp, data: data.into(), lines, offset }
     }
+}
+
+fn pair(one: &Record, next: &Record) -> String {
+    let fields = [one, next].into_iter().flat_map(|row| row.fields().take(row.extent()));
+    digest(fields.map(|field| field.text.as_bytes()))
 }
 
 /// A digest of a row's letters and digits in ASCII, or of its text if it has none.

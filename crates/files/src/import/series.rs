@@ -52,6 +52,11 @@ impl<'a> Names<'a> {
         self.checked.ends.each_ref().map(|row| self.name(&format!("end {row}")))
     }
 
+    /// A copy with a row changed, added or removed has one of these too.
+    fn of_pairs(&self) -> impl Iterator<Item = String> {
+        self.checked.pairs.iter().map(|rows| self.name(&format!("pair {rows}")))
+    }
+
     fn own(&self) -> String {
         self.of_values().unwrap_or_else(|| self.of_opening())
     }
@@ -85,7 +90,21 @@ impl<'a> Names<'a> {
             }
         }
         let root = noted.into_iter().next().unwrap_or_else(|| self.own());
+        self.refuse_edited_copy(server, &root).await?;
         Ok(Series { name: root.clone(), root, is_known: false })
+    }
+
+    async fn refuse_edited_copy(&self, server: &mut Server, root: &str) -> Result<(), ImportError> {
+        for name in self.of_pairs() {
+            for other in server.notes(&name).await?.iter().filter(|other| *other != root) {
+                if let Some((_, first)) = self.latest(server, other).await?
+                    && server.fate(&first, self.table).await? == RowsFate::Kept
+                {
+                    return Err(ImportError::Edited(first.position));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Each load into a table that has been emptied is named after the one before it.
@@ -142,7 +161,7 @@ impl<'a> Names<'a> {
             return Err(ImportError::Rival);
         }
         let ends = self.of_ends().into_iter().filter(|_| self.checked.stamps.len() > 1);
-        for name in ends.chain([self.own()]).filter(|name| name != root) {
+        for name in ends.chain(self.of_pairs()).chain([self.own()]).filter(|name| name != root) {
             server.note((&name, root), self.table, reason).await?;
         }
         Ok(())
