@@ -14,7 +14,7 @@ pub const HOLDS: Space = Space(2);
 /// The outcomes of requests that carried an id.
 pub const REQUESTS: Space = Space(3);
 /// The record of who read what.
-pub const READ_LOG: Space = Space(4);
+pub const READ_LOG: Space = Space::READ_LOG;
 /// The last value reserved for each identity column.
 pub const IDENTITIES: Space = Space(5);
 /// The retention period, and a key for each restore.

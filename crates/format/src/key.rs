@@ -14,6 +14,9 @@ impl Space {
     /// Holds [`HORIZON`], [`SCHEMA`] and [`VERSION`], the only keys with a meaning below SQL.
     pub const CLUSTER: Self = Self(0);
 
+    /// The record of who read what. Only projections write it, on their own account.
+    pub const READ_LOG: Self = Self(4);
+
     /// No entry may write here, so that every range has an end. The store uses it for itself.
     pub const RESERVED: Self = Self(u32::MAX);
 

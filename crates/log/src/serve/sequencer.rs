@@ -6,8 +6,8 @@ use daybook_format::poll::Footprint;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{
-    Body, Header, Kind, LinkName, Position, Proposals, Proposed, Refusal, Salt, Timestamp, WriteAt,
-    key,
+    Body, Header, Kind, LinkName, Position, Proposals, Proposed, Refusal, Salt, Space, Timestamp,
+    WriteAt, key,
 };
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -207,9 +207,13 @@ impl Sequencer {
             if is_held {
                 reached("log-bulk-held");
             }
-            // Readers wait for the cluster's version, so that entry must not wait for the clocks.
+            // Readers wait for the cluster's version and for their records, so those entries must
+            // not wait for the clocks.
+            let keys = || proposal.writes.iter().map(|write| write.key(proposal.body));
+            let is_record = |key| Space::of(key) == Some(Space::READ_LOG);
             let can_date = appender.is_time_agreed
-                || proposal.writes.iter().any(|write| write.key(proposal.body) == key::VERSION);
+                || keys().any(|key| key == key::VERSION)
+                || (keys().next().is_some() && keys().all(is_record));
             let verdict = if is_open && can_date && !is_held && has_room(core) {
                 self.judge(core, appender, link, &proposal)
             } else {

@@ -1,7 +1,7 @@
 //! The times that entries get, under wrong clocks and late messages.
 
 use daybook_format::protocol::ToLog;
-use daybook_format::{Op, Refusal, Timestamp, key};
+use daybook_format::{Op, Refusal, Space, Timestamp, key};
 use daybook_log::{Input, Sizes, Trouble};
 
 use crate::cluster::{Cluster, EPOCH_MICROS};
@@ -62,6 +62,8 @@ fn two_clocks_that_differ_refuse_writes_until_a_third_decides() {
         assert_eq!(cluster.status(leader).troubles, [Trouble::ClocksDisagree]);
         let last = cluster.history.time;
         script.propose(cluster, writing(Op::Insert, key::VERSION, &[4], script.link)).unwrap();
+        let record = [&Space::READ_LOG.prefix()[..], b"batch"].concat();
+        script.propose(cluster, writing(Op::Insert, &record, b"", script.link)).unwrap();
         assert_eq!(cluster.history.time, last);
 
         cluster.start(third);
