@@ -8,15 +8,15 @@ finds some whose records have not committed.
 from functools import partial
 
 from record import Operation, Step
-from statements import ACCOUNTS, INSPECTOR
+from statements import ACCOUNTS, INSPECTOR, LOOKOUT
 from workload import Client, Shared, run_all
 
 #: For each projection: the role, the kind of read, its wait limit and the usual pause before it.
 #: Those with long pauses begin their reads while a projection is paused, not just before.
 PROBES = [
-    ("admin", "fresh", 0.04, 0.01),
-    *[("admin", "fresh", 1.0, 0.2)] * 2,
-    ("admin", "position", 5.0, 0.02),
+    (LOOKOUT, "fresh", 0.04, 0.01),
+    *[(LOOKOUT, "fresh", 1.0, 0.2)] * 2,
+    (LOOKOUT, "position", 5.0, 0.02),
     (INSPECTOR, "fresh", 1.0, 0.05),
 ]
 
@@ -58,7 +58,7 @@ class Probe(Client):
 
 def probes(shared: Shared, name: str, seed: int) -> None:
     """Runs them until `shared.stop` is set."""
-    witness = Probe(shared, f"{name}.witness", seed)
+    witness = Probe(shared, f"{name}.witness", seed, LOOKOUT)
     jobs = [partial(witness.run, witness.ask_for_evidence, 0.05)]
     for address in shared.addresses:
         for role, mode, limit, pause in PROBES:

@@ -1,14 +1,15 @@
-"""Each answered read has one true record. Only a lost disk may take it, and never a strict one."""
+"""Each answered read has one true record. Only a synced role's may go, with a lost disk."""
 
 from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History
 from record import OK, ReadRow
-from statements import INSPECTOR
+from statements import GAP, SYNCED_ROLES
 
 #: A record has committed this long after its read, if the log is keeping up.
 BATCH_SECONDS = 0.3
+WIPES = {"wipe", "wipe-six"}
 
 
 def recorded(history: History, findings: Findings, slack: float) -> None:
@@ -16,7 +17,7 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
     for row in history.reads:
         rows[row.trace].append(row)
     names = {s.address: s.name for samples in history.samples.values() for s in samples if s.name}
-    excused = 0
+    gaps, excused = {row.projection for row in rows.pop(GAP, [])}, 0
     for read in (o for o in history.operations if o.steps[0].name == "traced"):
         trace, name = str(read.steps[0].params[1]), names.get(read.address, "")
         found = rows.pop(trace, [])
@@ -24,9 +25,12 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
             findings.expect(Rule.READ_LOG, len(found) <= 1, "recorded twice:", read, found)
             continue
         until = read.ended + BATCH_SECONDS + slack
-        may_go = not found and read.role != INSPECTOR
+        may_go = not found and read.role in SYNCED_ROLES
         if may_go and history.disk_was_lost(name, read.began, until):
             excused += 1
+            # A copy of a folder that is only seconds old cannot be told from the folder.
+            if WIPES & history.faults_on(name, read.began, until):
+                findings.expect(Rule.READ_LOG, name in gaps, "lost, and no gap is shown:", read)
             continue
         true = found == [ReadRow(trace, read.role, name, read.position)]
         findings.expect(Rule.READ_LOG, true, "the read log has", found, "for", read)

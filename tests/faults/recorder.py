@@ -25,7 +25,19 @@ from ordering import orderers
 from probes import probes
 from psycopg.conninfo import conninfo_to_dict
 from record import OK, LogRow, Operation, ReadRow, Sample, Step, Writer
-from statements import AUDITOR, CLERK, FIRST_PASSWORD, INSPECTOR, SCHEMA, SETUP, TABLES, TRACE
+from statements import (
+    AUDITOR,
+    CLERK,
+    FIRST_PASSWORD,
+    GAP,
+    INSPECTOR,
+    LOOKOUT,
+    SCHEMA,
+    SETUP,
+    SYNCED_ROLES,
+    TABLES,
+    TRACE,
+)
 from stocktaking import stocktakers
 
 SAMPLE_SECONDS = 0.05
@@ -91,12 +103,14 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
 def set_up(connection: Connection, url: str, out: Writer) -> int:
     """Makes the tables and their first rows, and returns the position of those."""
     password = conninfo_to_dict(url)["password"]
-    roles = {AUDITOR: password, INSPECTOR: password, CLERK: FIRST_PASSWORD}
+    roles = {AUDITOR: password, INSPECTOR: password, LOOKOUT: password, CLERK: FIRST_PASSWORD}
     for sql in [
         *SCHEMA,
         *(f"CREATE ROLE {role} LOGIN PASSWORD '{secret}'" for role, secret in roles.items()),
         f"GRANT SELECT ON accounts TO {INSPECTOR}",
         f"ALTER ROLE {INSPECTOR} SET daybook.read_log = 'strict'",
+        f"ALTER ROLE {LOOKOUT} SUPERUSER",
+        *(f"ALTER ROLE {role} SET daybook.read_log = 'synced'" for role in SYNCED_ROLES),
     ]:
         connection.ask(f"SET daybook.reason = '{SETUP}'")
         connection.ask(sql)
@@ -138,6 +152,9 @@ def copy_read_log(connection: Connection, last: set[str], out: Writer) -> None:
             break
     for trace, role, projection, position in rows:
         out.write(ReadRow(trace, role, projection, int(position or 0)))
+    gaps = "SELECT DISTINCT projection FROM daybook.readers('accounts', '0') WHERE certainty = $1"
+    for (name,) in cells(connection.ask(gaps, GAP)):
+        out.write(ReadRow(GAP, "", name or "", 0))
 
 
 def copy_log(connections: list[Connection], out: Writer) -> None:

@@ -15,6 +15,12 @@ PALLETS = 1_100
 AUDITOR = "auditor"
 #: A role whose read log is `strict`.
 INSPECTOR = "inspector"
+#: A superuser whose read log is `synced`, so that a projection that is cut off still answers it.
+LOOKOUT = "lookout"
+#: Every other role has the default mode, or `strict`.
+SYNCED_ROLES = (LOOKOUT, AUDITOR)
+#: In place of a trace: a gap in a projection's records of reads.
+GAP = "gap"
 #: A role with no privileges, whose password keeps changing.
 CLERK, FIRST_PASSWORD = "clerk", "first"
 #: The reason on the entries that make the schema.

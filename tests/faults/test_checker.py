@@ -29,7 +29,7 @@ from record import (
     Step,
     load,
 )
-from statements import AUDITOR, FIRST_PASSWORD, INSPECTOR, TILLS
+from statements import AUDITOR, FIRST_PASSWORD, GAP, INSPECTOR, LOOKOUT, TILLS
 
 SLACK = 30
 Doctor = Callable[[Record], None]
@@ -50,11 +50,13 @@ def original() -> bytes:
 
 def find(record: Record, name: str = "", **fields: object) -> Operation:
     """The middle one of the operations like this. By default, plain ones that succeeded."""
-    fields = {"outcome": OK, "named": False, "style": "batch", "role": "admin"} | fields
+    fields = {"outcome": OK, "named": False, "style": "batch"} | fields
+    roles = [fields["role"]] if "role" in fields else ["admin", LOOKOUT]
     alike = [
         operation
         for operation in record.operations
         if name in ("", operation.steps[0].name)
+        and operation.role in roles
         and all(getattr(operation, key) == value for key, value in fields.items())
     ]
     return alike[len(alike) // 2]
@@ -577,16 +579,37 @@ def read_not_recorded(record: Record) -> None:
 @caught_by(Rule.READ_LOG)
 def read_lost_with_the_power(record: Record) -> None:
     moment = max(mark.time for mark in record.marks) + 0.001
-    record.marks.append(Mark(moment, POWER_LOSS, [last_read(record).projection]))
-    record.reads.remove(last_read(record))
+    row = last_read(record)
+    record.marks.append(Mark(moment, POWER_LOSS, [row.projection]))
+    # The default mode would be caught whatever the fault.
+    next(o for o in record.operations if row.trace in o.steps[0].params).role = LOOKOUT
+    record.reads.remove(row)
+
+
+def lose_with_the_disk(record: Record, role: str) -> None:
+    rows = {row.trace: row for row in record.reads if row.role == role}
+    traced = (o for o in record.operations if o.steps[0].name == "traced" and o.outcome == OK)
+    read = next(o for o in traced if o.steps[0].params[1] in rows)
+    row = rows[str(read.steps[0].params[1])]
+    record.marks.append(Mark(read.ended, "wipe", [row.projection]))
+    record.reads.remove(row)
+    record.reads.append(ReadRow(GAP, "", row.projection, 0))
 
 
 @caught_by(Rule.READ_LOG)
 def strict_read_lost_with_the_disk(record: Record) -> None:
-    read = find(record, "traced", role=INSPECTOR)
-    row = next(row for row in record.reads if row.trace == read.steps[0].params[1])
-    record.marks.append(Mark(read.ended, "wipe", [row.projection]))
-    record.reads.remove(row)
+    lose_with_the_disk(record, INSPECTOR)
+
+
+@caught_by(Rule.READ_LOG)
+def default_read_lost_with_the_disk(record: Record) -> None:
+    lose_with_the_disk(record, "admin")
+
+
+@caught_by(Rule.READ_LOG)
+def synced_read_lost_with_no_gap(record: Record) -> None:
+    lose_with_the_disk(record, LOOKOUT)
+    record.reads[:] = [row for row in record.reads if row.trace != GAP]
 
 
 @caught_by(Rule.READ_LOG)

@@ -11,7 +11,7 @@ from functools import partial
 
 from client import Connection, Failure
 from record import GAVE_UP, LOST, OK, Operation, Step, Writer
-from statements import ACCOUNTS, AUDITOR, COUNTERS, DIALS, NOTES, STAFF
+from statements import ACCOUNTS, AUDITOR, COUNTERS, DIALS, LOOKOUT, NOTES, STAFF
 
 WAIT_LIMITS = (1.0, 1.0, 5.0)
 #: How many entries of history the steward keeps, and how far back reads reach.
@@ -301,8 +301,9 @@ def run_all(jobs: Iterable[Callable[[], None]]) -> None:
 
 def clients(shared: Shared, name: str, count: int, pause: float, seed: int) -> None:
     """Runs one process's clients until `shared.stop` is set."""
+    roles = ("admin", LOOKOUT)
     jobs = [
-        (Client(shared, f"{name}.{number}", seed), Client.write_or_read, pause)
+        (Client(shared, f"{name}.{number}", seed, roles[number % 2]), Client.write_or_read, pause)
         for number in range(count)
     ]
     jobs += [

@@ -69,9 +69,9 @@ pub enum ReadLogMode {
     /// Written before the answer, and committed soon after it.
     Batched,
     /// Synced before the answer, and committed soon after it.
-    #[default]
     Synced,
     /// Committed before the answer.
+    #[default]
     Strict,
 }
 

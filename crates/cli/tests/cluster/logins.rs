@@ -9,6 +9,7 @@ use daybook_node::report::NodeState;
 #[tokio::test]
 async fn a_projection_refuses_logins_once_it_refuses_reads() {
     let cluster = Cluster::up(1, 1).await;
+    crate::read_log::weaken(&cluster).await;
     let (client, log) = (cluster.connect("proj1").await, cluster.pid("log1").await);
     let terms = "SET daybook.wait_limit = '100ms'; SET daybook.min_position = 1";
     daybook_client::run(&client, terms).await.unwrap();

@@ -11,7 +11,7 @@ const SCHEMA: &str = "CREATE TABLE t (k INTEGER PRIMARY KEY); INSERT INTO t VALU
 const STRICT: &str = "ALTER ROLE CURRENT_USER SET daybook.read_log = 'strict'";
 
 /// Makes the administrator a `synced` role, which only another superuser may do.
-async fn weaken(cluster: &Cluster) {
+pub async fn weaken(cluster: &Cluster) {
     cluster.sql("proj1", "CREATE ROLE deputy LOGIN SUPERUSER PASSWORD 'pw'").await;
     let url = cluster
         .home()

@@ -81,7 +81,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
-    setting(ReadLogMode::SETTING, "synced", Rule::Fixed),
+    setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
     // The session answers for this one itself.
     setting(POSITION, "", Rule::Fixed),
     reported("application_name", "", Rule::Free),

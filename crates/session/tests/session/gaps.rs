@@ -150,3 +150,18 @@ async fn no_answer_relies_on_a_folder_that_the_log_does_not_know() {
     let engine = scene.process(&SimDisk::new(0), 1);
     assert_eq!(say(&mut ann(&engine, "50ms").await, LOOKUP).await, ["error YD003"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn by_default_a_lost_disk_takes_no_read_and_casts_no_doubt() {
+    let mut scene = Scene::new("DEFAULT").await;
+    let engine = scene.process(&SimDisk::new(0), 1);
+    engine.read_log().take_custody(&scene.cluster.running.projection(1)).await;
+    assert_eq!(say(&mut ann(&engine, "50ms").await, "SELECT 1").await, ["error YD003"]);
+    let housekeeping = tokio::spawn(engine.clone().housekeep());
+    ann(&engine, "1min").await.query(LOOKUP).await.unwrap();
+    housekeeping.abort();
+    scene.restart(&SimDisk::new(0), 1).await;
+    assert_eq!(scene.readers().await, [READ]);
+    let gaps = "SELECT count(*) FROM daybook.reads WHERE kind = 'gap'";
+    assert_eq!(say(&mut scene.admin, gaps).await, ["| 2"]);
+}
