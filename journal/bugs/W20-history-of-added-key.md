@@ -27,4 +27,4 @@ answer and its order. `stories/added_keys.txt` has the time before the key. The 
 
 **Cost.** Each stored row is looked up by itself. On 300,000 rows, in a debug build on a busy machine (medians of five), all
 history took 126 ms against 11 under a declared key, a diff of every row 448 ms against 11, and one key 1.3 ms against 0.7.
-A diff or a span holds the keys of its changed rows in memory, as does a history that no index covers.
+A diff holds the keys of its changed rows in memory, as does a history that no index covers.

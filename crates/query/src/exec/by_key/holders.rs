@@ -9,6 +9,12 @@ use super::ByKey;
 use crate::exec::eras::{Era, moved};
 use crate::exec::row_keys::RowKeys;
 use crate::exec::{Flow, Halt, Row};
+use crate::plan::Span;
+
+/// A span's keys are listed in at most this part of the memory limit. Past that, every key is tried.
+const SPAN_MEMORY_DIVISOR: usize = 16;
+/// What a listed key takes, besides three copies of its bytes.
+const PIECE_BYTES: usize = 192;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Holder {
@@ -42,12 +48,16 @@ impl ByKey<'_> {
     pub(super) fn find_keys(&mut self, parts: usize, row: &mut Row) -> Result<()> {
         let (path, all) = (&self.plan.path, self.index.space.range());
         let mut listed = Vec::new();
+        let span = path.span.filter(|_| !path.narrows());
+        let in_span = span.map(|span| self.keys_within(span, row)).transpose()?.flatten();
         let is_by_key = self.ends.is_none()
             && match &path.index {
                 Some(index) => index.space == self.index.space,
-                None => !path.narrows() && path.span.is_none(),
+                None => !path.narrows() && in_span.is_none(),
             };
-        let ranges = if is_by_key {
+        let ranges = if let Some(keys) = in_span {
+            keys
+        } else if is_by_key {
             if path.narrows() { path.ranges(row, self.env)? } else { vec![all] }
         } else if path.narrows() {
             let rows = RowKeys::of(&self.plan.scan, path, row, self.env)?;
@@ -91,6 +101,28 @@ impl ByKey<'_> {
         Ok(())
     }
 
+    /// The keys that have a version in the span, in order. `None` if they are too many to hold.
+    fn keys_within(&self, span: Span, row: &mut Row) -> Result<Option<Vec<KeyRange>>> {
+        let (mut keys, rows) = (Vec::<KeyRange>::new(), self.table.space().range());
+        let mut room = Some(self.env.context.limits.memory_bytes / SPAN_MEMORY_DIVISOR);
+        for era in self.places() {
+            Halt::finish(self.versions(era, &rows, span.through, row, &mut |key, version, _| {
+                let is_within = span.after < version.position && version.position <= span.through;
+                if is_within && keys.last().is_none_or(|last| last.start != key) {
+                    keys.push(KeyRange::prefixed(key));
+                    room = room.and_then(|it| it.checked_sub(PIECE_BYTES + 3 * key.len()));
+                }
+                room.map(drop).ok_or(Halt::Enough)
+            }))?;
+            if room.is_none() {
+                return Ok(None);
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(Some(keys))
+    }
+
     fn places(&self) -> std::ops::Range<usize> {
         0..self.eras.len()
     }
@@ -112,7 +144,8 @@ impl ByKey<'_> {
         is_wanted: impl Fn(&[u8]) -> bool,
         listed: &mut Vec<Holder>,
     ) -> Result<()> {
-        Halt::finish(self.versions(era, rows, row, &mut |key, version, _| {
+        let through = self.reader().position();
+        Halt::finish(self.versions(era, rows, through, row, &mut |key, version, _| {
             let stored = version.get().key;
             let is_known = listed.last().is_some_and(|it| it.key == key && it.row == stored);
             if !is_known && is_wanted(key) {

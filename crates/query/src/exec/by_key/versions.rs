@@ -44,17 +44,20 @@ impl ByKey<'_> {
         row: &mut Row,
         mut take: impl FnMut(&Held, &mut Row) -> Flow,
     ) -> Flow {
-        self.versions(holder.era, &KeyRange::single(&holder.row), row, &mut |key, version, row| {
+        let (rows, through) = (KeyRange::single(&holder.row), self.reader().position());
+        self.versions(holder.era, &rows, through, row, &mut |key, version, row| {
             if key == holder.key { take(version, row) } else { Ok(()) }
         })
     }
 
     /// For each of an era's `rows` in turn, the version that was live at `after`, and all later ones.
-    /// A row with no later one may be left out, unless all history is wanted.
+    /// A row with no later one may be left out, unless all history is wanted. Those after `through`
+    /// may be left out too, and then the one before them has no end.
     pub(super) fn versions(
         &self,
         era: usize,
         rows: &KeyRange,
+        through: Position,
         row: &mut Row,
         take: &mut Take,
     ) -> Flow {
@@ -62,8 +65,9 @@ impl ByKey<'_> {
         let rows = moved(rows, era.table.space());
         let is_whole = era.ended.is_some() || self.shows_start();
         let mut stored = match is_whole {
-            true => era.history(&rows, reader)?,
-            false => reader.history_within(&rows, self.after, reader.position())?,
+            true if era.ended.is_some() => era.history(&rows, reader)?,
+            true => reader.history_within(&rows, Position::ORIGIN, through)?,
+            false => reader.history_within(&rows, self.after, through)?,
         };
         let start = (!is_whole).then(|| reader.snapshot_at(self.after)).transpose()?;
         let mut start = start.as_ref().map(Reader::getter);
