@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::BULK_BYTES;
-use daybook_format::{Label, Position, Refusal, Space, Time, Timestamp};
+use daybook_format::{Label, Position, Proposal, Refusal, Space, Time, Timestamp};
 use daybook_store::{Reader, View};
 
 use super::queueing::Queueing;
@@ -167,7 +167,7 @@ impl Attempts {
         let mut proposal = run.proposal(label)?;
         let extra = Duration::from_secs((proposal.body.len() / BYTES_PER_EXTRA_SECOND) as u64);
         self.waits.left = self.waits.left.saturating_add(extra);
-        let sending = SENDING_PER_MIB * (proposal.body.len() >> 20) as u32;
+        let mut sending = SENDING_PER_MIB * (proposal.body.len() >> 20) as u32;
         let is_bulk = proposal.body.len() >= BULK_BYTES;
         // Whoever changes the schema or the horizon expects to find it changed here. And the wait
         // for a large entry to be applied must not be left to the next statement's limit.
@@ -181,11 +181,15 @@ impl Attempts {
             {
                 self.waits.go_on(Awaited::Queue)?;
             }
+            let started = self.waits.now();
             // A large proposal takes long to make, and the leader's memory of writes is short.
             if !extra.is_zero()
                 && let Some(view) = self.waits.try_applied(snapshot, Duration::ZERO).await
             {
                 snapshot = self.advanced(run, &view, snapshot)?.unwrap_or(snapshot);
+            }
+            if run.puts_back() {
+                snapshot = self.settle_ops(run, label, snapshot, &mut proposal)?;
             }
             proposal.snapshot = snapshot;
             let holds_at = match self.send(run, proposal, ack).await {
@@ -198,9 +202,18 @@ impl Attempts {
                 Verdict::Refused(Refusal::Conflict { with }) => {
                     self.waits.try_applied(with, self.waits.patience()).await;
                     last_passes += 1;
-                    match last_passes <= LAST_PASSES && run.has_coarse_reads() {
-                        true => Box::pin(self.revalidate(run, snapshot, sending)).await?,
-                        false => None,
+                    if run.puts_back() {
+                        // Its hold on the old rows may have been too short for this link.
+                        sending = sending.max(self.waits.now().since(started) * 2);
+                    }
+                    match last_passes <= LAST_PASSES {
+                        true if run.has_coarse_reads() => {
+                            Box::pin(self.revalidate(run, snapshot, sending)).await?
+                        }
+                        true if run.puts_back() => {
+                            self.advanced(run, &self.waits.projection.view(), snapshot)?
+                        }
+                        _ => None,
                     }
                 }
                 Verdict::Refused(Refusal::TooOld { oldest }) => {
@@ -240,16 +253,40 @@ impl Attempts {
         }
     }
 
+    /// Gives the keys that the run puts back the ops that they have at the newest position at which its
+    /// reads hold, and returns that position.
+    fn settle_ops(
+        &self,
+        run: &Transaction,
+        label: Label<'_>,
+        since: Position,
+        proposal: &mut Proposal,
+    ) -> Result<Position, CommitError> {
+        let view = self.waits.projection.view();
+        if run.position() < view.horizon() {
+            return Ok(run.position());
+        }
+        let position = self.advanced(run, &view, since)?.unwrap_or(since);
+        let turned = view.at(position).and_then(|later| run.turned_by(&later));
+        let turned = turned.map_err(ReadError::from)?;
+        if !turned.is_empty() {
+            *proposal = run.proposal_with(label, &turned)?;
+        }
+        Ok(position)
+    }
+
     /// Queues for its writes alone. Such claims do not conflict with each other, so updates that
     /// the leader can rebase pass between two holders all together. Returns whether it was granted.
+    /// A run that puts keys back also holds off the writers of their old space while it is sent.
     async fn wait_for_holders(
         &mut self,
         run: &Transaction,
         sending: Duration,
     ) -> Result<bool, CommitError> {
         reached("holder-waited-for");
-        match self.claim(self.brief_claim(run.write_spans(), sending), self.waits.for_queue()).await
-        {
+        let spans = run.write_spans().into_iter().chain(run.replaced_spans()).collect();
+        match self.claim(self.brief_claim(spans, sending), self.waits.for_queue()).await {
+            Ok(grant) if run.puts_back() => Ok(self.await_grant(grant.after).await.is_some()),
             Ok(_) => Ok(true),
             Err(denial) => self.after_denial(denial).await.map(|()| false),
         }

@@ -71,7 +71,7 @@ impl Source {
     /// Its keys are given `space`, so that they compare with other eras'.
     fn advance(&mut self, space: Space) -> daybook_store::Result<()> {
         while let Some(version) = self.cursor.next()? {
-            // That entry may have put a row back, and deleted it again.
+            // That entry may have logged the delete of a row that only it had put back.
             if version.op != Op::Delete || Some(version.position) != self.began {
                 self.next.get_or_insert(Held::EMPTY).set_in(space, &version);
                 return Ok(());

@@ -67,6 +67,7 @@ stories!(
     positions,
     privileges,
     refusals,
+    reloads,
     requests,
     savepoints,
     settings,

@@ -18,7 +18,7 @@ mod loader;
 mod new_keys;
 mod point;
 mod rebase;
-mod reload;
+pub(crate) mod reload;
 mod returning;
 mod rules;
 mod staging;

@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use daybook_catalog::{Catalog, Index, Table};
-use daybook_format::{MAX_BODY_BYTES, Space, Step};
+use daybook_format::{MAX_BODY_BYTES, Position, Space, Step};
 use daybook_projection::TooLarge;
 use daybook_query::Env;
 use daybook_store::Reader;
@@ -16,6 +17,7 @@ use super::foreign::{self, References};
 use super::holders::is_stray;
 use super::late::LateRow;
 use super::new_keys::NewKeys;
+use super::reload::left_behind;
 use super::returning::Returning;
 use super::rules::{Rules, with_key};
 use crate::errors::{too_large, write_error};
@@ -268,8 +270,11 @@ impl<'s> Staging<'s> {
         for Staged { kind, key, value } in std::mem::take(&mut self.writes) {
             match kind {
                 Kind::Remove | Kind::RemoveAsStored | Kind::RemoveUnbuilt => Ok(()),
-                Kind::AddUnique if self.is_update(run, &key)? => run.txn.update(key, value),
-                Kind::Add | Kind::AddUnique => run.txn.insert(key, value),
+                Kind::AddUnique => {
+                    self.add_unique(run, key, value)?;
+                    continue;
+                }
+                Kind::Add => run.txn.insert(key, value),
                 Kind::Replace(Some(steps)) => run.txn.update_rebasable(key, value, steps),
                 Kind::Replace(None) => run.txn.update(key, value),
             }
@@ -295,25 +300,32 @@ impl<'s> Staging<'s> {
     /// Writes moved keys from the greatest down. Each then goes at the front of the transaction's
     /// tree, for one comparison a level and no cache miss.
     pub fn write_new_keys(&self, run: &mut Execution<'_>, pieces: Vec<NewKeys>) -> Result<()> {
-        NewKeys::descending(pieces, |key, value, is_unique| {
-            match is_unique && self.is_update(run, key)? {
-                true => run.txn.update(key.to_vec(), value),
-                false => run.txn.insert(key.to_vec(), value),
-            }
-            .map_err(too_large)
+        NewKeys::descending(pieces, |key, value, is_unique| match is_unique {
+            true => self.add_unique(run, key.to_vec(), value),
+            false => run.txn.insert(key.to_vec(), value).map_err(too_large),
         })
     }
 
-    /// Refuses a unique key that a row has, and says whether it replaces a stray entry, or a row
-    /// that the transaction has truncated.
+    /// Refuses a key that a row has. It may replace a stray entry, or a row that the transaction
+    /// has truncated.
     #[inline]
-    fn is_update(&self, run: &Execution<'_>, key: &[u8]) -> Result<bool> {
-        match run.txn.get(key)? {
-            Some(found) if !is_stray(run.txn.snapshot(), self.table(), key, &found)? => {
-                Err(self.duplicate(run, key))
+    fn add_unique(
+        &self,
+        run: &mut Execution<'_>,
+        key: Vec<u8>,
+        value: impl Into<Bytes>,
+    ) -> Result<()> {
+        match run.txn.get(&key)? {
+            Some(found) if !is_stray(run.txn.snapshot(), self.table(), &key, &found)? => {
+                Err(self.duplicate(run, &key))
             }
-            Some(_) => Ok(true),
-            None => super::reload::was_left_behind(run, (self.catalog, self.table()), key),
+            Some(_) => run.txn.update(key, value).map_err(too_large),
+            None if self.catalog.version() == Position::UNCOMMITTED
+                && let Some(old) = left_behind(run, self.table(), Space::of(&key))? =>
+            {
+                run.txn.put_back(key, value, old).map_err(write_error)
+            }
+            None => run.txn.insert(key, value).map_err(too_large),
         }
     }
 

@@ -32,6 +32,11 @@ impl Transaction {
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
 
+    /// What keeps the old rows of the keys that it puts back as they are.
+    pub(in crate::client) fn replaced_spans(&self) -> impl Iterator<Item = Span> {
+        self.replaced_ranges().map(|range| Span { range, access: Access::Both })
+    }
+
     /// The reads that the leader judges more strictly than [`Transaction::holds_in`] does, and
     /// its writes.
     pub(in crate::client) fn coarse_spans(&self) -> Vec<Span> {

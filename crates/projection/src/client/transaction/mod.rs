@@ -1,9 +1,10 @@
 //! One run of a transaction: a snapshot, what was read from it, and the writes to propose.
 
 mod claims;
+mod put_back;
 mod speculative;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use daybook_format::{
 use daybook_store::{Cursor, Reader, Result, Snapshot, Stamp, StoreError, Version, View, Watch};
 use parking_lot::Mutex;
 
+use self::put_back::{Replaces, Turned};
 use super::overlay::{Overlay, OwnWrite};
 use super::read_set::{ReadKind, ReadSet};
 use super::speculation::Speculation;
@@ -43,6 +45,8 @@ pub struct Transaction {
     locks: Vec<Lock>,
     /// Rows that it does away with, though it writes none of their keys.
     left_behind: Vec<KeyRange>,
+    /// Each old space that it has put a key back from, with the new one.
+    successions: BTreeSet<(Space, Space)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -89,6 +93,14 @@ struct Pending {
     op: Op,
     value: Bytes,
     rebase: Option<Vec<Step>>,
+    /// Only an insert has one.
+    replaces: Option<Replaces>,
+}
+
+impl Pending {
+    fn new(op: Op, value: impl Into<Bytes>) -> Self {
+        Self { op, value: value.into(), rebase: None, replaces: None }
+    }
 }
 
 /// A transaction's writes at one moment. It lasts until an earlier one is returned to, or all are
@@ -107,6 +119,7 @@ impl Transaction {
             speculation: None,
             locks: Vec::new(),
             left_behind: Vec::new(),
+            successions: BTreeSet::new(),
         }
     }
 
@@ -209,6 +222,7 @@ impl Transaction {
             speculation: None,
             locks: self.locks.clone(),
             left_behind: self.left_behind.clone(),
+            successions: self.successions.clone(),
             ..*self
         }
     }
@@ -255,13 +269,13 @@ impl Transaction {
             Some(Op::Delete | Op::Update) => Op::Update,
             Some(Op::Insert) | None => Op::Insert,
         };
-        self.write(key, Pending { op, value: value.into(), rebase: None })
+        self.write(key, Pending::new(op, value))
     }
 
     /// Replaces a key's live row.
     pub fn update(&mut self, key: Vec<u8>, value: impl Into<Bytes>) -> Result<(), TooLarge> {
         let op = if self.own_op(&key) == Some(Op::Insert) { Op::Insert } else { Op::Update };
-        self.write(key, Pending { op, value: value.into(), rebase: None })
+        self.write(key, Pending::new(op, value))
     }
 
     /// Replaces a row that was just read with [`Transaction::peek`]. The caller vouches that
@@ -278,7 +292,7 @@ impl Transaction {
         if is_plain || !self.reads.get_mut().rebase(&key) {
             return self.update(key, value);
         }
-        self.write(key, Pending { op: Op::Update, value: value.into(), rebase: Some(steps) })
+        self.write(key, Pending { rebase: Some(steps), ..Pending::new(Op::Update, value) })
     }
 
     /// Replaces the steps of a key's update, and returns true, if that is still rebasable.
@@ -301,7 +315,7 @@ impl Transaction {
                 .map_or_else(|| old.into(), |row| row.value),
             None => old.into(),
         };
-        Ok(self.write(key, Pending { op: Op::Delete, value, rebase: None })?)
+        Ok(self.write(key, Pending::new(Op::Delete, value))?)
     }
 
     /// Reads a key, then inserts or updates it.
@@ -314,8 +328,10 @@ impl Transaction {
         self.writes.by_key.get(key).map(|write| write.op)
     }
 
-    fn write(&mut self, key: Vec<u8>, write: Pending) -> Result<(), TooLarge> {
-        let replaced = self.writes.by_key.get(&key).map_or(0, |old| size(key.len(), old));
+    fn write(&mut self, key: Vec<u8>, mut write: Pending) -> Result<(), TooLarge> {
+        let old = self.writes.by_key.get(&key);
+        write.replaces = write.replaces.or(old.and_then(|old| old.replaces));
+        let replaced = old.map_or(0, |old| size(key.len(), old));
         if self.writes.bytes - replaced + size(key.len(), &write) > MAX_BODY_BYTES {
             return Err(TooLarge);
         }
@@ -350,9 +366,21 @@ impl Transaction {
     }
 
     pub(super) fn proposal(&self, label: Label<'_>) -> Result<Proposal, TooLarge> {
+        self.proposal_with(label, &Turned::new())
+    }
+
+    pub(super) fn proposal_with(
+        &self,
+        label: Label<'_>,
+        turned: &Turned,
+    ) -> Result<Proposal, TooLarge> {
         let by_key = &self.writes.by_key;
         let mut body = Vec::with_capacity(self.writes.bytes + 32);
-        let writes = by_key.iter().map(|(key, own)| Write { op: own.op, key, value: &own.value });
+        let writes = by_key.iter().map(|(key, own)| Write {
+            op: own.logged_op(key, turned),
+            key,
+            value: &own.value,
+        });
         Body::encode(label, writes, &mut body);
         if body.len() > MAX_BODY_BYTES {
             return Err(TooLarge);
@@ -361,14 +389,13 @@ impl Transaction {
             own.rebase.as_ref().map(|steps| Rebase { write, steps: steps.clone() })
         });
         let is_rebased = |key: &[u8]| by_key.get(key).is_some_and(|own| own.rebase.is_some());
+        let mut reads = self.reads.lock().for_leader(is_rebased);
+        reads.ranges.extend(self.replaced_ranges());
         Ok(Proposal {
             sequence: 0,
             snapshot: self.position(),
             place: None,
-            reads: Reads {
-                speculative: self.speculative_reads(),
-                ..self.reads.lock().for_leader(is_rebased)
-            },
+            reads: Reads { speculative: self.speculative_reads(), ..reads },
             rebases: rebases.collect(),
             body: body.into(),
         })
