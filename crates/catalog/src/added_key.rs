@@ -31,6 +31,15 @@ impl Table {
             })
     }
 
+    /// Whether the next definition's key goes on from this one's. An index that is built again over the
+    /// same rows does not: its entries cannot tell which versions changed their row's key.
+    fn hands_key_to(&self, next: &Self) -> bool {
+        let keys = self.primary_key().zip(next.primary_key());
+        keys.is_none_or(|((_, from, places), (_, to, next_places))| {
+            from == to || self.space() != next.space() && self.keys_alike(places, next, next_places)
+        })
+    }
+
     fn key_cells(&self) -> Option<Vec<u16>> {
         Some(self.primary_key()?.2.iter().map(|&place| self.columns[place].cell).collect())
     }
@@ -40,8 +49,10 @@ impl Lineage {
     /// The entry since which `table`'s primary key has held without a break, or
     /// [`Position::UNCOMMITTED`]. Up to the horizon, that is only a bound.
     pub fn key_since(&self, table: &Table) -> Position {
-        let cells = table.key_cells();
-        let keyed = self.definitions().iter().rev().take_while(|it| it.1.key_cells() == cells);
+        let (cells, mut later) = (table.key_cells(), None);
+        let keyed = self.definitions().iter().rev().take_while(|(_, then)| {
+            then.key_cells() == cells && later.replace(then).is_none_or(|it| then.hands_key_to(it))
+        });
         keyed.last().map_or(Position::UNCOMMITTED, |(since, _)| *since)
     }
 }

@@ -59,6 +59,7 @@ macro_rules! stories {
 stories!(
     added_key_joins,
     added_keys,
+    added_keys_again,
     changes,
     conflicts,
     past,

@@ -16,7 +16,8 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::past_entries::{self, Tracing};
-use crate::errors::too_large;
+use crate::dml::reload::left_behind;
+use crate::errors::{too_large, write_error};
 use crate::limits::{self, MAX_KEY_BYTES};
 use crate::writer::AfterCommit;
 use crate::{Execution, Stopped, Writer, keys};
@@ -62,10 +63,15 @@ pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Option<Vec
 pub(super) fn at_once(run: &mut Execution<'_>, table: &Table, index: Space) -> Result<bool> {
     let index = table.index(index).expect("the caller has added the index");
     let mut rows = run.txn.scan(&table.space().range())?;
+    let old = left_behind(run, table, Some(index.space))?;
     while let Some(row) = rows.next()? {
         if let Some((key, value)) = missing_entry(run.txn, table, index, row)? {
             let advice = "Create the index, or add the constraint, in a statement of its own.";
-            run.txn.insert(key, value).map_err(|error| too_large(error).with_hint(advice))?;
+            match old {
+                Some(old) => run.txn.put_back(key, value, old).map_err(write_error),
+                None => run.txn.insert(key, value).map_err(too_large),
+            }
+            .map_err(|error| error.with_hint(advice))?;
         }
     }
     past_entries::at_once(run.txn, table, index, !run.alone)
