@@ -50,6 +50,9 @@ impl Config {
 pub enum FeedFrom {
     /// Spares the leader's network, at the price of one more hop.
     Followers,
+    /// Off by default, since it gains nothing: the hop that it saves did not show, and the write
+    /// median rose from 1.34 to 1.45 ms at 25,000 a second. Turn it on only to test that path, as
+    /// the simulator does. See "Fed by followers, or by the leader" in `journal/write-path.md`.
     Leader,
 }
 
