@@ -24,7 +24,7 @@ def is_free(port: int) -> bool:
 
 def reserve_ports() -> int:
     """The first of 200 free ports, locked against other tests until this process ends."""
-    for base in range(10_000, 20_000, PORTS_PER_CLUSTER):
+    for base in range(10_000, 32_000, PORTS_PER_CLUSTER):
         path = Path(tempfile.gettempdir(), f"daybook-{os.geteuid()}-ports-{base}")
         lock = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644)
         try:
@@ -34,7 +34,7 @@ def reserve_ports() -> int:
         except BlockingIOError:
             pass
         os.close(lock)
-    raise RuntimeError("no free ports from 10000 to 20000")
+    raise RuntimeError("no free ports from 10000 to 32000")
 
 
 @contextmanager
