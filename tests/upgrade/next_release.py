@@ -45,7 +45,7 @@ EDITS = [
     (
         "crates/session/src/host/functions.rs",
         '|_, _| Ok("public".into())',
-        f"""|host, _| Ok(match crate::version::version_at(host.snapshot)? >= {IS_NEW} {{
+        f"""|host, _| Ok(match crate::version::version_at(host.view.snapshot())? >= {IS_NEW} {{
             true => "next".into(),
             false => "public".into(),
         }})""",
