@@ -14,7 +14,6 @@ the relations, columns, indexes, grants and roles that it changed, and its notic
 **Test.** `crates/session/tests/session/reruns.rs`, with changes that must fail a write and changes that must not. Regressions:
 `insert_moves_columns`, `rerun_ignores_notices`.
 
-**Cost.** The comparison is by table, without the binder's help. So a write also gets `40001` if an unused column of one of its tables is
-retyped, or if a table that it only reads loses one.
+**Cost.** A write also gets `40001` if an unused column of one of its tables is retyped.
 
 **Rejected.** Comparing whole definitions: any `ADD COLUMN`, or the drop of an unused column, would fail every open writer of that table.

@@ -84,6 +84,18 @@ impl Fingerprint {
         hash.finish()
     }
 
+    /// The same for any arguments of a statement, whose literals count.
+    pub fn text(shared: &Shared, outline: &Outline) -> Self {
+        let mut hash = Hasher::new(shared);
+        outline.fill(&[], &[], |part| hash.0.update(part));
+        hash.finish()
+    }
+
+    pub(super) fn text_of(job: &Job) -> Option<Self> {
+        let Action::Planned(source) = job.call.action() else { return None };
+        Some(Self::text(job.shared(), &source.outline))
+    }
+
     pub(super) fn shape_of(job: &Job) -> Option<Self> {
         let Action::Planned(source) = job.call.action() else { return None };
         Some(Self::shape(job.shared(), &source.outline))

@@ -7,6 +7,7 @@
 mod effect;
 mod fingerprint;
 mod record;
+mod refusals;
 mod repeat;
 
 use std::time::Duration;
@@ -17,7 +18,8 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, Type, Value, binary};
 
 pub use self::fingerprint::Fingerprint;
-pub use self::record::{Identity, Part, Record, Recorded, Refusal, Stored};
+pub use self::record::{Identity, Part, Record, Recorded, Stored};
+pub use self::refusals::{Refusal, Refusals};
 pub use self::repeat::Repeat;
 
 pub fn key(role: RoleId, id: &str) -> Vec<u8> {

@@ -4,8 +4,8 @@ use daybook_format::{DecodeError, Position};
 use daybook_value::{Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
-use super::Fingerprint;
 use super::effect::{StoredEffect, Wording};
+use super::{Fingerprint, Refusal};
 use crate::job::Job;
 use crate::transaction::Effect;
 
@@ -16,6 +16,8 @@ pub enum Stored {
     /// The request has ended, with a commit or an error.
     Record(Record),
     Refusal(Refusal),
+    /// The refusals before it no longer stand.
+    Withdrawal,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,16 +30,6 @@ pub struct Record {
     pub has_follow_up: bool,
     /// The table and the index of each build that it left. Versions before 3 did not say.
     pub builds: Option<Vec<(u32, u32)>>,
-}
-
-/// An error that has left while its request could still go on: from a savepoint, or to its first
-/// write. No try that began before it may commit, and each later one gets it at that statement.
-#[derive(Serialize, Deserialize)]
-pub struct Refusal {
-    /// How many of the application's statements came before.
-    pub place: usize,
-    pub statement: Identity,
-    pub error: SqlError,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +45,7 @@ pub struct Identity {
 pub struct Recorded {
     pub statement: Identity,
     /// For a statement that gave rows, so that a repeat can be described before it has arguments.
+    /// For one that failed before it had any, its text.
     pub shape: Option<Fingerprint>,
     pub part: Part,
     pub result: Result<StoredEffect>,
@@ -71,7 +64,8 @@ pub enum Part {
     Kept,
     /// By `ROLLBACK TO`.
     Undone,
-    /// One of the two. Versions before 3 did not say what `ROLLBACK TO` undid.
+    /// One of the two, or a command about a savepoint. Versions before 3 did not say what
+    /// `ROLLBACK TO` undid, so a repeat must then send the same such commands too.
     Either,
     /// A driver's own query, or an error that is no outcome. A repeat need not send it.
     Aside,
@@ -123,8 +117,12 @@ impl Recorded {
     }
 
     /// For a statement that failed before it had arguments.
-    pub fn unprepared(shape: Fingerprint, error: SqlError) -> Self {
-        Self { shape: Some(shape), ..Self::bare(shape, Part::Aside, Err(error), VERSION) }
+    pub fn unprepared(text: Fingerprint, error: SqlError) -> Self {
+        Self { shape: Some(text), ..Self::bare(text, Part::Aside, Err(error), VERSION) }
+    }
+
+    pub fn is_unprepared(&self, text: Fingerprint) -> bool {
+        self.result.is_err() && self.shape == Some(text)
     }
 
     fn bare(
@@ -141,7 +139,9 @@ impl Recorded {
     pub fn fits(&self, job: &Job, as_given: Fingerprint) -> bool {
         let first = self.statement.fingerprint;
         match self.shape {
-            Some(shape) if self.result.is_err() => Fingerprint::shape_of(job) == Some(shape),
+            Some(text) if self.result.is_err() => {
+                text == as_given || Fingerprint::text_of(job) == Some(text)
+            }
             _ => {
                 self.statement.fits(job, as_given)
                     || self.version < 3 && first.fits_version_2(job)
@@ -170,16 +170,18 @@ impl Record {
             .as_ref()
             .or(earlier.last().filter(|it| it.1.as_ref().is_err_and(is_about_savepoint)));
         let error = ending.and_then(|(_, result)| result.as_ref().err().cloned());
-        let (mut steps, mut undecided) = (Vec::new(), 0);
-        for (fingerprint, result) in earlier {
-            match result.as_ref().map(StoredEffect::command) {
-                Ok("ROLLBACK") => undecided = steps.len(),
-                Ok("SAVEPOINT" | "RELEASE") => {}
-                Err(error) if is_about_savepoint(error) => {}
-                _ => steps.push(Recorded::bare(fingerprint, Part::Kept, result, version)),
-            }
+        let has_undone = earlier.iter().flat_map(|it| &it.1).any(|it| it.command() == "ROLLBACK");
+        let (mut steps, last) = (Vec::new(), earlier.len().saturating_sub(1));
+        for (place, (fingerprint, result)) in earlier.into_iter().enumerate() {
+            let part = match result.as_ref().map(StoredEffect::command) {
+                Ok("SAVEPOINT" | "RELEASE") if !has_undone => continue,
+                Err(error) if is_about_savepoint(error) => continue,
+                Err(_) if place == last => Part::Kept,
+                _ if has_undone => Part::Either,
+                _ => Part::Kept,
+            };
+            steps.push(Recorded::bare(fingerprint, part, result, version));
         }
-        steps[..undecided].iter_mut().for_each(|step| step.part = Part::Either);
         let mut effects = steps.iter().flat_map(|step| &step.result);
         let may_build = effects.any(|it| matches!(it.command(), "CREATE INDEX" | "ALTER TABLE"));
         Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new) }

@@ -45,14 +45,18 @@ impl Repeat {
     }
 
     /// What the first try got for this statement. `None` if it did not send it here. A run that
-    /// `is_again` has only statements whose transient errors are behind them.
+    /// `is_again` has only statements whose transient errors are behind them. One that has no
+    /// savepoint, and so may not undo, can only mean a statement that was kept.
     pub fn answer(
         &mut self,
         job: &Job,
         as_given: Fingerprint,
-        is_again: bool,
+        (is_again, may_undo): (bool, bool),
     ) -> Option<Result<Effect>> {
-        let is_passed = |step: &Recorded| is_again && step.result.as_ref().is_err_and(is_transient);
+        let is_passed = |step: &Recorded| match &step.result {
+            Ok(_) => !may_undo && step.part == Part::Undone,
+            Err(error) => is_again && is_transient(error),
+        };
         let (place, step) = self.within_reach().find(|(place, step)| {
             !self.given_asides.contains(place) && !is_passed(step) && step.fits(job, as_given)
         })?;
@@ -80,6 +84,28 @@ impl Repeat {
         }
         self.has_answered = true;
         Some(answer)
+    }
+
+    /// Call when a statement has failed again before it had arguments.
+    pub fn pass_unprepared(&mut self, text: Fingerprint) {
+        let mut left = self.within_reach().filter(|(place, _)| !self.given_asides.contains(place));
+        let place = left.find(|(_, step)| step.is_unprepared(text)).map(|(place, _)| place);
+        drop(left);
+        self.given_asides.extend(place);
+    }
+
+    /// Passes a command about a savepoint. Returns false if the record needs another here.
+    pub fn pass_command(&mut self, verb: &str) -> bool {
+        if self.has_strayed || self.record.steps.first().is_none_or(|it| it.part != Part::Either) {
+            return true;
+        }
+        let next = self.record.steps.get(self.next).and_then(|step| step.result.as_ref().ok());
+        match next.is_some_and(|stored| stored.command() == verb) {
+            true => (self.next, self.has_answered) = (self.next + 1, true),
+            false if self.has_answered => return false,
+            false => self.has_strayed = true,
+        }
+        true
     }
 
     /// The steps that may come next: up to the first that cannot be left out.

@@ -172,6 +172,9 @@ impl Session {
         if !has_failed {
             self.release().await?;
         }
+        if let Some(work) = &mut self.work {
+            work.give_up().await;
+        }
         self.end(Scopes::roll_back);
         Ok(())
     }

@@ -9,6 +9,11 @@ impl Session {
     /// Call when a statement fails before it can run, as at Bind.
     pub fn note_failure_of(&mut self, statement: &Statement) {
         self.has_tried_to_write |= self.names_write(statement);
+        if let (Action::Planned(source), Err(error)) =
+            (&statement.0.action, &statement.0.description)
+        {
+            self.note_unprepared(&source.sql, error);
+        }
     }
 
     pub(super) fn names_write(&self, statement: &Statement) -> bool {
@@ -28,6 +33,7 @@ impl Session {
 pub(super) fn may_write(script: &str) -> bool {
     syntax::split(script).any(|sql| match Command::parse(sql) {
         Ok(Some(command)) => matches!(command, Command::CopyFrom(_)),
-        _ => !syntax::starts_as_query(sql),
+        Ok(None) => !syntax::starts_as_query(sql),
+        Err(_) => sql.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy")),
     })
 }

@@ -109,8 +109,7 @@ pub struct Session {
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
     retry: retry::Retry,
-    /// Where the first part of a batch had committed, if the session has just repeated that part.
-    repeated_batch: Option<Position>,
+    repeated_batch: Option<requests::RepeatedBatch>,
 }
 
 impl Session {
@@ -288,7 +287,7 @@ impl Session {
         };
         let is_past = point.is_some() && floor.is_none();
         if call.is_write() {
-            self.check_not_rest_of_batch()?;
+            self.check_not_rest_of_batch(&call)?;
         }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;

@@ -18,6 +18,8 @@ pub struct Binding {
     given: Vec<(String, Type)>,
     /// What it reads besides, as that had committed.
     sources: Vec<Relation>,
+    /// The committed columns that its names and `*` stood for, by table and cell.
+    columns: Vec<(Space, u16)>,
     changed: BTreeSet<Changed>,
     /// Also those that the client has chosen not to see.
     notices: Vec<String>,
@@ -60,7 +62,12 @@ impl Binding {
             None => BTreeSet::new(),
         };
         let used = plan.bound().relations.iter().filter(|_| !reads_past);
+        let columns = plan.bound().columns.iter().filter(|_| !reads_past).filter_map(|used| {
+            committed.table_by_id(used.table)?.place_of_cell(used.cell)?;
+            Some((used.table, used.cell))
+        });
         Self {
+            columns: columns.collect(),
             sources: used.filter_map(|used| committed.relation_by_id(used.id).cloned()).collect(),
             changed,
             notices: done.notices.clone(),
@@ -71,31 +78,23 @@ impl Binding {
     /// Whether a later run's binding does the same work.
     pub fn is_kept_by(&self, later: &Self) -> bool {
         let is_target_kept = match (&self.target, &later.target) {
-            (Some(was), Some(is)) => is_kept(was, is, Loss::Harmless),
+            (Some(was), Some(is)) => is_kept(was, is),
             (was, is) => was.is_none() && is.is_none(),
         };
         let mut sources = self.sources.iter().zip(&later.sources);
         is_target_kept
             && self.sources.len() == later.sources.len()
-            && sources.all(|(was, is)| is_kept(was, is, Loss::Matters))
+            && sources.all(|(was, is)| is_kept(was, is))
+            && self.columns == later.columns
             && (&self.given, &self.changed) == (&later.given, &later.changed)
             && self.notices == later.notices
     }
 }
 
-/// What it means if a relation no longer has a column of some name.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Loss {
-    /// The statement still binds, so it did not name that column.
-    Harmless,
-    /// It may have been read by its place, as through `*`.
-    Matters,
-}
-
-fn is_kept(was: &Relation, is: &Relation, loss: Loss) -> bool {
+fn is_kept(was: &Relation, is: &Relation) -> bool {
     let has_kept = |table: &Table, old: &Column| {
         let new = table.columns.iter().find(|new| new.name == old.name);
-        new.map_or(loss == Loss::Harmless, |new| (new.cell, new.ty) == (old.cell, old.ty))
+        new.is_none_or(|new| (new.cell, new.ty) == (old.cell, old.ty))
     };
     was.id() == is.id()
         && match (was, is) {

@@ -47,14 +47,17 @@ impl Work {
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
         self.check_fence()?;
-        let record = (!self.request_id.is_empty()).then(|| Stored::Record(self.record(steps)));
+        let record = (!self.request_id.is_empty()).then(|| {
+            let key = request::key(self.caller.role, &self.request_id);
+            self.depend_on_refusals(&key);
+            (key, Stored::Record(self.record(steps)))
+        });
         let run = self.run.as_mut().expect("a run has begun");
         let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
         // Its own inserts move a counter on. That matters only if it may have set the counter too.
         let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
         run.host_reads.pass_to(&run.txn, is_checked);
-        if let Some(record) = record {
-            let key = request::key(self.caller.role, &self.request_id);
+        if let Some((key, record)) = record {
             run.txn.put(key, record.encode()).map_err(write_error)?;
         }
         *self.attempts.wait_left() = self.caller.waits.left();

@@ -90,10 +90,12 @@ pub struct Work {
     asides: Asides,
     /// The statement that has just failed with a transient error, if its request has an id.
     taken_back: Option<Order>,
-    /// The position of the refusal that its client was given.
-    refusal: Option<Position>,
-    /// Once a result of its request has left: a refusal after this position overtakes it.
-    fence: Option<Position>,
+    /// If its client has been given a refusal, the number of the next.
+    refused_before: Option<u32>,
+    /// Since the last error of a step, its client has been given an answer that is no step.
+    has_gone_on: bool,
+    /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
+    fence: Option<u32>,
     /// Its commit has been asked for.
     is_ending: bool,
     /// Invariant: once this is not `Unwritten`, no step runs again.
@@ -137,7 +139,8 @@ impl Work {
             tried_to_write: false,
             asides: Asides::default(),
             taken_back: None,
-            refusal: None,
+            refused_before: None,
+            has_gone_on: false,
             fence: None,
             is_ending: false,
             fate: Fate::Unwritten,
@@ -384,7 +387,7 @@ impl Work {
                 self.last_read = Some((at, step.order.job.number));
             }
             if step.order.fingerprint.is_some() && self.fence.is_none() {
-                self.fence = self.run.as_ref().map(Attempt::position);
+                self.fence = self.run.as_ref().map(|run| run.refusals.next);
             }
             let Ok(effect) = &step.result else { break };
             let outcome = || Outcome { at, ..effect.outcome.clone() };

@@ -5,11 +5,11 @@ use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
 use super::{Effect, Step, Work};
-use crate::Outcome;
 use crate::job::Job;
 use crate::request::{Fingerprint, Part, Record, Recorded, Repeat};
 use crate::statement::Action;
 use crate::syntax::Command;
+use crate::{Call, Outcome};
 
 /// Past this, results of the past are left for a repeat to read again.
 const MAX_PAST_BYTES: usize = 1 << 20;
@@ -62,7 +62,16 @@ impl Work {
     }
 
     pub fn note_aside(&mut self, aside: Recorded) {
+        self.has_gone_on = true;
         self.asides.told.push((self.steps.len(), aside));
+    }
+
+    /// Call when text has failed before it had arguments.
+    pub fn note_unprepared(&mut self, text: Fingerprint, error: &SqlError) {
+        match self.run.as_mut().map(|run| &mut run.earlier) {
+            Some(Earlier::Repeat(repeat)) => repeat.pass_unprepared(text),
+            _ => self.note_aside(Recorded::unprepared(text, error.clone())),
+        }
     }
 
     /// Notes what a query of the past has given.
@@ -89,7 +98,7 @@ impl Work {
         let run = self.current();
         run.look_up(job)?;
         let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
-        let answer = repeat.answer(job, Fingerprint::of(job), false).transpose()?;
+        let answer = repeat.answer(job, Fingerprint::of(job), (false, true)).transpose()?;
         Ok(answer.map(|effect| effect.outcome))
     }
 
@@ -98,8 +107,9 @@ impl Work {
         self.run.as_ref()?.repeat()
     }
 
-    pub fn statement_count(&self) -> usize {
-        self.steps.len()
+    /// Its statement, if it has only one.
+    pub fn lone_call(&self) -> Option<&Call> {
+        if let [only] = &self.steps[..] { Some(&only.order.job.call) } else { None }
     }
 }
 

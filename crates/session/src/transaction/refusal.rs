@@ -3,18 +3,18 @@
 //! One that ends a transaction which has written is the request's record. Any other is a
 //! [`Refusal`], in an entry of its own, and its try may go on. A try that goes on from it commits
 //! only if the error is still true. If it fails with `40001`, it takes the refusal back, since its
-//! client will try again.
+//! client will try again. If its client gives up instead, the error becomes the request's record.
 
-use daybook_format::{Label, Position};
+use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{commit_error, write_error};
 
-use super::run::Earlier;
 use super::{Effect, Order, Step, Work};
 use crate::arguments::is_about_parameter;
-use crate::request::{self, Identity, Refusal, Stored};
+use crate::errors::is_transient;
+use crate::request::{self, Identity, Refusal, Refusals, Stored};
 
 impl Work {
     /// Commits the error of this step, if it must be. Returns false if the run has gone stale.
@@ -22,18 +22,15 @@ impl Work {
         let Step { order, result: Err(error) } = &self.steps[place] else {
             unreachable!("it has failed")
         };
-        let has_run = !crate::is_stale(error) && !is_about_parameter(error);
         let may_write = self.tried_to_write || !order.job.settings.is_read_only();
-        let Some(fingerprint) = order.fingerprint.filter(|_| has_run && may_write) else {
+        let Some(fingerprint) = order.fingerprint.filter(|_| has_run(error) && may_write) else {
             return Ok(true);
         };
         if self.repeat().is_some() {
             return Ok(true);
         }
-        if let Some((_, at)) =
-            self.refusal_of(order, place).filter(|(refusal, _)| refusal.error == *error)
-        {
-            self.refusal = Some(at);
+        if self.refusal_of(order, place).is_some_and(|refusal| refusal.error == *error) {
+            self.refused_before = Some(self.next_refusal());
             return Ok(true);
         }
         self.settings = order.job.settings.clone();
@@ -49,48 +46,65 @@ impl Work {
 
     async fn refuse(&mut self, refusal: Refusal) -> Result<bool> {
         self.check_fence()?;
-        let known = Some(self.current().position()).max(self.refusal);
-        let value = Stored::Refusal(refusal).encode();
-        let (newer, at) = self
-            .edit_request(|txn, key| {
-                let newer = txn.get(key)?.map(|it| it.position).filter(|&it| Some(it) > known);
-                if newer.is_none() {
-                    txn.put(key.to_vec(), value.clone()).map_err(write_error)?;
-                }
-                Ok(newer)
-            })
-            .await?;
-        match newer {
-            Some(newer) => self.floor = self.floor.max(newer),
-            None => (self.refusal, self.fence) = (Some(at), Some(at)),
+        let next = self.next_refusal();
+        let (is_put, at) = self.put_unless_overtaken(next, Stored::Refusal(refusal)).await?;
+        match is_put {
+            true => (self.refused_before, self.fence) = (Some(next + 1), Some(next + 1)),
+            false => self.floor = self.floor.max(at),
         }
-        Ok(newer.is_none())
+        Ok(is_put)
     }
 
-    /// Frees the request of the refusal that this try was given. Failing to costs another `40001`.
+    /// Frees the request of the refusals that this try was given. Failing to costs another `40001`.
     pub(super) async fn take_refusal_back(&mut self) {
-        let Some(at) = self.refusal.take() else { return };
-        let withdrawn = self.edit_request(|txn, key| match txn.get(key)? {
-            Some(found) if found.position == at => {
-                txn.delete(key.to_vec(), found.value).map_err(write_error)
-            }
-            _ => Ok(()),
-        });
-        _ = withdrawn.await;
+        if let Some(next) = self.refused_before.take() {
+            _ = self.put_unless_overtaken(next, Stored::Withdrawal).await;
+        }
     }
 
-    /// Changes what is under the request's key, in a transaction of its own.
-    async fn edit_request<T>(
-        &self,
-        mut edit: impl FnMut(&mut Transaction, &[u8]) -> Result<T>,
-    ) -> Result<(T, Position)> {
-        let (caller, key) = (&self.caller, request::key(self.caller.role, &self.request_id));
-        // The id names the request's own entry, and no other.
-        let label = Label { actor: &caller.actor(&self.settings.person), ..Label::default() };
-        let (projection, floor) = (&caller.engine.0.projection, self.refusal.unwrap_or_default());
+    /// Call when its client rolls back. If that follows an error, the request has ended with it.
+    /// Should this fail, the refusal still stands.
+    pub async fn give_up(&mut self) {
+        let last = self.steps.iter().rposition(|step| !step.order.changes_savepoints());
+        let is_outcome = |step: &Step| step.result.as_ref().is_err_and(has_run);
+        if let Some(last) =
+            last.filter(|&last| self.tried_to_write && is_outcome(&self.steps[last]))
+            && !self.has_gone_on
+            && let Some(next) = self.refused_before
+        {
+            let record = Stored::Record(self.record(last + 1));
+            if let Ok((true, at)) = self.put_unless_overtaken(next, record).await {
+                self.position = Some(at);
+            }
+        }
+    }
+
+    /// Commits a value by itself, unless the request has a record or the refusal `next`. Returns
+    /// whether it has, and a position at which that is so.
+    async fn put_unless_overtaken(&self, next: u32, value: Stored) -> Result<(bool, Position)> {
+        let (caller, request) = (&self.caller, request::key(self.caller.role, &self.request_id));
+        let (shared, refusal, bytes) =
+            (&caller.engine.0, Refusals::key(&request, next), value.encode());
+        let actor = &caller.actor(&self.settings.person);
+        // The id names the entry of the request's record, and no other.
+        let (key, label) = match value {
+            Stored::Record(_) => (
+                &request,
+                Label { actor, request_id: &self.request_id, reason: &self.settings.reason },
+            ),
+            _ => (&refusal, Label { actor, ..Label::default() }),
+        };
+        let put = |txn: &mut Transaction| -> Result<bool> {
+            let record = request::find(txn, &request, shared.options.request_id_lifetime)?;
+            let is_free = record.is_none() && txn.get(&refusal)?.is_none();
+            if is_free {
+                txn.put(key.clone(), bytes.clone()).map_err(write_error)?;
+            }
+            Ok(is_free)
+        };
         let done = caller
             .waits
-            .spend(|left| projection.transact((floor, label, left), |txn| edit(txn, &key)));
+            .spend(|left| shared.projection.transact((Position::ORIGIN, label, left), put));
         match done.await {
             Ok((result, at)) => Ok((result?, at)),
             Err(CommitError::Unknown) => {
@@ -109,9 +123,10 @@ impl Work {
         place: usize,
         result: Result<Effect>,
     ) -> Result<Effect> {
-        let refused =
-            self.refusal_of(order, place).filter(|_| result.is_ok() && place >= self.seen);
-        let Some(error) = refused.map(|(refusal, _)| refusal.error.clone()) else { return result };
+        let may_differ = place >= self.seen && !result.as_ref().is_err_and(is_transient);
+        let refused = self.refusal_of(order, place).map(|refusal| &refusal.error);
+        let refused = refused.filter(|&error| may_differ && result.as_ref().err() != Some(error));
+        let Some(error) = refused.cloned() else { return result };
         let run = self.current();
         run.txn.keep_locks(run.earlier_locks);
         run.has_borrowed_error = true;
@@ -121,18 +136,30 @@ impl Work {
     /// Refuses a try that another's error has overtaken, or that went on from an untrue one.
     pub(super) fn check_fence(&self) -> Result<()> {
         let Some(run) = &self.run else { return Ok(()) };
-        let is_overtaken =
-            matches!(run.earlier, Earlier::Refusal(_, at) if self.fence.is_some_and(|it| at > it));
+        let is_overtaken = !run.refusals.standing.is_empty()
+            && self.fence.is_some_and(|fence| run.refusals.next > fence);
         if is_overtaken || run.has_borrowed_error {
             return Err(commit_error(CommitError::Changed));
         }
         Ok(())
     }
 
-    fn refusal_of(&self, order: &Order, place: usize) -> Option<(&Refusal, Position)> {
-        let Earlier::Refusal(refusal, at) = &self.run.as_ref()?.earlier else { return None };
-        let is_it = refusal.statement.fits(&order.job, order.fingerprint?);
-        (is_it && refusal.place == self.ordinal(place)).then_some((refusal, *at))
+    /// Makes the run lose to any refusal that it does not know of.
+    pub(super) fn depend_on_refusals(&self, request: &[u8]) {
+        let next = KeyRange::single(&Refusals::key(request, self.next_refusal()));
+        self.run.iter().for_each(|run| run.txn.depend_on(&next));
+    }
+
+    /// Its own refusals may be newer than the run.
+    fn next_refusal(&self) -> u32 {
+        self.run.as_ref().map(|run| run.refusals.next).max(self.fence).unwrap_or(0)
+    }
+
+    fn refusal_of(&self, order: &Order, place: usize) -> Option<&Refusal> {
+        let standing = &self.run.as_ref()?.refusals.standing;
+        let (fingerprint, place) =
+            (order.fingerprint?, standing.first().map(|_| self.ordinal(place))?);
+        standing.iter().find(|it| it.place == place && it.statement.fits(&order.job, fingerprint))
     }
 
     /// How many of the request's statements come before a step, without those of its driver.
@@ -143,4 +170,9 @@ impl Work {
         };
         self.steps[..place].iter().filter(is_own).count()
     }
+}
+
+/// Whether the statement got as far as running. If not, its error is no outcome.
+fn has_run(error: &SqlError) -> bool {
+    !crate::is_stale(error) && !is_about_parameter(error)
 }

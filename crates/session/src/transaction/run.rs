@@ -16,7 +16,7 @@ use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
-use crate::request::{self, Fingerprint, Refusal, Repeat, Stored};
+use crate::request::{self, Fingerprint, Refusals, Repeat, Stored};
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
@@ -109,7 +109,6 @@ pub enum Earlier {
     #[default]
     NotLookedUp,
     Nothing,
-    Refusal(Box<Refusal>, Position),
     Repeat(Box<Repeat>),
 }
 
@@ -140,6 +139,7 @@ pub struct Attempt {
     /// How many locks had been asked for before the last statement.
     pub earlier_locks: usize,
     pub earlier: Earlier,
+    pub refusals: Refusals,
     /// It is performing statements that an earlier run has.
     pub is_again: bool,
     /// A statement that succeeded was given the error of an earlier try instead.
@@ -160,6 +160,7 @@ impl Attempt {
             savepoints: Vec::new(),
             earlier_locks: 0,
             earlier: Earlier::default(),
+            refusals: Refusals::default(),
             is_again: false,
             has_borrowed_error: false,
         })
@@ -176,9 +177,15 @@ impl Attempt {
             self.look_up(&order.job)?;
             // What changes the session really runs, even in a repeat.
             if let Earlier::Repeat(repeat) = &mut self.earlier
-                && !order.changes_savepoints()
+                && let Action::Command(command) = order.job.call.action()
+                && let Some(verb) = command.savepoint_verb()
             {
-                if let Some(answer) = repeat.answer(&order.job, fingerprint, self.is_again) {
+                if !repeat.pass_command(verb) {
+                    return Err(request::reused(&order.job.settings.request_id, repeat.position));
+                }
+            } else if let Earlier::Repeat(repeat) = &mut self.earlier {
+                let standing = (self.is_again, !self.savepoints.is_empty());
+                if let Some(answer) = repeat.answer(&order.job, fingerprint, standing) {
                     return answer.map(Some);
                 }
                 if !self.admit_unrecorded(order, pace)? {
@@ -272,6 +279,7 @@ impl Attempt {
             earlier_locks: self.earlier_locks,
             // A request with an id streams nothing.
             earlier: Earlier::default(),
+            refusals: Refusals::default(),
             is_again: false,
             has_borrowed_error: false,
         }
@@ -407,10 +415,12 @@ impl Attempt {
             let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
             self.earlier = match request::find(&self.txn, &key, lifetime)? {
-                None => Earlier::Nothing,
-                Some((Stored::Refusal(refusal), at)) => Earlier::Refusal(Box::new(refusal), at),
                 Some((Stored::Record(record), at)) => {
                     Earlier::Repeat(Box::new(Repeat::new(record, at)))
+                }
+                _ => {
+                    self.refusals = Refusals::find(self.txn.snapshot(), &key, lifetime)?;
+                    Earlier::Nothing
                 }
             };
         }

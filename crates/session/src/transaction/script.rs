@@ -7,7 +7,7 @@ use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
-use super::run::{Attempt, Earlier};
+use super::run::Attempt;
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
 use crate::fate::Fate;
@@ -40,7 +40,8 @@ impl Script for Work {
         let mut run = self.next_run(txn)?;
         let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
         let effects: Option<Vec<Effect>> = effects.collect();
-        let is_plain = matches!(run.earlier, Earlier::NotLookedUp | Earlier::Nothing)
+        let is_plain = run.repeat().is_none()
+            && run.refusals.standing.is_empty()
             && !self.drawn.deferred.is_pending()
             // The snapshot lacks the uncommitted rows that this run has read.
             && !run.host_reads.has_used_snapshot();
@@ -128,7 +129,7 @@ impl Work {
                 tokio::task::yield_now().await;
             }
             let mut result = self.perform_again(place).await;
-            if self.run.as_ref().is_some_and(|run| matches!(run.earlier, Earlier::Refusal(..))) {
+            if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty()) {
                 result = self.or_refused(&self.steps[place].order.clone(), place, result);
             }
             let step = &mut self.steps[place];

@@ -95,3 +95,11 @@ async fn a_merged_update_meets_the_row_limit_and_its_transactions_own_checks() {
     two.query("UPDATE t SET b = 'bad' WHERE k = 2").await.unwrap();
     assert_eq!(say(&mut one, "COMMIT").await, ["error 40001"]);
 }
+
+#[tokio::test]
+async fn a_truncate_that_was_undone_waits_for_nobody() {
+    let (_cluster, [mut holder, mut other, _]) = start().await;
+    holder.query("BEGIN; LOCK TABLE t").await.unwrap();
+    let undone = "BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DELETE FROM u; COMMIT";
+    other.query(&format!("SET daybook.wait_limit = '50s'; {undone}")).await.unwrap();
+}

@@ -168,6 +168,55 @@ async fn an_unreadable_argument_leaves_the_id_free() {
     assert_eq!(ending(&attempt(&cluster, &[ADD]).await), "COMMIT");
 }
 
+#[tokio::test]
+async fn so_is_the_rest_of_a_batch_that_commits_row_by_row() {
+    let (cluster, _) = start().await;
+    for (session, second) in [(0, "| 2"), (1, "error 55000")] {
+        let session = &mut cluster.session(session, "admin").await;
+        session.query("SET daybook.request_id = 'r'").await.unwrap();
+        let add = format!("?{ADD}");
+        assert_eq!(ask(session, &add).await, ["| 1"]);
+        assert_eq!(ask(session, &add).await, [second]);
+        assert_eq!(say(session, "DELETE FROM held WHERE k = 2").await, ["DELETE 0"]);
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_may_leave_out_an_undone_statement_that_was_sent_again() {
+    let (cluster, _) = start().await;
+    attempt(&cluster, &["SAVEPOINT s", ADD, "ROLLBACK TO s", ADD]).await;
+    assert_eq!(ending(&attempt(&cluster, &[ADD]).await), "COMMIT");
+}
+
+#[tokio::test]
+async fn an_error_at_parse_is_given_to_no_other_statement() {
+    const BAD: &str = "INSERT INTO u VALUES ($1, 'x')";
+    for good in ["?INSERT INTO u VALUES ($1, '2')", "?INSERT INTO u VALUES ($1, 'x')"] {
+        let (cluster, mut admin) = start().await;
+        admin.query("CREATE TABLE u (a TEXT, b INT)").await.unwrap();
+        for _ in 0..2 {
+            let session = &mut cluster.session(1, "admin").await;
+            session.query("BEGIN; SET LOCAL daybook.request_id = 'r'; SAVEPOINT s").await.unwrap();
+            let error = match session.prepare(BAD, &[], Freshness::Current).await {
+                Ok(bad) if let Err(error) = session.describe_statement(&bad).await => {
+                    session.note_failure_of(&bad);
+                    error
+                }
+                // The schema has changed by now, so only the record can refuse it.
+                Ok(_) => session.query_with(BAD, &[Some("now")]).await.unwrap_err(),
+                Err(error) => error,
+            };
+            assert_eq!(session.abort(error).await.code.as_str(), "22P02");
+            session.query("ROLLBACK TO s").await.unwrap();
+            if good.contains('x') {
+                session.query("ALTER TABLE u ALTER b TYPE TEXT").await.unwrap();
+            }
+            assert_eq!(ask(session, good).await, ["INSERT 0 1"]);
+            assert_eq!(say(session, "COMMIT").await, ["COMMIT"]);
+        }
+    }
+}
+
 const EARLIER: &[&str] = &[COPY, "SAVEPOINT s", "INSERT INTO t VALUES (1)", "ROLLBACK TO s", ADD];
 /// What version 2 stored for [`EARLIER`].
 const VERSION_2: &[u8] = b"\x02\x05\xa7i\xdc\xc4\x9c\n\xf1K\xfc|\x02\x05\0\x01\x04COPY\x01\x01\0\
@@ -192,5 +241,28 @@ async fn an_id_that_version_2_recorded_is_still_recognised() {
         ["COPY 1", "SAVEPOINT", "error 23505", "ROLLBACK", "| 1", "COMMIT"]
     );
     assert_eq!(ending(&attempt(&cluster, &EARLIER[..4]).await), "error 22023");
+    assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
+    let undoes_more = [EARLIER, &["ROLLBACK TO s"]].concat();
+    assert_eq!(ending(&attempt(&cluster, &undoes_more).await), "error 22023");
+}
+
+#[tokio::test]
+async fn a_record_of_version_2_never_vouches_for_what_it_undid() {
+    let (cluster, mut admin) = start().await;
+    // [`VERSION_2`]'s savepoint, update and rollback.
+    let part = |from: &[u8], to: &[u8]| {
+        let at = |mark: &[u8]| VERSION_2.windows(mark.len()).position(|it| it == mark);
+        &VERSION_2[at(from).unwrap()..at(to).unwrap_or(VERSION_2.len() - 1)]
+    };
+    let (savepoint, rollback) = (part(b"\xed/", b"\x0c0"), part(b"\xef\xe3", b"\x951q"));
+    let update = part(b"\x951q", b"the end");
+    let record = [b"\x02\x04", savepoint, update, rollback, update, b"\0"].concat();
+    let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
+    let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+    txn.put([&spaces::REQUESTS.prefix()[..], &1u32.to_be_bytes(), b"r"].concat(), record).unwrap();
+    attempts.finish(&txn, Label::default()).await.unwrap();
+    for (middle, end) in [("ROLLBACK TO s", "COMMIT"), ("RELEASE s", "error 22023")] {
+        assert_eq!(ending(&attempt(&cluster, &["SAVEPOINT s", ADD, middle, ADD]).await), end);
+    }
     assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
 }

@@ -47,6 +47,11 @@ async fn an_answered_write_never_commits_as_other_work() {
         ("INSERT INTO dose (id, am) VALUES (2, '007')", "ALTER TABLE dose ALTER am TYPE TEXT"),
         ("INSERT INTO dose (id, am) VALUES (2, 5)", SWAP),
         ("UPDATE dose SET am = 5", SWAP),
+        ("UPDATE dose SET am = (SELECT pm FROM intake)", "ALTER TABLE intake ADD pm INT"),
+        (
+            "INSERT INTO fill SELECT d.id FROM dose d NATURAL LEFT JOIN intake",
+            "ALTER TABLE intake ADD pm INT",
+        ),
         ("UPDATE dose SET am = 5", "ALTER TABLE dose DROP am, ADD am INT"),
         ("INSERT INTO fill VALUES (1)", REPLACE_FILL),
         (
@@ -79,6 +84,7 @@ async fn a_change_that_leaves_its_work_alone_fails_no_write() {
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake ADD x INT"),
         ("ALTER TABLE dose ADD y INT; ALTER TABLE dose DROP y", "ALTER TABLE dose ADD x INT"),
         ("TRUNCATE fill", "INSERT INTO fill SELECT 1 FROM generate_series(1, 2000); DROP ROLE ann"),
+        ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake DROP old"),
         (own, NEW_TABLE),
     ] {
         assert_eq!(commit_after(write, change).await, ["COMMIT"], "{write}, {change}");

@@ -18,6 +18,8 @@ const FAILING: &[Failing] = &[
     (|a| a.script("SET TRANSACTION READ ONLY; DELETE FROM t"), true),
     (|a| a.run("SELECT absent FROM t").sync(), false),
     (|a| a.script("SELECT FROM"), false),
+    (|a| a.script("SET daybook.person"), false),
+    (|a| a.script("LISTEN news"), false),
 ];
 
 #[tokio::test]

@@ -187,7 +187,10 @@ async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
         scene.answer().await
     };
     // The key that comes next with no label, as a driver's own retry does.
-    for (between, next) in [("", Some("1")), ("", Some("2")), ("SELECT 1", Some("1")), ("", None)] {
+    let lookup = ("SELECT typname FROM pg_type WHERE oid = 23", Some("1"));
+    for (between, next) in
+        [("", Some("1")), ("", Some("2")), ("SELECT 1", Some("1")), lookup, ("", None)]
+    {
         let mut scene = Scene::new(TABLE).await;
         scene.client.parse("i", insert).describe("Si").sync().answer().await;
         scene.change("ALTER TABLE t ADD other INT", false).await;
@@ -203,6 +206,9 @@ async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
             scene.say(name).await;
             assert!(send(&mut scene, "1").await.ends_with("INSERT 0 1, ready I"));
         }
+        // Straight after a repeat, it could be the next row of a batch.
+        assert!(send(&mut scene, "2").await.ends_with("error 55000, ready I"));
+        scene.say("RESET daybook.request_id").await;
         assert!(send(&mut scene, "2").await.ends_with("INSERT 0 1, ready I"));
         let saved = scene.say("SELECT k, _reason FROM t ORDER BY k").await;
         assert!(saved.contains("[1 why], [2 NULL], SELECT 2"), "{saved}");

@@ -106,7 +106,10 @@ impl Pending {
 /// A transaction's writes at one moment. It lasts until an earlier one is returned to, or all are
 /// released.
 #[derive(Clone, Debug)]
-pub struct Savepoint(usize);
+pub struct Savepoint {
+    replaced: usize,
+    left_behind: usize,
+}
 
 impl Transaction {
     pub fn new(snapshot: Snapshot) -> Self {
@@ -346,7 +349,8 @@ impl Transaction {
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
-        Savepoint(self.writes.undo.get_or_insert_default().replaced.len())
+        let replaced = self.writes.undo.get_or_insert_default().replaced.len();
+        Savepoint { replaced, left_behind: self.left_behind.len() }
     }
 
     pub fn release_savepoints(&mut self) {
@@ -356,11 +360,12 @@ impl Transaction {
     /// Drops the writes made since, and keeps every read.
     pub fn roll_back_to(&mut self, savepoint: &Savepoint) {
         let mut undo = self.writes.undo.take().unwrap_or_default();
-        for (key, old) in undo.replaced.drain(savepoint.0.min(undo.replaced.len())..).rev() {
+        for (key, old) in undo.replaced.drain(savepoint.replaced.min(undo.replaced.len())..).rev() {
             undo.bytes -= undo_size(&key, old.as_ref());
             self.writes.replace(key, old);
         }
         self.writes.undo = Some(undo);
+        self.left_behind.truncate(savepoint.left_behind);
         // A later update of the same key must not pass for one that was undone.
         self.reads.get_mut().forget_rebases();
     }

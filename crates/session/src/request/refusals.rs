@@ -1,0 +1,51 @@
+//! The errors that have left while their request could still go on.
+//!
+//! They have keys of their own, numbered from 0. A try depends only on the first that is free, so
+//! its own refusals are no conflict, and any other try's is.
+
+use std::time::Duration;
+
+use daybook_store::Reader;
+use daybook_value::{Result, SqlError};
+use serde::{Deserialize, Serialize};
+
+use super::{Identity, Stored};
+
+/// An error from a savepoint, or from before the first write. No try that began before it may
+/// commit, and each later one gets it at that statement.
+#[derive(Serialize, Deserialize)]
+pub struct Refusal {
+    /// How many of the application's statements came before.
+    pub place: usize,
+    pub statement: Identity,
+    pub error: SqlError,
+}
+
+#[derive(Default)]
+pub struct Refusals {
+    /// Those since the last withdrawal. Invariant: if there are any, the last has the last key.
+    pub standing: Vec<Refusal>,
+    /// The number of the first free key.
+    pub next: u32,
+}
+
+impl Refusals {
+    /// No id has a zero byte.
+    pub fn key(request: &[u8], number: u32) -> Vec<u8> {
+        [request, &[0], &number.to_be_bytes()].concat()
+    }
+
+    pub fn find(reader: &dyn Reader, request: &[u8], lifetime: Duration) -> Result<Self> {
+        let mut found = Self::default();
+        while let key = Self::key(request, found.next)
+            && reader.get(&key)?.is_some()
+        {
+            match super::find(reader, &key, lifetime)? {
+                Some((Stored::Refusal(refusal), _)) => found.standing.push(refusal),
+                _ => found.standing.clear(),
+            }
+            found.next += 1;
+        }
+        Ok(found)
+    }
+}
