@@ -19,5 +19,5 @@ and is `possible` for every record. A comment alone cannot hide anything but its
 **Test.** `no_password_reaches_the_log_wherever_its_quotes_fall` in `crates/session/tests/session/read_log.rs`, the tests in
 `crates/evidence/src/read_log/passwords.rs`, and `tests/regressions/scripts/read_log/password_in_read_log.py`.
 
-**Cost.** Such a read cannot be run again from its record. A refused statement that names a column such as `password_hash` is cut there.
+**Cost.** Such a read cannot be run again from its record.
 Stored bytes are never rewritten, so passwords that the log holds already must be changed.

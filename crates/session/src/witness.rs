@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
-use daybook_evidence::read_log::{Kind, Record, end_of_password_word, put_parameter};
+use daybook_evidence::read_log::{Kind, Record, put_parameter};
 use daybook_format::{Actor, Position};
 use daybook_read_log::{Outlive, Provisional, ReadLog, Room};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
@@ -84,7 +84,7 @@ impl Refused {
         };
         match call.action() {
             Action::Planned(source) => {
-                let is_plain = source.is_shared && end_of_password_word(&source.sql).is_none();
+                let is_plain = source.is_shared && !syntax::may_hold_password(&source.sql);
                 let parameters = is_plain.then(|| call.asking(source).parameters(context));
                 let parameters = parameters.filter(|packed| packed.len() <= MAX_REFUSED_BYTES);
                 (fit_to_record(&source.sql), parameters.unwrap_or_default())
@@ -98,7 +98,7 @@ impl Refused {
 }
 
 fn fit_to_record(sql: &str) -> Cow<'_, str> {
-    syntax::without_secrets(&sql[..sql.floor_char_boundary(MAX_REFUSED_BYTES)])
+    syntax::without_secrets(sql, MAX_REFUSED_BYTES)
 }
 
 /// Statements and messages can hold a patient's data, so the process's log gets neither.

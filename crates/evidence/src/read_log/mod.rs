@@ -17,7 +17,7 @@ pub use batch::{
     COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
     keys_during, put_parameter,
 };
-pub use passwords::{BLANK, end_of_password_word};
+pub use passwords::{BLANK, CUT, sets_password};
 use readers::Sieve;
 
 /// Above the ids of a session's own tables, and below those of `pg_catalog`.

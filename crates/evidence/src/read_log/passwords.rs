@@ -1,109 +1,228 @@
 //! Keeps roles' passwords out of records, as they are made and again as they are shown.
 //!
 //! A password is looked for in bytes, since one stray quote turns every later token inside out.
+//! These rules change answers at old positions, so the mere word must never be enough for them.
 
 use std::borrow::Cow;
+use std::iter::once;
 
 use daybook_query::sqlparser::dialect::PostgreSqlDialect;
-use daybook_query::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
+use daybook_query::sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
 use super::{Kind, Record};
 
 const WORD: &str = "password";
 /// Stands for a string.
 pub const BLANK: &str = "'...'";
-/// Ends a text that has lost something here.
+/// Ends a refused text that was cut.
+pub const CUT: &str = " ...";
+/// Ends a read that has lost something here.
 const MARK: &str = " /* withheld */";
+/// A role's name and options are taken to fit in this.
+const ROLE_BYTES: usize = 256;
 
 impl Record<'_> {
     /// Gives `then` this record, without whatever may be a role's password.
     pub fn without_passwords<T>(&self, then: impl FnOnce(&Record<'_>) -> T) -> T {
         let (sql, parameters) = (self.statement, self.parameters);
+        let is_secret = self.sets_password();
         if self.kind == Kind::Refusal {
-            let statement = &*cut(sql);
-            let is_clean = statement == sql && !sets_password(sql, parameters);
-            let parameters = if is_clean { parameters } else { &[] };
+            let statement = &*cut(sql, is_secret);
+            let parameters = if statement == sql && !is_secret { parameters } else { &[] };
             return then(&Record { statement, parameters, ..*self });
         }
-        if !sets_password(sql, parameters) {
+        if !is_secret {
             return then(self);
         }
-        let statement = &rewrite(sql, false);
-        if !sets_password(statement, parameters) {
-            return then(&Record { statement, ..*self });
+        if let Some(statement) = &rewrite(sql, false) {
+            let record = Record { statement, ..*self };
+            if !record.sets_password() {
+                return then(&record);
+            }
         }
-        let statement = &rewrite(sql, true);
+        let statement = &rewrite(sql, true).unwrap_or_else(|| MARK.into());
         then(&Record { kind: Kind::UnexplainedRead, statement, parameters: &[], ..*self })
+    }
+
+    fn sets_password(&self) -> bool {
+        let mut packed = self.parameters.windows(WORD.len());
+        (has(self.statement, WORD) || packed.any(|it| is(it, WORD)))
+            && sets_password(self.statement, &self.parameters().unwrap_or_default())
     }
 }
 
-/// Where the first `password` ends, in any case and wherever it stands.
-pub fn end_of_password_word(sql: &str) -> Option<usize> {
-    rests_after(sql.as_bytes(), WORD).next().map(|rest| sql.len() - rest.len())
+/// Whether bytes spell a word that is given in lower case.
+fn is(bytes: &[u8], word: &str) -> bool {
+    bytes[0] | 0x20 == word.as_bytes()[0] | 0x20 && bytes.eq_ignore_ascii_case(word.as_bytes())
 }
 
-/// What follows each place where `word` stands, in any case.
-fn rests_after<'a>(text: &'a [u8], word: &'a str) -> impl Iterator<Item = &'a [u8]> {
-    let (word, places) = (word.as_bytes(), text.windows(word.len()).enumerate());
-    let found =
-        places.filter(move |(_, it)| it[0] | 0x20 == word[0] && it.eq_ignore_ascii_case(word));
-    found.map(move |(place, _)| &text[place + word.len()..])
+/// What stands before and after each place where `word` does, in any case.
+fn around<'a>(text: &'a str, word: &'a str) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let places = text.as_bytes().windows(word.len()).enumerate().filter(|(_, it)| is(it, word));
+    places.map(|(place, _)| (&text[..place], &text[place + word.len()..]))
+}
+
+fn has(text: &str, word: &str) -> bool {
+    around(text, word).next().is_some()
+}
+
+fn strip<'a>(text: &'a str, word: &str) -> Option<&'a str> {
+    text.split_at_checked(word.len()).filter(|it| it.0.eq_ignore_ascii_case(word)).map(|it| it.1)
+}
+
+fn is_in_name(it: char) -> bool {
+    it.is_alphanumeric() || it == '_'
+}
+
+/// What follows each `password` that is no part of a longer name. A letter before it may end an
+/// escape, such as `\n`.
+fn after_word(text: &str) -> impl Iterator<Item = &str> {
+    let is_whole = |it: &(&str, &str)| !it.0.ends_with('_') && !it.1.starts_with(is_in_name);
+    around(text, WORD).filter(is_whole).map(|(_, rest)| rest)
+}
+
+/// What stands before and after each `CREATE ROLE`, `ALTER USER` and the like.
+fn around_role(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    around(text, "create").chain(around(text, "alter")).filter_map(|(before, rest)| {
+        let next = rest.strip_prefix(char::is_whitespace)?.trim_start();
+        let rest = strip(next, "role").or_else(|| strip(next, "user"))?;
+        (!rest.starts_with(is_in_name)).then_some((before, rest))
+    })
 }
 
 /// Whether a query may hold the text of a statement that sets a password, whole or in pieces.
-fn sets_password(sql: &str, parameters: &[u8]) -> bool {
-    let texts = [sql.as_bytes(), parameters];
-    let is_followed = |word: &str, by: &[&str]| {
-        let mut rests = texts.iter().flat_map(|text| rests_after(text, word));
-        rests.any(|rest| {
-            let next = rest.trim_ascii_start();
-            let starts = |it: &&str| {
-                next.get(..it.len()).is_some_and(|next| next.eq_ignore_ascii_case(it.as_bytes()))
-            };
-            next.len() < rest.len() && by.iter().any(starts)
-        })
+pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
+    let texts = || once(sql).chain(parameters.iter().flatten().copied());
+    if texts().flat_map(after_word).next().is_none() {
+        return false;
+    }
+    let uses = |words: &[&str]| words.iter().any(|word| has(sql, word));
+    let formats = uses(&["format"]);
+    let joins = formats || uses(&["||", "concat", "replace", "string_agg", "array_to_string"]);
+    let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"]) || joins && uses(&["'''"]);
+    let goes_on = |rest: &str| {
+        let near = &rest[..rest.floor_char_boundary(ROLE_BYTES)];
+        let mut words = after_word(near.split('\'').next().unwrap_or(near));
+        rest.starts_with(char::is_whitespace) && (joins || words.any(|it| it.starts_with(' ')))
     };
-    let changes_role =
-        || ["create", "alter"].iter().any(|verb| is_followed(verb, &["role", "user"]));
-    texts.iter().any(|text| rests_after(text, WORD).next().is_some())
-        && (changes_role() || is_followed(WORD, &["'", "e'", "$$", "%L"]))
+    texts().flat_map(after_word).any(|rest| starts_string(rest) || formats && starts_slot(rest))
+        || texts().flat_map(around_role).any(|(_, rest)| quotes || goes_on(rest))
 }
 
-/// A query without its comments, and perhaps without its strings.
-fn rewrite(sql: &str, blanks_strings: bool) -> String {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).with_unescape(false).tokenize();
-    let text = |token: Token| match (token.to_string(), token) {
-        (
-            _,
+/// Whether a string follows a word. A quote that touches the word may only end the word's own.
+fn starts_string(rest: &str) -> bool {
+    let next = rest.trim_start();
+    if next.len() < rest.len() {
+        let tag = next.strip_prefix('$').filter(|it| !it.starts_with(|it: char| it.is_numeric()));
+        return tag.is_some_and(|it| it.trim_start_matches(is_in_name).starts_with('$'))
+            || ["'", "\\'", "e'", "e\\'", "u&'"].iter().any(|it| strip(next, it).is_some());
+    }
+    let doubled = next.strip_prefix("''").or_else(|| next.strip_prefix("\\'"));
+    doubled.is_some_and(|it| it.starts_with(|it: char| !it.is_whitespace() && !"',.)".contains(it)))
+        || next.strip_prefix('\'').is_some_and(|it| it.starts_with(is_in_name))
+}
+
+/// Whether a slot of `format()` follows, such as `%s` or `%3$L`.
+fn starts_slot(rest: &str) -> bool {
+    let is_option = |it: char| it.is_ascii_digit() || "$*-".contains(it);
+    let slot = rest.trim_start().strip_prefix('%');
+    slot.is_some_and(|it| it.trim_start_matches(is_option).starts_with(['L', 's', 'I']))
+}
+
+/// A query without its comments, and perhaps without its strings. The rest is copied, because a
+/// token does not always print as it was written.
+fn rewrite(sql: &str, blanks_strings: bool) -> Option<String> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    let (mut kept, mut rest, mut at) = (String::new(), sql.chars(), Location::new(1, 1));
+    for token in tokens {
+        let from = rest.as_str();
+        while at < token.span.end {
+            at = match rest.next()? {
+                '\n' => Location::new(at.line + 1, 1),
+                _ => Location::new(at.line, at.column + 1),
+            };
+        }
+        let text = &from[..from.len() - rest.as_str().len()];
+        kept.push_str(match token.token {
             Token::Whitespace(
                 Whitespace::SingleLineComment { .. } | Whitespace::MultiLineComment(_),
-            ),
-        ) => " ".into(),
-        (_, Token::DollarQuotedString(_)) if blanks_strings => BLANK.into(),
-        (text, _) if blanks_strings && text.contains('\'') => BLANK.into(),
-        (text, _) => text,
-    };
-    tokens.unwrap_or_default().into_iter().map(text).collect::<String>() + MARK
+            ) => " ",
+            Token::DollarQuotedString(_) if blanks_strings => BLANK,
+            _ if blanks_strings && text.contains('\'') => BLANK,
+            _ => text,
+        });
+    }
+    rest.as_str().is_empty().then(|| format!("{}{MARK}", kept.trim_end()))
 }
 
-/// A refused text, up to the word `password` or to where its quotes turn inside out.
-fn cut(sql: &str) -> Cow<'_, str> {
+/// A refused text, up to the first place where a password may stand.
+fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
     let mut blanks = sql.match_indices(BLANK).map(|(place, _)| place + BLANK.len());
     let stray = blanks.find(|&end| follows_stray_quote(&sql[end..]));
-    match end_of_password_word(sql).into_iter().chain(stray).min() {
-        Some(end) if &sql[end..] != " ..." => format!("{} ...", &sql[..end]).into(),
+    let string = sets_password.then(|| first_string_or_comment(sql)).flatten();
+    let options = around_role(sql).filter_map(|(before, rest)| {
+        let before = before.trim_end_matches([' ', '\t']);
+        let starts_statement = before.is_empty() || before.ends_with([';', '\n']);
+        Some(sql.len() - rest.len() + starts_statement.then(|| end_of_unknown_option(rest))??)
+    });
+    match options.chain(stray).chain(string).min() {
+        Some(end) if &sql[end..] != CUT => format!("{}{CUT}", sql[..end].trim_end()).into(),
         _ => sql.into(),
     }
 }
 
-/// Whether what follows a blanked string looks like the inside of one: it touches that string with
-/// what no statement would, or touches the next string too.
+/// Where the first one starts that has not been blanked.
+fn first_string_or_comment(sql: &str) -> Option<usize> {
+    let mut place = 0;
+    loop {
+        place += match &sql.as_bytes()[place..] {
+            [] => return None,
+            rest if rest.starts_with(BLANK.as_bytes()) => BLANK.len(),
+            [b'$', b'0'..=b'9', ..] => 1,
+            [b'\'' | b'$', ..] | [b'-', b'-', ..] | [b'/', b'*', ..] => return Some(place),
+            _ => 1,
+        };
+    }
+}
+
+/// In a role's name and options, the end of what may be `PASSWORD` misspelt, unless its value has
+/// been blanked.
+fn end_of_unknown_option(role: &str) -> Option<usize> {
+    const FLAGS: &str = "login superuser createdb createrole inherit replication bypassrls";
+    const FILLERS: &str = "with encrypted unencrypted valid until connection limit by";
+    /// Names and settings follow these.
+    const LAST: &str = "set reset rename in role admin user";
+    let is_among = |word: &str, all: &str| all.split(' ').any(|it| word.eq_ignore_ascii_case(it));
+    let is_known = |word: &str| {
+        is_among(strip(word, "no").unwrap_or(word), FLAGS)
+            || is_among(word, FILLERS)
+            || [BLANK, CUT.trim_start()].contains(&word)
+            || word.parse::<i16>().is_ok()
+    };
+    let near = role[..role.floor_char_boundary(ROLE_BYTES)].trim_start();
+    let options = match near.strip_prefix('"') {
+        Some(name) => name.split_once('"')?.1,
+        None => strip(near, "if not exists ").unwrap_or(near).trim_start_matches(is_in_name),
+    };
+    let words = options.split(';').next()?.split_whitespace();
+    let mut words = words.take_while(|it| !is_among(it, LAST)).skip_while(|it| is_known(it));
+    let unknown = words.next()?;
+    let has_value = unknown.replace(BLANK, "").contains(['\'', '"'])
+        || words.any(|it| !is_among(it, "by") && (!is_known(it) || it.parse::<i16>().is_ok()));
+    let word = unknown.len() - unknown.trim_start_matches(is_in_name).len();
+    has_value.then(|| unknown.as_ptr().addr() - role.as_ptr().addr() + word)
+}
+
+/// Whether what follows a blanked string looks like the inside of one: it touches that string, or
+/// that and the next, as no statement would.
 fn follows_stray_quote(rest: &str) -> bool {
     let touches = |it: char| !it.is_whitespace();
     let between = rest.split_once(BLANK).map_or("", |(between, _)| between);
-    let is_punctuation = between.chars().all(|it| " ,()".contains(it));
-    rest.starts_with(|it| touches(it) && !",);:]".contains(it))
-        || (between.starts_with(touches) && between.ends_with(touches) && !is_punctuation)
+    let is_sql = !between.contains(char::is_alphanumeric)
+        || between.starts_with(|it| ",);:]|".contains(it))
+            && between.ends_with(|it| ",([|=<>".contains(it));
+    rest.starts_with(|it| touches(it) && !",);:]|=<>+-*/~!".contains(it))
+        || (between.starts_with(touches) && between.ends_with(touches) && !is_sql)
 }
 
 #[cfg(test)]
@@ -136,8 +255,17 @@ mod tests {
         for (stored, kept) in [
             (
                 "INSERT INTO t VALUES ('O'Brien'); CREATE ROLE a PassWord 'x'",
-                "INSERT INTO t VALUES ('O'Brien'); CREATE ROLE a PassWord ...",
+                "INSERT INTO t VALUES ( ...",
             ),
+            (
+                "WITH v AS (VALUES ('x')) SELECT format('ALTER ROLE a PASSWORD %L', v) FROM v",
+                "WITH v AS (VALUES ( ...",
+            ),
+            (
+                "INSERT INTO t VALUES ('O'Brien'); CREATE USER a LOGIN IDENTIFIED BY 'x'",
+                "INSERT INTO t VALUES ('O'Brien'); CREATE USER a LOGIN IDENTIFIED ...",
+            ),
+            ("CREATE ROLE a PASWORD \"x\"", "CREATE ROLE a PASWORD ..."),
             ("DROP TABLE t; SELECT '...'Brien'...'hunter2'...'", "DROP TABLE t; SELECT '...' ..."),
             ("DROP TABLE t; SELECT '...';hunter2'...'", "DROP TABLE t; SELECT '...' ..."),
         ] {
@@ -148,12 +276,45 @@ mod tests {
     }
 
     #[test]
+    fn records_without_a_password_stay_as_they_were() {
+        let queries = [
+            "SELECT password_changed_at, old_password, \"password\" FROM staff WHERE id = $1",
+            "SELECT a || b FROM t WHERE id = $1 AND action IN ('create user', 'reset password')",
+            "SELECT 1 FROM t WHERE action IN ('create user account', 'password reset')",
+            "SELECT 1 FROM t WHERE a LIKE '%password %' OR a = 'the ''password'' field'",
+            "SELECT 1 FROM t -- never the password\nWHERE id = $1",
+        ];
+        let refusals = [
+            "SELECT 1 FROM t WHERE name = 'O'Brien'",
+            "UPDATE staff SET password ...",
+            "ALTER TABLE staff ADD password_hash text DEFAULT '...'",
+            "BEGIN; UPDATE t SET a='...',b='...'||c||'...';INSERT INTO t VALUES('...'::date,'...')",
+            "CREATE USER \"a b\" WITH NOLOGIN CONNECTION LIMIT 5 IDENTIFIED BY '...'; DROP TABLE t",
+            "ALTER ROLE a SET daybook.read_log = off",
+        ];
+        let reads = queries.map(|sql| (Kind::Read, sql));
+        let refusals = queries.into_iter().chain(refusals).map(|sql| (Kind::Refusal, sql));
+        for (kind, sql) in refusals.chain(reads) {
+            assert_eq!(shown(kind, sql, "T-7"), (kind, sql.into(), true));
+        }
+    }
+
+    #[test]
+    fn a_read_that_loses_a_comment_keeps_every_other_byte() {
+        let rest = "'é', E'\\' --',\r\n U&'\\0027 --', E'a\\\\b', $q$\n$q$, \"a\"\"b\" FROM rx";
+        let kept = shown(Kind::Read, &format!("SELECT/* é\npassword '' */{rest}"), "x");
+        assert_eq!(kept, (Kind::Read, format!("SELECT {rest}{MARK}"), true));
+        let unreadable = shown(Kind::Read, "SELECT /* password '' */ 'open", "x");
+        assert_eq!(unreadable, (Kind::UnexplainedRead, MARK.into(), false));
+    }
+
+    #[test]
     fn a_read_loses_only_what_may_set_a_password() {
         for sql in ["SELECT 1 FROM t WHERE password = $1", "SELECT 'password', 'forgot password'"] {
             assert_eq!(shown(Kind::Read, sql, "my password"), (Kind::Read, sql.into(), true));
         }
         let commented = shown(Kind::Read, "SELECT 'it''s'/* ALTER USER a PASSWORD 'x' */", "y");
-        assert_eq!(commented, (Kind::Read, format!("SELECT 'it''s' {MARK}"), true));
+        assert_eq!(commented, (Kind::Read, format!("SELECT 'it''s'{MARK}"), true));
         let built = shown(Kind::Read, "SELECT format($1, $q$x$q$, E'y') FROM t", "PASSWORD %L");
         let blanked = format!("SELECT format($1, '...', '...') FROM t{MARK}");
         assert_eq!(built, (Kind::UnexplainedRead, blanked, false));

@@ -83,7 +83,7 @@ fn row(caller: &Caller) -> [Value; 14] {
         Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
     };
     let query = match activity.statement.as_ref().map(|(statement, _)| &statement.0.action) {
-        Some(Action::Planned(source)) => syntax::without_secrets(&source.sql),
+        Some(Action::Planned(source)) => syntax::without_secrets(&source.sql, usize::MAX),
         _ => "".into(),
     };
     let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());

@@ -9,7 +9,7 @@ mod words;
 
 use std::borrow::Cow;
 
-use daybook_evidence::read_log::{BLANK, end_of_password_word};
+use daybook_evidence::read_log::{BLANK, CUT, sets_password};
 use daybook_value::SqlError;
 
 pub use command::{Command, Operand, SettingCall, SettingUse};
@@ -30,25 +30,53 @@ pub fn draws_on_tables(sql: &str) -> bool {
     tokens.any(|token| ["select", "from", "using", "table"].iter().any(|word| token.is(word)))
 }
 
-/// Text that may be recorded. Anything but one query or change of rows may hold a password,
-/// however it is misspelt, so it loses its comments and its strings. So does any text with
-/// `password` in it, which also ends there.
-pub fn without_secrets(sql: &str) -> Cow<'_, str> {
+/// Anything but one query or change of rows may hold one, however it is misspelt. A stray quote can
+/// make a script look like one statement.
+pub fn may_hold_password(sql: &str) -> bool {
+    !is_shareable(sql)
+        || split(sql).nth(1).is_some()
+        || lexer::Lexer::new(sql).any(|token| token.is("password"))
+        || sets_password(sql, &[])
+        || (sql.trim_end().trim_end_matches(';').contains(';') && has_stray_quote(sql))
+}
+
+/// Whether a quote is left open, or a string touches a word that is not its prefix.
+fn has_stray_quote(sql: &str) -> bool {
+    use lexer::Kind::{Number, String as Plain, Unterminated, Word};
+    let mut last = None;
+    lexer::Lexer::new(sql).any(|token| {
+        let touching = last.replace(token).filter(|it| it.end() == token.start);
+        token.kind == Unterminated
+            || touching.is_some_and(|last| match (last.kind, token.kind) {
+                (Plain, Word | Number) => true,
+                (Word, Plain) => last.text.len() > 1,
+                _ => false,
+            })
+    })
+}
+
+/// What may be recorded of the first `max_bytes` of a text. If any of it may hold a password, it
+/// loses its comments, its strings and what follows `PASSWORD`. With a stray quote it ends at its
+/// first string, since no later one can be told from what is around it.
+pub fn without_secrets(sql: &str, max_bytes: usize) -> Cow<'_, str> {
     use lexer::Kind::{FancyString, String as Plain, Unterminated};
-    let cut = end_of_password_word(sql);
-    if cut.is_none() && split(sql).nth(1).is_none() && is_shareable(sql) {
-        return sql.into();
+    let start = &sql[..sql.floor_char_boundary(max_bytes)];
+    if !may_hold_password(sql) {
+        return start.into();
     }
-    let (mut kept, mut end) = (String::new(), 0);
-    for token in lexer::Lexer::new(&sql[..cut.unwrap_or(sql.len())]) {
+    let (mut kept, mut end, is_askew) = (String::new(), 0, has_stray_quote(sql));
+    for token in lexer::Lexer::new(start) {
         if token.start > end && end > 0 {
             kept.push(' ');
         }
         end = token.end();
         let is_string = matches!(token.kind, Plain | FancyString | Unterminated);
         kept.push_str(if is_string { BLANK } else { token.text });
+        if token.is("password") || (is_string && is_askew) {
+            return (kept + CUT).into();
+        }
     }
-    (kept + if cut.is_some() { " ..." } else { "" }).into()
+    kept.into()
 }
 
 /// Whether text that may not parse is meant as a query.

@@ -150,6 +150,14 @@ async fn no_password_reaches_the_log_wherever_its_quotes_fall() {
         format!("SELECT 1 / 0 WHERE 'x' <> $${create}$$"),
         format!("SELECT 1 FROM rx WHERE id = '{}'", create.replace('\'', "''")),
         format!("-- {create}\nSELECT 1"),
+        "INSERT INTO rx VALUES ('O'Brien'); CREATE USER bob IDENTIFIED BY 'hunter2'".into(),
+        "INSERT INTO rx VALUES ('O'Brien'); CRATE ROLE bob PASWORD 'hunter2'; SELECT 'O'Hara'"
+            .into(),
+        "CREATE ROLE bob PASWORD \"hunter2\"".into(),
+        "SELECT format('%s ROLE bob PASSWORD %s', 'ALTER', quote_literal('hunter2'))".into(),
+        "SELECT format('%1$s ROLE bob PASSWORD %2$L', 'ALTER', 'hunter2')".into(),
+        "SELECT 'ALTER' || ' ROLE bob PASSWORD''hunter2'''".into(),
+        "SELECT concat_ws(' ', 'ALTER ROLE', 'bob', 'PASSWORD', quote_literal('hunter2'))".into(),
         "SELECT format('ALTER ROLE bob PASSWORD %L', 'hunter2')".into(),
         "WITH p(it) AS (VALUES ('hunter2')) SELECT 'ALTER USER bob' || ' PASSWORD' || it FROM p"
             .into(),
@@ -171,6 +179,28 @@ async fn no_password_reaches_the_log_wherever_its_quotes_fall() {
     assert_eq!(say(&mut admin, leaks).await, ["| 0"]);
     let hidden = "SELECT DISTINCT certainty FROM daybook.readers('rx', 'a') WHERE statement LIKE '%FROM rx%withheld%'";
     assert_eq!(say(&mut admin, hidden).await, ["| possible"]);
+}
+
+#[tokio::test]
+async fn a_long_refusal_is_judged_by_all_of_its_text() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let rows = ["('hunter2')"; 2000].join(", ");
+    let build = "SELECT format('CREATE ROLE bob PASSWORD %L', p) FROM v WHERE typo";
+    ann.query(&format!("WITH v(p) AS (VALUES {rows}) {build}")).await.unwrap_err();
+    cluster.flush().await;
+    let leaks = "statement || parameters::text LIKE '%hunter2%'";
+    assert_eq!(of_ann(&mut admin, leaks, "kind = 'refusal'").await, ["| f"]);
+}
+
+#[tokio::test]
+async fn a_refusal_keeps_a_name_that_has_password_in_it() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    let sql = "SELECT password_hash FROM rx WHERE id = 'ceo'";
+    ann.query_with(sql, &[]).await.unwrap_err();
+    cluster.flush().await;
+    assert_eq!(of_ann(&mut admin, "statement", "kind = 'refusal'").await, [format!("| {sql}")]);
 }
 
 #[tokio::test]
