@@ -9,7 +9,7 @@ use daybook_format::{ClusterId, LogId, Position, Tip};
 
 use super::sealed::Summary;
 use super::sealing::Ending;
-use super::segment::{Layout, Segment};
+use super::segment::{Layout, Segment, open_if_present};
 use crate::incarnations::Incarnations;
 use crate::{ClientId, LogError};
 
@@ -107,6 +107,14 @@ impl Catalog {
             return Some(self.sealed(number));
         }
         self.open.iter().find(|segment| position <= segment.last).cloned()
+    }
+
+    /// Whether a segment that has a file begins right after `last`.
+    pub fn is_continued(&self, last: Position) -> Result<bool, LogError> {
+        let mut open = self.open.iter().filter(|it| it.after == last).cloned();
+        let next = open.next().or_else(|| self.find(last.next()).filter(|it| it.after == last));
+        let Some(next) = next else { return Ok(false) };
+        Ok(open_if_present(&*self.disk, &next.name())?.is_some())
     }
 
     /// The oldest open segment now has a sealed copy. `named` may run past its end.

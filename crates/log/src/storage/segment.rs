@@ -229,6 +229,20 @@ impl Segment {
         read_span(&*file, &name, 0..file.size().map_err(LogError::io("read", &name))?)
     }
 
+    /// Where the intact frames of an open segment's file end, if they lead to `tip` on the way.
+    pub fn end_through(&self, disk: &dyn Disk, tip: Tip) -> Result<Option<Position>, LogError> {
+        let bytes = self.read_whole(disk)?;
+        let frames: Vec<_> = frame::find_all(&bytes, self.salt(), 0).collect();
+        let has_tip = |frame: &&Frame<'_>| {
+            frame.plain(false).is_some_and(|bytes| {
+                let parts = Slice { bytes: &bytes, ..frame.entries }.split(tip.position);
+                parts.is_ok_and(|(early, _)| early.after == tip)
+            })
+        };
+        let frame = frames.iter().find(|frame| frame.entries.after.position >= tip.position);
+        Ok(frame.filter(has_tip).and(frames.last()).map(|last| last.entries.after.position))
+    }
+
     fn join(&self, joiner: &mut Joiner, frame: Frame<'_>) -> Option<()> {
         joiner.add(Slice { bytes: &frame.plain(self.is_sealed())?, ..frame.entries })
     }

@@ -6,6 +6,7 @@ use daybook_disk::Disk;
 use daybook_format::probe::reached;
 
 use super::catch_up::REFILL_DRAFT;
+use super::sealed::Summary;
 use super::segment::{Segment, open_if_present, read_span, remove_if_present, sync_folder};
 use super::writer::Active;
 use super::{Scan, chore, sealed};
@@ -30,7 +31,7 @@ pub fn settle(scan: &mut Scan) -> Result<Option<Active>, LogError> {
     sync_folder(disk)?;
     scan.rejected.iter().try_for_each(|segment| set_aside(disk, &segment.name()))?;
     for segment in &scan.overlapped {
-        if is_retired(scan, segment) {
+        if is_retired(scan, segment)? {
             remove_if_present(disk, &segment.name())?;
         } else {
             set_aside(disk, &segment.name())?;
@@ -52,11 +53,18 @@ pub fn settle(scan: &mut Scan) -> Result<Option<Active>, LogError> {
 }
 
 /// Whether this is an open segment that was sealed, and that a crash kept from being removed.
-fn is_retired(scan: &Scan, segment: &Segment) -> bool {
+/// It may have entries past the copy's end only if the next segment has replaced them.
+fn is_retired(scan: &Scan, segment: &Segment) -> Result<bool, LogError> {
+    let disk = &*scan.catalog.disk;
     let copy = scan.catalog.find(segment.after.next());
     let copy = copy.filter(|it| it.is_sealed() && it.after == segment.after);
-    let is_sound = |it| matches!(sealed::read_summary(&*scan.catalog.disk, &it), Ok(Some(_)));
-    !segment.is_sealed() && scan.is_founded() && copy.is_some_and(is_sound)
+    let summary = copy.and_then(|it| sealed::read_summary(disk, &it).ok()?);
+    let Some(Summary { tip, .. }) = summary.filter(|_| !segment.is_sealed() && scan.is_founded())
+    else {
+        return Ok(false);
+    };
+    let Some(end) = segment.end_through(disk, tip)? else { return Ok(false) };
+    Ok(end == tip.position || scan.catalog.is_continued(tip.position)?)
 }
 
 /// Syncs each time, so that a crash leaves a shorter log, never one with a gap.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use daybook_disk::Disk;
 use daybook_format::probe::reached;
-use daybook_format::{ClusterId, Header, Kind};
+use daybook_format::{ClusterId, Header, Kind, Tip};
 
 use super::catalog::Catalog;
 use super::sealed::{self, Summary};
@@ -22,7 +22,7 @@ pub struct Survey {
     pub base: Summary,
     /// Whether that had to be worked out from the newest one's entries.
     pub is_footer_damaged: bool,
-    /// Segments that are not this log's, or too damaged to tell.
+    /// Segments that are not this log's, too damaged to tell, or a short copy of an open one.
     pub rejected: Vec<Segment>,
     /// Segments that begin inside others.
     pub overlapped: Vec<Segment>,
@@ -46,7 +46,8 @@ impl Survey {
             let unfit = match newest_summary(&catalog, cluster)? {
                 Ok((base, is_footer_damaged)) => {
                     catalog.seal_to(&base);
-                    match usurper(&catalog, &overlapped)? {
+                    let outrun = outrun(&catalog, base.tip, &overlapped)?;
+                    match usurper(&catalog, &overlapped)?.or(outrun) {
                         Some(usurper) => usurper,
                         None => {
                             return Ok(Self {
@@ -125,6 +126,24 @@ fn usurper(catalog: &Catalog, overlapped: &[Segment]) -> Result<Option<Segment>,
     for winner in winners.filter(|winner| winner.last < catalog.sealed_end()) {
         if sealed::read_summary(&*catalog.disk, &winner)?.is_none() {
             return Ok(Some(winner));
+        }
+    }
+    Ok(None)
+}
+
+/// The newest sealed file, which ends at `end`, if the log goes on from there only in an open
+/// segment that it would hide. A restore from a backup of this log makes such a file.
+fn outrun(
+    catalog: &Catalog,
+    end: Tip,
+    overlapped: &[Segment],
+) -> Result<Option<Segment>, LogError> {
+    if catalog.is_continued(end.position)? {
+        return Ok(None);
+    }
+    for open in overlapped.iter().filter(|it| !it.is_sealed() && it.after < end.position) {
+        if open.end_through(&*catalog.disk, end)? > Some(end.position) {
+            return Ok(catalog.find(end.position));
         }
     }
     Ok(None)

@@ -114,6 +114,54 @@ fn the_log_of_a_cluster_restored_from_this_one_is_refused() {
     }
 }
 
+/// An idle cluster whose whole log is in one open segment. The skew dates its entries.
+fn unsealed(replicas: usize, skew_micros: i64) -> Cluster {
+    let mut cluster = Cluster::installed(CLUSTER, replicas, 1, Sizes::default());
+    cluster.machines.iter_mut().for_each(|machine| machine.skew_micros = skew_micros);
+    let mut cluster = cluster.started().with_clients();
+    cluster.write(3);
+    cluster.is_writing = false;
+    cluster.run(1000);
+    assert!(sealed(&cluster.machines[0].disk).is_empty());
+    cluster
+}
+
+/// Such a file has this cluster's own entries, and nothing in it tells of the restore.
+#[test]
+fn a_restores_copy_of_part_of_an_open_segment_does_not_displace_it() {
+    for replicas in [1, 3] {
+        let mut cluster = unsealed(replicas, 0);
+        let position = cluster.history.tip().position.get() - 1;
+        let strays = sealed(&restore(&cluster.machines[0].disk, position, OTHER_CLUSTER, replicas));
+        assert!(!strays.is_empty());
+        for machine in 0..replicas {
+            cluster.cut_power(machine);
+            let disk = cluster.machines[machine].disk.clone();
+            strays.iter().for_each(|(name, bytes)| disk.replace(name, bytes).unwrap());
+            cluster.start(machine);
+            assert_eq!(cluster.status(machine).last, cluster.history.tip().position);
+            assert_kept(&strays.iter().cloned().collect(), &disk);
+        }
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn an_open_segment_is_not_removed_for_a_sealed_one_with_other_entries() {
+    for short_by in [0, 1] {
+        let (mut cluster, twin) = (unsealed(3, 0), unsealed(3, 5000));
+        let position = cluster.history.tip().position.get() - short_by;
+        let strays = sealed(&restore(&twin.machines[0].disk, position, OTHER_CLUSTER, 3));
+        cluster.cut_power(0);
+        let disk = cluster.machines[0].disk.clone();
+        let own = files_of(&disk);
+        strays.iter().for_each(|(name, bytes)| disk.replace(name, bytes).unwrap());
+        cluster.start(0);
+        assert_kept(&own, &disk);
+        assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".open.aside")));
+    }
+}
+
 #[test]
 fn a_stray_segment_past_the_end_costs_a_lone_replica_none_of_its_own() {
     let (name, bytes) = sealed(&idle(OTHER_CLUSTER, 1, 800).machines[0].disk).pop().unwrap();
