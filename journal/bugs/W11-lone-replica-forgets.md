@@ -28,4 +28,4 @@ A lone replica that is put back from an earlier copy starts only after a reboot.
 
 After a reboot there is no marker, and a cut end looks like a torn write. Only a projection that had the entries can then tell.
 
-The `segments` tester, a model, found that running a copy of the cluster then locked the original out, since both had one marker (`recovery/copy_locks_out_original`). A lone replica's marker is now named for its data folder too.
+The `segments` tester, a model, found that running a copy of the cluster then locked the original out, since both had one marker (`recovery/copy_locks_out_original`). A lone replica's marker is now named for the folder of its configuration too.

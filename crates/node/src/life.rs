@@ -58,7 +58,7 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
         Peer::Log(id) => {
             let mut folder = marker::folder(&options.marker_root, cluster, member);
             if membership.roster().logs().count() == 1 {
-                folder = marker::for_lone(folder, &options.data);
+                folder = marker::for_lone(folder, &options.home);
             }
             let marker = patiently(|| marker::MarkerPlace::open(&folder)).await?;
             let (log, driver) = LogHandle::start(id, &membership, disk, marker, &network, events)?;

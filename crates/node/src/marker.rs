@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use daybook_cluster::Member;
+use daybook_cluster::{Home, Member};
 use daybook_disk::{Disk, RealDisk, SimDisk};
 use daybook_format::ClusterId;
 
@@ -37,10 +37,11 @@ pub fn folder(root: &Path, cluster: ClusterId, replica: &Member) -> PathBuf {
 }
 
 /// A lone replica refuses to start behind its marker, and a copy of its cluster may be run on the
-/// same machine. So each of its data folders has a marker of its own.
-pub(crate) fn for_lone(folder: PathBuf, data: &Path) -> PathBuf {
-    let data = data.canonicalize().unwrap_or_else(|_| data.into());
-    let hash = daybook_format::KeyHash::of(data.as_os_str().as_encoded_bytes());
+/// same machine. So the folder of each configuration has a marker of its own. The data folder
+/// would not do: an old copy of it is just what may turn up under another path.
+pub(crate) fn for_lone(folder: PathBuf, home: &Home) -> PathBuf {
+    let home = home.folder().canonicalize().unwrap_or_else(|_| home.folder().into());
+    let hash = daybook_format::KeyHash::of(home.as_os_str().as_encoded_bytes());
     let mut name = folder.into_os_string();
     name.push(format!("-{}", hex::encode(hash.0)));
     name.into()
@@ -110,6 +111,17 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn a_lone_marker_is_shared_by_the_names_of_one_cluster_folder_and_not_by_its_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let [own, link, copy] = ["own", "link", "copy"].map(|name| root.path().join(name));
+        [&own, &copy].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        std::os::unix::fs::symlink(&own, &link).unwrap();
+        let marker = |folder| for_lone("log1".into(), &Home::in_folder(folder).unwrap());
+        assert_eq!(marker(&own), marker(&link));
+        assert_ne!(marker(&own), marker(&copy));
+    }
 
     #[test]
     fn a_marker_lasts_only_in_a_private_folder_that_one_process_holds() {
