@@ -31,6 +31,9 @@ pub struct LogFindings {
 pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings, Fault> {
     let mut checkpoints: Vec<_> = against.checkpoints.iter().collect();
     checkpoints.sort_by_key(|checkpoint| checkpoint.size);
+    if against.other.is_some_and(|other| other.committed() == Position::ORIGIN) {
+        return Err(Fault::NothingToCompare);
+    }
     let compared = against.other.map(|other| other.committed().min(log.committed()));
     let mut pass = Pass {
         tip: Tip::ORIGIN,

@@ -72,6 +72,12 @@ pub enum Fault {
     #[error("the other copy of the log cannot be compared: {0}")]
     OtherCopy(EntriesError),
 
+    #[error(
+        "the other copy of the log cannot be compared: none of its entries is known to be \
+         committed; it needs its file `vote`, and its cluster's genesis"
+    )]
+    NothingToCompare,
+
     #[error(transparent)]
     Store(#[from] StoreError),
 

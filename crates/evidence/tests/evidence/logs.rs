@@ -51,6 +51,15 @@ fn a_true_log_passes_and_says_how_far_each_witness_went() {
 }
 
 #[test]
+fn a_copy_without_its_vote_confirms_nothing() {
+    let disk = truth().edited(|deeds| deeds[0].actor = "forger").log_disk();
+    disk.remove("vote").unwrap();
+    let against = Against { checkpoints: &[], other: Some(&open(&disk)) };
+    let fault = check_log(&truth().log(), against).unwrap_err();
+    assert!(fault.to_string().contains("`vote`"), "{fault}");
+}
+
+#[test]
 fn a_forger_who_mends_only_the_checksums_is_caught_by_the_log_alone() {
     let truth = truth();
     let altered = reframed(truth.edited(|deeds| deeds[400].writes[0].2[0] = b'!'));
