@@ -35,7 +35,7 @@ pub(super) struct Queueing {
 }
 
 impl Attempts {
-    pub(super) fn is_locking(&self) -> bool {
+    pub fn is_locking(&self) -> bool {
         !self.queueing.locked.is_empty()
     }
 

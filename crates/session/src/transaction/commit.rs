@@ -13,10 +13,10 @@ use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
 use super::{LARGE_BYTES, Step, Work};
-use crate::Outcome;
 use crate::fate::Fate;
 use crate::request::{self, Stored};
 use crate::settings::Settings;
+use crate::{Outcome, TrueAt};
 
 /// A speculative run never yields, and others wait for it.
 const MAX_SPECULATIVE_STEPS: usize = 32;
@@ -145,10 +145,19 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
+        let has_looked =
+            self.attempts.is_locking() || self.steps.iter().any(|it| it.result.is_err());
         let Self { caller, settings, attempts, .. } = self;
         let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
         attempts.finish_locks(label).await.map_err(commit_error)?;
         self.release(released).await?;
+        // A lock, or an error that was handled, has no rows to bring its position.
+        if let Some((position, last)) = self.read_position().zip(self.steps.last())
+            && has_looked
+            && !self.has_given_position
+        {
+            self.last_read = Some((TrueAt::present(position), last.order.job.number));
+        }
         match self.repeat() {
             // Its reads were answered from the record of a transaction that went on to write.
             Some(repeat) if repeat.has_answered => {

@@ -82,6 +82,8 @@ pub struct Work {
     position: Option<Position>,
     /// Where the latest result that was handed over is true, and its statement's number.
     last_read: Option<(TrueAt, u64)>,
+    /// Whether the rows of a query that was not a driver's own have brought a position.
+    has_given_position: bool,
     /// The catalog, if this transaction has changed it, and the one that it began with.
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
@@ -133,6 +135,7 @@ impl Work {
             last_write,
             position: None,
             last_read: None,
+            has_given_position: false,
             own_catalog: None,
             drawn: Arc::default(),
             request_id: Text::default(),
@@ -385,6 +388,7 @@ impl Work {
             if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())
             {
                 self.last_read = Some((at, step.order.job.number));
+                self.has_given_position |= at.basis != Basis::Catalog && step.result.is_ok();
             }
             if step.order.fingerprint.is_some() && self.fence.is_none() {
                 self.fence = self.run.as_ref().map(|run| run.refusals.next);

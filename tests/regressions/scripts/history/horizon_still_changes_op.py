@@ -3,7 +3,7 @@
 Steps: write as below, ask history() for one key AS OF the last write, move the horizon there, and ask the same again.
 - `bulk`: a reload that drops its added key first and adds it again after, in one transaction.
 - `rebuilt`: a row's key is changed, and later the added key is dropped and added again in one transaction.
-- `stored`: a plain reload that 0.3.0 wrote. Only if DAYBOOK_OLD names that release's binary.
+- `stored`: a plain reload that 0.3.0 wrote. Only if DAYBOOK_THIRD names that release's binary.
 Expected (P38, P39): the version that is current at the horizon stays as it was.
 Got: an `update` becomes an `insert`, or the reverse.
 
@@ -15,7 +15,7 @@ import os
 import rig
 from rig import Cluster, run
 
-NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
+NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_THIRD", "")
 CONTROL = os.environ.get("CONTROL") == "1"
 FILL = "INSERT INTO @ SELECT generate_series(1, 2000), 100;"
 RELOAD = "TRUNCATE @; INSERT INTO @ SELECT generate_series(1, 2000), 250;"
