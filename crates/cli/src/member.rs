@@ -179,7 +179,9 @@ impl Change {
         };
         let mut has_left = false;
         if self.survey.node(changed).is_some_and(|node| node.process.is_some()) {
-            let left = async { Control::connect(&self.operator, changed).await?.leave().await };
+            let roster = self.config.roster.clone();
+            let left =
+                async { Control::connect(&self.operator, changed).await?.leave(roster).await };
             let left = left.await.inspect_err(|error| say!("{changed} did not finish ({error})"));
             has_left = left.is_ok();
             // Its key is revoked whether or not it obeys.

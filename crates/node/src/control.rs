@@ -26,7 +26,7 @@ enum Request {
     Query(Query),
     HandOver(LogId),
     AskCommit,
-    Leave,
+    Leave(Roster),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,9 +63,10 @@ impl Control {
         self.ask(Request::Adopt(roster)).await.map(drop)
     }
 
-    /// Has a projection end its sessions, and commit every record of their reads.
-    pub async fn leave(&mut self) -> Result<(), ControlError> {
-        self.ask(Request::Leave).await.map(drop)
+    /// Has a projection end its sessions, and commit every record of their reads. It then adopts
+    /// `roster`, which dismisses it, even if the caller has gone. The connection ends.
+    pub async fn leave(&mut self, roster: Roster) -> Result<(), ControlError> {
+        self.ask(Request::Leave(roster)).await.map(drop)
     }
 
     pub async fn install_certificate(&mut self, pem: String) -> Result<(), ControlError> {
@@ -115,14 +116,16 @@ async fn receive_reply(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Repl
 pub(crate) async fn serve(node: &Node, mut stream: Stream) {
     while let Ok(request) = frame::receive(&mut stream, MAX_FRAME_BYTES).await {
         let reply: Reply = match request {
-            Request::Adopt(roster) => {
-                // Once its peers hear of this roster, no verdict could reach this node's clients.
-                if node.membership.is_dismissed_by(&roster) {
-                    node.wind_down().await;
+            Request::Adopt(roster) => adopt(node, roster).await,
+            Request::Leave(roster) => {
+                // The reply goes first, since the roster ends this process.
+                let reply: Reply = node.leave().await.map(|()| Outcome::Nothing);
+                _ = timeout(SILENCE_LIMIT, frame::send(&mut stream, &reply)).await;
+                if let Role::Projection(_) = node.role {
+                    _ = adopt(node, roster).await;
                 }
-                change(node, |me| me.adopt(roster)).await
+                return;
             }
-            Request::Leave => node.leave().await.map(|()| Outcome::Nothing),
             Request::InstallCertificate(pem) => {
                 change(node, |me| me.install_certificate(pem)).await
             }
@@ -147,6 +150,14 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
             return;
         }
     }
+}
+
+async fn adopt(node: &Node, roster: Roster) -> Reply {
+    // Once its peers hear of this roster, no verdict could reach this node's clients.
+    if node.membership.is_dismissed_by(&roster) {
+        node.wind_down().await;
+    }
+    change(node, |me| me.adopt(roster)).await
 }
 
 /// Syncs a file, so it runs beside the core.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use daybook_client::{Client, Target};
-use rustix::process::kill_process;
+use rustix::process::{kill_process, test_kill_process};
 
 use crate::harness::{Cluster, Signal, until};
 
@@ -152,6 +152,19 @@ async fn a_removal_loses_no_record_of_an_open_transaction_or_says_that_it_may_ha
     cluster.signal("proj3", Signal::KILL).await;
     assert!(cluster.run("member remove proj3").await.contains("Keep its data folder"));
     await_gap(&cluster, "proj3").await;
+}
+
+#[tokio::test]
+async fn a_projection_that_began_to_leave_does_so_though_the_command_is_killed() {
+    let mut cluster = Cluster::up(1, 2).await;
+    let (client, pid) = (cluster.connect("proj2").await, cluster.pid("proj2").await);
+    daybook_client::run(&client, "BEGIN; SELECT 1").await.unwrap();
+    cluster.spawn("member remove proj2");
+    let refuses = async || cluster.target(&["proj2"]).connect().await.err();
+    until("proj2 to refuse clients", refuses).await;
+    _ = cluster.last_spawned().start_kill();
+    until("proj2 to exit", async || test_kill_process(pid).err()).await;
+    assert!(cluster.config().member("proj2".parse().unwrap()).is_err());
 }
 
 async fn await_gap(cluster: &Cluster, name: &str) {
