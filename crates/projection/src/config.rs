@@ -30,13 +30,16 @@ pub struct Config {
 }
 
 impl Config {
+    /// The `freshness` of every real node.
+    pub const FRESHNESS: Duration = Duration::from_secs(10);
+
     pub fn new(id: ProjectionId, logs: u8, peers: Vec<ProjectionId>, process: u64) -> Self {
         Self {
             id,
             logs,
             peers,
             process,
-            freshness: Duration::from_secs(10),
+            freshness: Self::FRESHNESS,
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
             copy_trial: Duration::from_millis(300),

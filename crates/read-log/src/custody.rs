@@ -10,7 +10,7 @@ use std::time::Duration;
 use daybook_catalog::{CatalogCache, ReadLogMode, spaces};
 use daybook_evidence::read_log::{KEY_BYTES, Kind, Name, Packer, Record, put_parameter};
 use daybook_format::{Position, Timestamp};
-use daybook_projection::{Projection, Transaction};
+use daybook_projection::{Config, Projection, Transaction};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, Type, text};
 use daybook_write::write_error;
@@ -46,8 +46,15 @@ struct Claim {
 enum Loss {
     Folder,
     Damage,
+    /// Damage in a folder from before there were claims, when `synced` was the default.
+    Unclaimed,
     Power,
     Removal,
+}
+
+/// A projection that loses its place `now` may be cut off, and answer until it is no longer fresh.
+fn last_answer(now: Timestamp) -> Timestamp {
+    Timestamp(now.0 + Config::FRESHNESS.as_micros() as i64 + CLOCK_MARGIN_MICROS)
 }
 
 /// After every batch's key.
@@ -85,12 +92,23 @@ impl ReadLog {
         }
         let (Keepsake { folder, age, boot }, now) = (file.found, wall_clock());
         let is_damaged = self.queue.lock().inherited.iter().any(|file| !file.is_whole);
+        let has_lost_batch = self.queue.lock().inherited.iter().any(|file| file.has_lost_batch);
         transact(projection, Start::Fresh, |txn| {
             let own = Claim { folder, age, since: now };
             let Some(claim) = Claim::read(txn, &self.name)? else {
+                // Files from before 0.4.0 have stale bytes, so they are not expected to be whole.
+                if has_lost_batch {
+                    self.add_gap(txn, &self.name, Loss::Unclaimed, (Timestamp(0), now))?;
+                }
                 return own.write(txn, &self.name);
             };
-            if claim.folder != folder || claim.age > age {
+            if claim.folder == folder && claim.since == now {
+                // An earlier try has committed.
+                Ok(())
+            } else if claim.folder != folder {
+                self.add_gap(txn, &self.name, Loss::Folder, (claim.since, last_answer(now)))?;
+                own.write(txn, &self.name)
+            } else if claim.age > age {
                 self.add_gap(txn, &self.name, Loss::Folder, (claim.since, now))?;
                 own.write(txn, &self.name)
             } else if is_damaged {
@@ -147,7 +165,7 @@ impl ReadLog {
         let now = wall_clock();
         transact(projection, Start::Fresh, |txn| {
             let Some(claim) = Claim::read(txn, removed)? else { return Ok(()) };
-            self.add_gap(txn, removed, Loss::Removal, (claim.since, now))?;
+            self.add_gap(txn, removed, Loss::Removal, (claim.since, last_answer(now)))?;
             claim.delete(txn, removed)
         })
         .await;
@@ -191,11 +209,12 @@ impl ReadLog {
     ) -> Result<()> {
         let (at_risk, cause): (&[_], _) = match loss {
             Loss::Folder => (WEAKER, "its data folder was lost, or replaced by an older one"),
-            Loss::Damage => (WEAKER, "a file of records was damaged"),
+            Loss::Damage | Loss::Unclaimed => (WEAKER, "a file of records was damaged"),
             Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
             Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
         };
-        let (kind, what) = match (had_role(txn.snapshot(), at_risk, from)?, loss) {
+        let has_reads = matches!(loss, Loss::Unclaimed) || had_role(txn.snapshot(), at_risk, from)?;
+        let (kind, what) = match (has_reads, loss) {
             (true, _) => (Kind::Gap, "reads"),
             (false, Loss::Power) => return Ok(()),
             (false, _) => (Kind::GapInLogins, "logins and refusals"),

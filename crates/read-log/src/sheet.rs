@@ -1,7 +1,7 @@
 //! The file that holds one uncommitted batch. `docs/read-log.md` specifies the bytes.
 //!
 //! It is only ever appended to, so a power cut cannot harm what an earlier sync covered. Zeros follow
-//! its last chunk, so anything else there is damage.
+//! its last chunk, so anything else there is damage. It never starts with zeros, even while it is free.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +10,8 @@ use daybook_disk::{Disk, File};
 use daybook_evidence::read_log::VOID;
 
 const PREFIX: &str = "read-log-";
+/// A file has this name until it has its size. One is made at a time.
+const DRAFT: &str = "read-log.new";
 /// A chunk's length, and the checksum of the batch up to its end.
 const HEADER_BYTES: usize = 8;
 /// Holds a full batch, unless its last record is long or it came in very many chunks.
@@ -29,8 +31,10 @@ impl Sheet {
     /// disk does not refuse its chunks.
     pub fn create(disk: &dyn Disk) -> io::Result<Self> {
         let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
-        let file = disk.create(&name)?;
-        file.write_at(0, &vec![0; USUAL_BYTES]).inspect_err(|_| _ = disk.remove(&name))?;
+        let (file, mut free) = (disk.create(DRAFT)?, vec![0; USUAL_BYTES]);
+        free[..HEADER_BYTES].copy_from_slice(&UNFINISHED);
+        let made = file.write_at(0, &free).and_then(|()| disk.rename(DRAFT, &name));
+        made.inspect_err(|_| _ = disk.remove(DRAFT))?;
         Ok(Self { name, file, end: 0, checksum: Default::default() })
     }
 
@@ -45,7 +49,7 @@ impl Sheet {
     pub fn clear(&mut self) -> bool {
         let used = std::mem::take(&mut self.end).saturating_sub(HEADER_BYTES);
         self.checksum.reset();
-        used <= 2 * USUAL_BYTES && self.write(0, [0; HEADER_BYTES], &vec![0; used]).is_ok()
+        used <= 2 * USUAL_BYTES && self.write(0, UNFINISHED, &vec![0; used]).is_ok()
     }
 
     /// A write that could be left half done says so in its header, until it is whole.
@@ -80,13 +84,15 @@ pub struct Inherited {
     /// As much as can be trusted, which may be nothing.
     pub batch: Vec<u8>,
     pub is_whole: bool,
+    /// Its first chunk is unreadable or damaged, which no version leaves in a free file.
+    pub has_lost_batch: bool,
 }
 
 /// Removes the files that are empty.
 pub fn inherited(disk: &dyn Disk) -> Vec<Inherited> {
     let unreadable = |error: io::Error| {
         tracing::error!(%error, "records of reads cannot be read");
-        Inherited { name: None, batch: Vec::new(), is_whole: false }
+        Inherited { name: None, batch: Vec::new(), is_whole: false, has_lost_batch: true }
     };
     let names = match disk.list() {
         Ok(names) => names.into_iter(),
@@ -96,9 +102,13 @@ pub fn inherited(disk: &dyn Disk) -> Vec<Inherited> {
         name.strip_prefix(PREFIX).is_some_and(|rest| u64::from_str_radix(rest, 16).is_ok())
     };
     let with_batch = |name: String| match disk.read(&name) {
-        Ok(file) => match whole_chunks(&file.unwrap_or_default()) {
+        Ok(None) => None,
+        Ok(Some(file)) => match whole_chunks(&file) {
             (batch, true) if batch.is_empty() => disk.remove(&name).ok().and(None),
-            (batch, is_whole) => Some(Inherited { name: Some(name), batch, is_whole }),
+            (batch, is_whole) => {
+                let has_lost_batch = batch.is_empty() && file.iter().take(4).any(|&byte| byte != 0);
+                Some(Inherited { name: Some(name), batch, is_whole, has_lost_batch })
+            }
         },
         Err(error) => Some(unreadable(error)),
     };
@@ -122,9 +132,9 @@ fn whole_chunks(mut file: &[u8]) -> (Vec<u8>, bool) {
         }
         file = rest;
     }
-    let has_ended = file.starts_with(&UNFINISHED) || file.iter().all(|&byte| byte == 0);
-    let is_whole = has_ended && (batch.is_empty() || !is_cut_short);
-    (batch, is_whole)
+    let has_ended =
+        file.starts_with(&UNFINISHED) || (!batch.is_empty() && file.iter().all(|&byte| byte == 0));
+    (batch, has_ended && !is_cut_short)
 }
 
 #[cfg(test)]

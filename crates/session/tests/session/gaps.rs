@@ -69,14 +69,18 @@ async fn ann(engine: &Engine, wait_limit: &str) -> Session {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_kill_makes_no_gap_and_a_lost_or_damaged_folder_does() {
     for mode in ["synced", "batched"] {
-        for fault in ["kill", "lost", "flipped bit"] {
+        for fault in ["kill", "lost", "flipped bit", "emptied", "zeroed"] {
             let (mut scene, disk) = (Scene::new(mode).await, SimDisk::new(0));
             scene.read_on(&disk).await;
             let left = if fault == "lost" { SimDisk::new(0) } else { disk.copy(0) };
-            let is_sheet = |name: &String| !name.ends_with("custody") && fault == "flipped bit";
-            for name in left.list().unwrap().into_iter().filter(is_sheet) {
-                let byte = left.read(&name).unwrap().unwrap()[20];
-                left.open(&name).unwrap().write_at(20, &[byte ^ 1]).unwrap();
+            for name in left.list().unwrap().into_iter().filter(|it| !it.ends_with("custody")) {
+                let (file, bytes) = (left.open(&name).unwrap(), left.read(&name).unwrap().unwrap());
+                match fault {
+                    "flipped bit" => file.write_at(20, &[bytes[20] ^ 1]).unwrap(),
+                    "emptied" => left.replace(&name, &[]).unwrap(),
+                    "zeroed" => file.write_at(0, &[0; 4096]).unwrap(),
+                    _ => {}
+                }
             }
             // The role's mode at the time counts, not today's.
             scene.admin.query("ALTER ROLE ann SET daybook.read_log = strict").await.unwrap();
@@ -141,6 +145,37 @@ async fn a_removed_projection_leaves_a_gap_unless_it_gave_up_its_folder() {
         }
         scene.cluster.engines[0].read_log().account_for(&projection, "proj2").await;
         assert_eq!(scene.readers().await, [expected]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_lasts_for_as_long_as_a_projection_that_is_cut_off_may_answer() {
+    for is_replaced in [false, true] {
+        let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+        scene.read_on(&disk).await;
+        let last_answer = daybook_read_log::wall_clock().0 / 1_000_000 + 11;
+        if is_replaced {
+            scene.restart(&SimDisk::new(0), 1).await;
+        } else {
+            let projection = scene.cluster.running.projection(0);
+            scene.cluster.engines[0].read_log().account_for(&projection, "proj2").await;
+        }
+        let sql = format!(
+            "SELECT role, certainty FROM daybook.readers('rx', '1')
+            WHERE extract(epoch FROM time) >= {last_answer}"
+        );
+        assert_eq!(say(&mut scene.admin, &sql).await, [GAP]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_file_from_before_claims_makes_a_gap_and_a_free_one_does_not() {
+    for (length, expected) in [(0, &[][..]), (7, &[GAP])] {
+        let (mut scene, disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
+        let file = [&[length, 0, 0, 0, 0, 0, 0, 0][..], b"a batch, and stale bytes"].concat();
+        disk.replace("read-log-0000000000000001", &file).unwrap();
+        scene.restart(&disk, 1).await;
+        assert_eq!(scene.readers().await, expected);
     }
 }
 
