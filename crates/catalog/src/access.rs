@@ -65,10 +65,18 @@ impl Role {
 /// How a role's reads are recorded, from the weakest way to the strongest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadLogMode {
+    /// No record of reads. Never the default, since nobody can then say who read what. It gave
+    /// 64,900 lookups a second against `Batched`'s 51,300. Set it only for a role whose reads need
+    /// no audit. See `journal/read-log.md`.
     Off,
-    /// Written before the answer, and committed soon after it.
+    /// Written before the answer, and committed soon after it. Not the default, since a power cut
+    /// loses records. It gave three times `Synced`'s closed-loop lookups. Set it for a role that
+    /// needs that rate, and whose records may be lost. See `journal/read-log.md`.
     Batched,
-    /// Synced before the answer, and committed soon after it.
+    /// Synced before the answer, and committed soon after it. Not the default, since a lost disk
+    /// loses records. It spares each read a commit; that gain has not been measured on today's
+    /// `Strict`. Set it for a role that must read while the log cannot write. See
+    /// `journal/bugs/S3-default-trusted-one-disk.md`.
     Synced,
     /// Committed before the answer.
     #[default]

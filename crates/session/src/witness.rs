@@ -12,7 +12,7 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, Record, put_parameter};
 use daybook_format::{Actor, Position};
-use daybook_read_log::{Outlive, Provisional, ReadLog, Room};
+use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -191,9 +191,12 @@ impl Caller {
     }
 
     /// Adds the record of an answer, which cannot leave until that is safe.
-    fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) {
+    /// Returns the record's ticket if its answer must wait for it to commit.
+    fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) -> Option<Ticket> {
         let ticket = self.read_log().add(record, outlive_in(mode));
-        self.unsent.note(ticket, self.for_answer(outlive_in(mode)));
+        let outlive = self.for_answer(outlive_in(mode));
+        self.unsent.note(ticket, outlive);
+        (outlive == Outlive::Disk).then_some(ticket)
     }
 
     /// What a record that has just been added must outlive, if its mode asks for `wanted`.
@@ -278,14 +281,31 @@ impl Job {
     pub fn witness_read(
         &self,
         asked: Asked<'_>,
-        (at, today): (Position, &Catalog),
+        at: (Position, &Catalog),
         may_block: bool,
     ) -> Result<()> {
+        self.add_read(asked, at, may_block).map(drop)
+    }
+
+    /// Records a read that a function makes, and blocks until that commits if the mode asks so. A
+    /// cursor calls its functions between statements, so no statement's end would wait for them.
+    pub fn witness_inner_read(&self, asked: Asked<'_>, at: (Position, &Catalog)) -> Result<()> {
+        let Some(ticket) = self.add_read(asked, at, true)? else { return Ok(()) };
+        let safe = self.caller.wait_until_safe(ticket, Outlive::Disk);
+        Handle::current().block_on(self.caller.unless_canceled(safe))
+    }
+
+    fn add_read(
+        &self,
+        asked: Asked<'_>,
+        (at, today): (Position, &Catalog),
+        may_block: bool,
+    ) -> Result<Option<Ticket>> {
         let (caller, read_log) = (&*self.caller, self.caller.read_log());
         self.shared().counts.reads.fetch_add(1, Relaxed);
         let mode = caller.read_log_mode(today);
         if mode == ReadLogMode::Off {
-            return Ok(());
+            return Ok(None);
         }
         self.with_record(asked, at, |record| {
             if may_block && caller.must_wait_to_read(today) {
@@ -294,8 +314,7 @@ impl Job {
                     room.ok_or_else(|| not_recorded(caller.waits.limit()))
                 }))?;
             }
-            caller.add_record(record, mode);
-            Ok(())
+            Ok(caller.add_record(record, mode))
         })
     }
 

@@ -45,7 +45,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let types = &vec![Type::Text; parameters.len()];
     let asked =
         Asked { sql: &question.statement, types, arguments: parameters, is_of_own_schema: false };
-    host.job.witness_read(asked, (at, &today), true)?;
+    host.job.witness_inner_read(asked, (at, &today))?;
     let answer = host.job.within(&snapshot, &today, |context| prepared.answer(context))?;
 
     let (tip, checkpoint) =
