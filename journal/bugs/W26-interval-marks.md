@@ -6,7 +6,7 @@
 
 **Cause.** Intervals were left out of the survey, so each number settled its own mark.
 
-**Fix.** Their numbers are surveyed as a numeric column's are, in arrays too.
+**Fix.** Their numbers are surveyed as a numeric column's are, in arrays too. That went too far: see [W66](W66-interval-thousandfold.md).
 
 **Cost.** None.
 

@@ -196,7 +196,10 @@ async fn a_file_whose_rows_have_gone_is_never_called_loaded() {
     save(&cluster, "north", "n\n1\n2\n");
     save(&cluster, "south", "n\n3\n4\n");
     let many = "INSERT INTO t SELECT generate_series(10, 2000)";
-    cluster.run(&load("south")).await;
+    for name in ["north", "south", "south", "north"] {
+        cluster.run(&load(name)).await;
+    }
+    assert_eq!(column(&cluster, "SELECT n FROM t").await, ["1", "2", "3", "4"]);
     let emptyings = [&["TRUNCATE t"][..], &["DELETE FROM t"], &[many, "TRUNCATE t"]];
     for (label, emptying) in emptyings.into_iter().enumerate() {
         for sql in emptying {
@@ -511,4 +514,12 @@ async fn an_abandoned_dump_holds_back_others_only_until_its_rows_have_gone() {
         cluster.sql("proj1", &format!("CALL daybook.advance_horizon({last})")).await;
     }
     assert_eq!(column(&cluster, "SELECT n FROM t").await, ["2", "3", "4"]);
+}
+
+#[tokio::test]
+async fn a_new_column_of_bpchar_takes_any_length() {
+    let cluster = Cluster::up(1, 1).await;
+    save(&cluster, "t.csv", "v,w\nabc,{de}\n");
+    cluster.run("import --table t --create --type v=bpchar --type w=bpchar[] t.csv").await;
+    assert_eq!(column(&cluster, "SELECT v, w FROM t").await, ["abc", "{de}"]);
 }

@@ -115,8 +115,11 @@ impl Reading {
         })
     }
 
-    /// Its numbers, such as that of `1,5 days`, are read as any others.
+    /// Its numbers, such as that of `1,5 days`, are read with the column's mark.
     fn interval(&self, mut field: &str, plain: &mut String) -> Result<Value, ValueProblem> {
+        if is_iso_duration(field) {
+            return Ok(as_sql(Type::Interval, &field.replace(',', "."))?);
+        }
         plain.clear();
         while let Some((before, run, after)) = next_run(field) {
             plain.push_str(before);
@@ -225,8 +228,15 @@ fn next_run(field: &str) -> Option<(&str, &str, &str)> {
     Some((before, run, &rest[run.len()..]))
 }
 
+/// In ISO 8601, a point and a comma are both decimal marks.
+fn is_iso_duration(field: &str) -> bool {
+    field.trim_start().starts_with('P')
+}
+
+/// Those whose value may depend on the column's mark.
 pub fn numbers_of_interval(field: &str) -> impl Iterator<Item = &str> {
-    let runs = std::iter::successors(next_run(field), |(_, _, after)| next_run(after));
+    let first = next_run(field).filter(|_| !is_iso_duration(field));
+    let runs = std::iter::successors(first, |(_, _, after)| next_run(after));
     runs.map(|(_, run, _)| run).filter(|run| !run.contains(':'))
 }
 

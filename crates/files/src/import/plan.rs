@@ -59,8 +59,14 @@ impl Plan {
     pub fn create_statement(&self) -> String {
         let Converter { source, readings, key } = &self.converter;
         let name = |index: usize| quote_identifier(&readings[index].column.name);
+        // In a definition, `character` means `character(1)`.
+        let spelt = |ty: Type| match ty {
+            Type::BPCHAR => "bpchar".into(),
+            _ if ty.element() == Some(Type::BPCHAR) => "bpchar[]".into(),
+            _ => ty.to_string(),
+        };
         let mut lines: Vec<_> = (0..readings.len())
-            .map(|index| format!("{} {}", name(index), readings[index].column.ty))
+            .map(|index| format!("{} {}", name(index), spelt(readings[index].column.ty)))
             .collect();
         if !key.is_empty() {
             let names: Vec<_> = key.iter().map(|&index| name(index)).collect();

@@ -70,9 +70,17 @@ impl Record {
         self.fields().filter(|field| !field.is_quoted && field.text.contains('"')).count()
     }
 
-    /// Whether a field that is not quoted ends as a quoted one does.
+    /// Whether a field that is not quoted ends as a quoted one does, and not as `say "hi"` does.
     pub fn has_closing_quote(&self) -> bool {
-        self.fields().any(|field| !field.is_quoted && field.text.ends_with('"'))
+        let closes = |text: &str| {
+            let Some(rest) = text.strip_suffix('"') else { return false };
+            !rest.split_once('"').is_some_and(|(before, words)| {
+                before.ends_with(' ')
+                    && words.starts_with(char::is_alphanumeric)
+                    && !words.contains('"')
+            })
+        };
+        self.fields().any(|field| !field.is_quoted && closes(field.text))
     }
 
     /// Its width without the empty fields at its end.
@@ -147,6 +155,15 @@ fn line_breaks(bytes: &[u8]) -> u64 {
     memchr::memchr2_iter(b'\n', b'\r', bytes).filter(ends_line).count() as u64
 }
 
+pub enum Passed {
+    Record,
+    /// One that starts no well-formed record.
+    Line {
+        quotes: usize,
+    },
+    End,
+}
+
 /// One pass over a file.
 pub struct Records<'a> {
     file: &'a File,
@@ -200,8 +217,7 @@ impl<'a> Records<'a> {
     }
 
     /// Passes over the next record, or over one line if no well-formed record starts there.
-    /// Returns whether it was well formed, and so is in `record`.
-    pub fn skip_record(&mut self, record: &mut Record) -> Result<bool, ImportError> {
+    pub fn skip_record(&mut self, record: &mut Record) -> Result<Passed, ImportError> {
         match self.next(record) {
             Err(ImportError::Line {
                 problem:
@@ -210,8 +226,10 @@ impl<'a> Records<'a> {
                     | LineProblem::TooLong(_)
                     | LineProblem::TooWide(_),
                 ..
-            }) => self.skip_line().map(|_| false),
-            read => read,
+            }) => Ok(self
+                .skip_line()?
+                .map_or(Passed::End, |line| Passed::Line { quotes: line.matches('"').count() })),
+            read => Ok(if read? { Passed::Record } else { Passed::End }),
         }
     }
 

@@ -9,9 +9,19 @@ use sha2::{Digest, Sha256};
 use super::error::{ImportError, LineProblem, ValueProblem};
 use super::layout::Layout;
 use super::options::{EmptyRows, Options};
-use super::records::{Field, Record, Records};
+use super::records::{Field, Passed, Record, Records};
 use super::{Event, Stage, Watcher};
 use crate::{NULL_MARK, formula, is_totals_label};
+
+/// So many rows of the right width show that a skipped line whose quotes pair up was a row alone.
+const ROWS_AFTER_LONE_LINE: u64 = 20;
+
+/// A skipped line that was no whole record, whose row may go on.
+struct Torn {
+    line: u64,
+    /// How many more rows could be the rest of it, if there is a limit.
+    rows_left: Option<u64>,
+}
 
 /// A file, and how to read it.
 pub struct Source {
@@ -39,21 +49,30 @@ impl Source {
         let mut records = Records::new(file, options, layout.separator);
         while records.line() <= layout.header_line && self.pass_heading(&mut records)? {}
         let (mut record, mut blanks, mut totals, mut told) = (Record::default(), 0, None, 0);
-        // The last skipped line that was no whole record, whose row may go on.
-        let mut torn = None;
+        let mut torn: Option<Torn> = None;
         loop {
             let mut first = records.line();
             let mut is_skipped = options.skip_lines.contains(&first);
-            let is_whole = match is_skipped {
+            let passed = match is_skipped {
                 true => records.skip_record(&mut record)?,
-                false => records.next(&mut record)?,
+                false if records.next(&mut record)? => Passed::Record,
+                false => Passed::End,
             };
-            if !is_whole && (!is_skipped || records.line() == first) {
-                break;
-            } else if !is_whole {
-                torn = Some(first);
-            } else if let Some(start) = torn.take_if(|_| record.has_closing_quote()) {
-                (first, is_skipped) = (start, true);
+            match passed {
+                Passed::End => break,
+                Passed::Line { quotes } => {
+                    let is_open = torn.is_some_and(|it| it.rows_left.is_none());
+                    let may_be_alone = quotes % 2 == 0 && layout.names.len() > 1 && !is_open;
+                    let rows_left = may_be_alone.then_some(ROWS_AFTER_LONE_LINE);
+                    torn = Some(Torn { line: first, rows_left });
+                }
+                Passed::Record => {
+                    let may_go_on = |it: &Torn| it.rows_left != Some(0);
+                    if let Some(it) = torn.take_if(|it| may_go_on(it) && record.has_closing_quote())
+                    {
+                        (first, is_skipped) = (it.line, true);
+                    }
+                }
             }
             if (first + 1..records.line()).any(|it| options.skip_lines.contains(&it) != is_skipped)
             {
@@ -69,6 +88,9 @@ impl Source {
             }
             self.check_quotes(&record)?;
             self.check_shape(&record)?;
+            if let Some(Torn { rows_left: Some(left), .. }) = &mut torn {
+                *left = left.saturating_sub(1);
+            }
             totals = self.totals_label(&record).map(|label| (label.to_owned(), record.line));
             visit(&Row { source: self, record: &record }, records.offset)?;
             if let Some(stage) = stage.filter(|_| told < records.offset) {

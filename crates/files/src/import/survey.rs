@@ -1,7 +1,8 @@
 //! The first pass: what each column's values show about its type and its spelling.
 //!
 //! A spelling is taken only from a value that can be read one way, such as `31/01/2024` or
-//! `12,5`. A column that has none follows the file's other columns, if they agree.
+//! `12,5`. A column that has none follows the file's other columns, if they agree. Intervals stand
+//! apart, since programs write them with a point whatever mark the amounts have.
 
 use daybook_value::{Type, Value};
 use unicode_normalization::is_nfc;
@@ -72,6 +73,7 @@ struct Facts {
     decimal: Evidence,
     /// Day first, month first.
     order: Evidence,
+    is_interval: bool,
     has_code: bool,
     /// Under a point, and under a comma.
     has_fraction: [bool; 2],
@@ -221,7 +223,11 @@ pub fn survey(
     mapped: &[Mapped],
     types: &[Option<Type>],
 ) -> Result<Vec<Reading>, ImportError> {
-    let mut facts: Vec<_> = mapped.iter().map(|_| Facts::default()).collect();
+    let blank = |ty: &Option<Type>| Facts {
+        is_interval: ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Interval),
+        ..Facts::default()
+    };
+    let mut facts: Vec<_> = types.iter().map(blank).collect();
     let mut remarks = Remarks::default();
     let blanks = source.for_each::<ImportError>(Some(Stage::Surveying), |row, _| {
         for ((column, facts), ty) in mapped.iter().zip(&mut facts).zip(types) {
@@ -230,8 +236,7 @@ pub fn survey(
             if ty.is_some_and(|ty| kind_of(ty) == Kind::Text) || text.trim().is_empty() {
                 continue;
             }
-            let is_interval = ty.is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Interval);
-            let mut see = |text: &str| match is_interval {
+            let mut see = |text: &str| match facts.is_interval {
                 true => numbers_of_interval(text).for_each(|it| facts.see(row.record.line, it)),
                 false => facts.see(row.record.line, text.trim()),
             };
@@ -381,9 +386,11 @@ impl Survey<'_> {
             }
             own[index] = [one, other].iter().position(|first| first.0.is_some());
         }
-        let common =
-            own.iter().flatten().min().filter(|&way| Some(way) == own.iter().flatten().max());
-        Ok(own.iter().map(|way| way.or(common.copied()).map(|way| ways[way])).collect())
+        let columns = || own.iter().copied().zip(&self.facts);
+        let votes = || columns().filter(|(_, facts)| !facts.is_interval).filter_map(|(way, _)| way);
+        let common = votes().min().filter(|&way| Some(way) == votes().max());
+        let settled = columns().map(|(way, facts)| way.or(common.filter(|_| !facts.is_interval)));
+        Ok(settled.map(|way| way.map(|way| ways[way])).collect())
     }
 
     fn infer(

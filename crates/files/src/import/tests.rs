@@ -308,6 +308,40 @@ fn the_intervals_of_a_column_have_one_decimal_mark() {
 }
 
 #[test]
+fn an_iso_duration_has_no_thousands_mark() {
+    let table = "a numeric, v interval";
+    for took in ["PT1.250S", "PT1,250S"] {
+        for (amount, flags) in
+            [("1,5", ""), ("1.5", ""), ("1,5", "--decimal comma"), ("1.5", "--decimal point")]
+        {
+            let file = format!("a;v\n{amount};{took}");
+            assert_eq!(read(file, table, flags), format!("{table}\n1.5|00:00:01.25"));
+        }
+        let file = format!("a;v\n1;2,5 days\n2;{took}\n3;PT1.5S");
+        assert!(read(file, table, "").ends_with("2|00:00:01.25\n3|00:00:01.5"));
+        let file = format!("a;v\n1,5;{{\" {took}\",PT1.5S,\"2,5 days\"}}");
+        assert!(read(file, "a numeric, v interval[]", "").contains("{00:00:01.25,00:00:01.5,"));
+    }
+    for took in ["PT1,250.5S", "PT1.250.000S"] {
+        refused(format!("a;v\n1;{took}"), table, "", &["line 2", took]);
+    }
+}
+
+#[test]
+fn intervals_and_other_columns_settle_no_mark_for_each_other() {
+    let table = "a numeric, v interval";
+    refused("a;v\n1,5;1.250 seconds", table, "", &["1.250 seconds", "--decimal"]);
+    refused("a;v\n1,5;{1.250 seconds}", "a numeric, v interval[]", "", &["1.250", "--decimal"]);
+    refused("a;v\n1,5 days;1.250 seconds", "a interval, v interval", "", &["1.250", "--decimal"]);
+    for took in ["PT1.25S", "1.25 seconds"] {
+        refused(format!("a;v\n1,250;{took}"), table, "", &["1,250", "--decimal"]);
+        let file = format!("a;v;b\n1,250;{took};1,5");
+        let rows = read(file, "a numeric, v interval, b numeric", "");
+        assert!(rows.ends_with("\n1.250|00:00:01.25|1.5"), "{rows}");
+    }
+}
+
+#[test]
 fn separators_inside_quoted_lines_are_text() {
     for note in ["MSH|a|b\rPID|1|c\rRXE|5|d", "drug;x\ndose;5\nroute;oral", "a\tb\nc\td\ne\tf"] {
         let file = format!("id,note\n1,\"{note}\"\n2,\"{note}\"\n");
@@ -342,4 +376,26 @@ fn a_row_of_several_lines_is_skipped_whole_or_not_at_all() {
         refused(&file, "", "--skip-lines 3", &["line 3", "lines 3 to 4"]);
         assert_eq!(read(&file, "", "--skip-lines 3,4"), rest);
     }
+}
+
+#[test]
+fn a_skipped_line_whose_quotes_pair_up_is_not_closed_by_a_distant_inch_mark() {
+    let file = |bad: &str, between: usize, last: &str| {
+        format!("n,item\n1,nail\n2,{bad}\n{}4,{last}\n", "3,nut\n".repeat(between))
+    };
+    let (table, skip) = ("n int4, item text", "--skip-lines 3");
+    for (between, last) in [(20, "pipe 12\""), (0, "say \"hi\"")] {
+        let rows = format!("{table}\n1|nail\n{}4|{last}", "3|nut\n".repeat(between));
+        assert_eq!(read(file("\"Acme\" bolt", between, last), table, skip), rows);
+    }
+    for (bad, between, last) in [
+        ("\"Acme\" bolt", 19, "pipe 12\""),
+        ("\"The \"Elms\"", 100, "London\""),
+        ("\"The 5\" bolt", 0, "and 6\" pipe\""),
+        ("\"The 5\" bolt", 0, "say \"hi\"\""),
+    ] {
+        refused(file(bad, between, last), table, skip, &["lines 3 to", "correct it"]);
+    }
+    let one_column = format!("a\n\"The 5\" house\n{}London\"\n", "x\n".repeat(100));
+    refused(one_column, "a text", "--skip-lines 2", &["lines 2 to 103"]);
 }
