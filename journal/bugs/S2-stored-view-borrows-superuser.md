@@ -10,5 +10,9 @@ undoes that by replacing the view or setting its owner. Taking `SUPERUSER` from 
 
 **Test.** `a_view_that_a_member_gave_*` in `crates/cli/tests/cluster/first_release.rs`.
 
-**Cost.** Where the change has expired, the oldest retained version stands for it. A superuser's later `GRANT` or rename then hides a member's
-change, and a member's is taken for one. So a cluster with a horizon must still review such views.
+**Cost.** Where the change has expired, the view is left as it was (W65). So a cluster with a horizon must still review such views.
+
+**Still open.** The `second` tester, a model, showed it: a member replaces a superuser's view, the horizon passes, and after the upgrade the member
+still reads through it (`horizon_hides_borrowed_view`). Judging by the definition's stamp alone was considered and rejected. A member's rename
+leaves the same stamp, and so does a member's own view that a superuser then adopted, so sound views would close. The expired entries of the
+log could tell these apart, but the upgrade reads only the store. Reading the log was not tried.

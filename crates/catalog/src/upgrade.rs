@@ -70,7 +70,8 @@ impl Catalog {
     }
 }
 
-/// The role that last gave a view its query or its owner, if it thereby borrowed `SUPERUSER`.
+/// The role that last gave a view its query or its owner, if retained history shows that it
+/// thereby borrowed `SUPERUSER`.
 fn borrower(
     id: Space,
     views: &[(Position, Arc<View>)],
@@ -81,14 +82,18 @@ fn borrower(
     let written = last_change(views, |old, new| old.has_query_of(new));
     let given = last_change(&accesses, |old, new| old.owner == new.owner);
     let position = written.max(given);
-    let actor = at.stamp(position)?.actor;
-    let actor = Actor::decode(&actor).role;
-    if catalogs.of(at)?.role_named(actor).is_some_and(|role| role.id == RoleId::ADMINISTRATOR) {
+    // The version that outlives the horizon may be a mere grant or rename, and the roles of its
+    // day are not kept.
+    if position <= at.horizon() {
         return Ok(None);
     }
-    let then = catalogs.of(&at.snapshot_at(position.max(at.horizon()))?)?;
-    let author = then.role_named(actor).map_or(RoleId::NOBODY, |it| it.id);
-    Ok((then.is_superuser(then.owner(id)) && !then.is_superuser(author)).then_some(author))
+    let actor = at.stamp(position)?.actor;
+    // The entry itself may have taken its author's powers.
+    let before = catalogs.of(&at.snapshot_at(position.previous())?)?;
+    let after = catalogs.of(&at.snapshot_at(position)?)?;
+    let author = before.role_named(Actor::decode(&actor).role);
+    let member = author.filter(|role| !role.superuser).map(|role| role.id);
+    Ok(member.filter(|_| after.is_superuser(after.owner(id))))
 }
 
 /// The oldest version counts as a change.

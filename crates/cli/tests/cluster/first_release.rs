@@ -1,4 +1,5 @@
-//! Definitions and grants that release 0.1.0 stored. `tests/first-release/record` made the cluster.
+//! Definitions and grants that release 0.1.0 stored, and views of 0.3.0 behind a horizon. The scripts
+//! `tests/first-release/record` and `tests/expired-views/record` made the clusters.
 
 use std::fs;
 use std::path::Path;
@@ -6,10 +7,14 @@ use std::path::Path;
 use crate::mended::answer;
 use crate::stored::untar;
 
+async fn tell(story: &[(&str, &str, &str)]) {
+    tell_of("tests/first-release", story).await;
+}
+
 /// Runs each statement as the administrator, or as the role `ana`. `:mark` is a position at which
 /// the dropped views exist.
-async fn tell(story: &[(&str, &str, &str)]) {
-    let record = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/first-release");
+async fn tell_of(folder: &str, story: &[(&str, &str, &str)]) {
+    let record = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
     let mut cluster = untar(&record).await;
     cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
     let mark = answer(cluster.command("sql --csv"), "SELECT _position FROM marks").await;
@@ -37,6 +42,21 @@ async fn a_view_that_a_member_gave_to_a_superuser_reads_as_her_until_a_superuser
         ("ana", "SELECT * FROM given, replaced", "hidden|hidden"),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_view_changes_its_reader_only_if_retained_history_shows_a_members_change() {
+    let story = [
+        ("ana", "SELECT * FROM by_gone", "hidden"),
+        ("ana", "SELECT * FROM by_demoted", "hidden"),
+        ("ana", "SELECT * FROM by_resigned", "hidden"),
+        ("ana", "SELECT * FROM granted", "hidden"),
+        ("ana", "SELECT * FROM renamed", "hidden"),
+        ("ana", "SELECT * FROM adopted", "hidden"),
+        ("ana", "SELECT * FROM replaced", "(42501)"),
+        ("ana", "SELECT * FROM given", "(42501)"),
+    ];
+    tell_of("tests/expired-views", &story).await;
 }
 
 #[tokio::test]
