@@ -163,9 +163,17 @@ impl Binder<'_> {
         &mut self,
         schema: Option<&str>,
         name: &str,
-        args: Vec<Typed>,
+        mut args: Vec<Typed>,
     ) -> Result<Typed> {
         if let Some(function) = self.extensions.function(schema, name, args.len()) {
+            // PostgreSQL has forms of these that take text, to which a view is not tied.
+            if matches!(name, "has_table_privilege" | "pg_get_viewdef")
+                && let Some(first) = args.first_mut()
+                && first.ty == Type::Unknown
+                && first.expr.as_const().is_some()
+            {
+                first.ty = Type::Text;
+            }
             self.is_volatile |= function.volatile;
             let args = self.coerce_all(args, function.parameters.iter().copied())?;
             return Ok(Typed {
