@@ -103,19 +103,62 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
     let goes_on = |rest: &str| {
         let near = &rest[..rest.floor_char_boundary(ROLE_BYTES)];
         let mut words = after_word(near.split('\'').next().unwrap_or(near));
-        rest.starts_with(char::is_whitespace) && (joins || words.any(|it| it.starts_with(' ')))
+        rest.starts_with(char::is_whitespace)
+            && (joins
+                || words.any(|it| it.starts_with(' '))
+                || after_word(near).any(starts_string_after_gap))
     };
     texts().flat_map(after_word).any(|rest| starts_string(rest) || formats && starts_slot(rest))
         || texts().flat_map(around_role).any(|(_, rest)| quotes || goes_on(rest))
+        || texts().any(|text| around_role(text).next().is_some() && opens_string_at_word(text))
+}
+
+/// Whether a quote that touches the word opens a string, to judge by the quotes before it.
+fn opens_string_at_word(text: &str) -> bool {
+    let mut end = 0;
+    text.split_inclusive('\'').enumerate().any(|(quotes, piece)| {
+        end += piece.len();
+        let mut places = around(piece, WORD);
+        places.any(|(before, rest)| rest == "'" && before.ends_with(char::is_whitespace))
+            && (quotes % 2 == 0 || text[end..].starts_with('\''))
+    })
+}
+
+/// Whether comments or escapes such as `\n` follow a word, and then a string. A comment whose end
+/// is out of sight may hide one.
+fn starts_string_after_gap(rest: &str) -> bool {
+    let mut next = rest.trim_start();
+    let start = next.len();
+    loop {
+        let after = match next.as_bytes() {
+            [b'\\', b'n' | b'r' | b't' | b'f', ..] => Some(&next[2..]),
+            [b'-', b'-', ..] => {
+                let ends = ["\n", "\r", "\\n", "\\r"].into_iter().filter_map(|it| next.find(it));
+                ends.min().map(|end| &next[end..])
+            }
+            [b'/', b'*', ..] => {
+                let comment = next[2..].split_once("*/");
+                comment.filter(|it| !it.0.contains("/*")).map(|it| it.1)
+            }
+            _ => return next.len() < start && is_string(next),
+        };
+        let Some(after) = after else { return true };
+        next = after.trim_start();
+    }
+}
+
+/// Whether a text starts with a string, perhaps one inside another.
+fn is_string(text: &str) -> bool {
+    let tag = text.strip_prefix('$').filter(|it| !it.starts_with(|it: char| it.is_numeric()));
+    tag.is_some_and(|it| it.trim_start_matches(is_in_name).starts_with('$'))
+        || ["'", "\\'", "e'", "e\\'", "u&'"].iter().any(|it| strip(text, it).is_some())
 }
 
 /// Whether a string follows a word. A quote that touches the word may only end the word's own.
 fn starts_string(rest: &str) -> bool {
     let next = rest.trim_start();
     if next.len() < rest.len() {
-        let tag = next.strip_prefix('$').filter(|it| !it.starts_with(|it: char| it.is_numeric()));
-        return tag.is_some_and(|it| it.trim_start_matches(is_in_name).starts_with('$'))
-            || ["'", "\\'", "e'", "e\\'", "u&'"].iter().any(|it| strip(next, it).is_some());
+        return is_string(next);
     }
     let doubled = next.strip_prefix("''").or_else(|| next.strip_prefix("\\'"));
     doubled.is_some_and(|it| it.starts_with(|it: char| !it.is_whitespace() && !"',.)".contains(it)))
@@ -165,7 +208,9 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
         let starts_statement = before.is_empty() || before.ends_with([';', '\n']);
         Some(sql.len() - rest.len() + starts_statement.then(|| end_of_unknown_option(rest))??)
     });
-    match options.chain(stray).chain(string).min() {
+    let curly = after_word(sql).find(|rest| rest.starts_with(['‘', '“']));
+    let curly = curly.map(|rest| sql.len() - rest.len());
+    match options.chain(stray).chain(string).chain(curly).min() {
         Some(end) if &sql[end..] != CUT => format!("{}{CUT}", sql[..end].trim_end()).into(),
         _ => sql.into(),
     }
@@ -191,7 +236,9 @@ fn end_of_unknown_option(role: &str) -> Option<usize> {
     const FLAGS: &str = "login superuser createdb createrole inherit replication bypassrls";
     const FILLERS: &str = "with encrypted unencrypted valid until connection limit by";
     /// Names and settings follow these.
-    const LAST: &str = "set reset rename in role admin user";
+    const LAST: &str = "set reset rename";
+    /// A list of names follows these, and then more options.
+    const LISTS: &str = "in role group admin user database";
     let is_among = |word: &str, all: &str| all.split(' ').any(|it| word.eq_ignore_ascii_case(it));
     let is_known = |word: &str| {
         is_among(strip(word, "no").unwrap_or(word), FLAGS)
@@ -205,12 +252,20 @@ fn end_of_unknown_option(role: &str) -> Option<usize> {
         None => strip(near, "if not exists ").unwrap_or(near).trim_start_matches(is_in_name),
     };
     let words = options.split(';').next()?.split_whitespace();
-    let mut words = words.take_while(|it| !is_among(it, LAST)).skip_while(|it| is_known(it));
+    let (mut wants_name, mut is_quoted) = (false, false);
+    let words = words.take_while(|it| !is_among(it, LAST)).filter(|word| {
+        let starts_list = is_among(word, LISTS);
+        let is_in_list = starts_list || wants_name || word.starts_with(',');
+        is_quoted ^= is_in_list && word.matches('"').count() % 2 == 1;
+        wants_name = is_in_list && (starts_list || is_quoted || word.ends_with(','));
+        !is_in_list
+    });
+    let mut words = words.skip_while(|it| is_known(it));
     let unknown = words.next()?;
-    let has_value = unknown.replace(BLANK, "").contains(['\'', '"'])
+    let value = strip(unknown, WORD).unwrap_or_else(|| unknown.trim_start_matches(is_in_name));
+    let has_value = value.replace(BLANK, "").contains(|it| is_in_name(it) || "'\"‘“".contains(it))
         || words.any(|it| !is_among(it, "by") && (!is_known(it) || it.parse::<i16>().is_ok()));
-    let word = unknown.len() - unknown.trim_start_matches(is_in_name).len();
-    has_value.then(|| unknown.as_ptr().addr() - role.as_ptr().addr() + word)
+    has_value.then(|| value.as_ptr().addr() - role.as_ptr().addr())
 }
 
 /// Whether what follows a blanked string looks like the inside of one: it touches that string, or
@@ -276,6 +331,40 @@ mod tests {
     }
 
     #[test]
+    fn a_password_is_withheld_whatever_parts_it_from_the_word() {
+        for sql in [
+            r"SELECT E'ALTER ROLE a PASSWORD\n''hunter2'''",
+            r"SELECT E'ALTER ROLE a VALID UNTIL ''2030-01-01'' PASSWORD\t\'hunter2\''",
+            r"SELECT E'ALTER ROLE a PASSWORD-- new\n''hunter2'''",
+            "SELECT $$ALTER ROLE a PASSWORD\n-- new\n'hunter2'$$",
+            "SELECT $$ALTER ROLE a PASSWORD/* a /* b */ */'hunter2'$$",
+            "SELECT $$ALTER ROLE a PASSWORD'!hunter2'$$",
+            "SELECT $$ALTER ROLE a PASSWORD', hunter2'$$",
+            "SELECT 'ALTER ROLE a PASSWORD'', hunter2'''",
+        ] {
+            let blanked = (Kind::UnexplainedRead, format!("SELECT '...'{MARK}"), false);
+            assert_eq!(shown(Kind::Read, sql, "x"), blanked, "{sql}");
+            assert!(!shown(Kind::Refusal, sql, "x").1.contains("hunter2"), "{sql}");
+        }
+        assert!(!shown(Kind::Read, "SELECT $1", "ALTER ROLE a PASSWORD'!hunter2'").2);
+    }
+
+    #[test]
+    fn a_refusal_ends_before_a_value_that_is_no_string() {
+        for (kept, value) in [
+            ("CREATE ROLE a LOGIN PASSWORD", "‘hunter2’"),
+            ("CRATE ROLE a LOGIN PASSWORD", "“hunter2”"),
+            ("CREATE ROLE a LOGIN PASSWORD", "hunter2"),
+            ("CREATE ROLE a PASWORD", "=hunter2"),
+            ("CREATE ROLE a IN ROLE b PASWORD", " \"hunter2\""),
+            ("CREATE ROLE a IN ROLE b, \"c d\" , e ADMIN f LOGIN PASWORD", " hunter2"),
+        ] {
+            let refusal = shown(Kind::Refusal, &format!("{kept}{value}"), "x");
+            assert_eq!(refusal, (Kind::Refusal, format!("{kept}{CUT}"), false));
+        }
+    }
+
+    #[test]
     fn records_without_a_password_stay_as_they_were() {
         let queries = [
             "SELECT password_changed_at, old_password, \"password\" FROM staff WHERE id = $1",
@@ -283,6 +372,9 @@ mod tests {
             "SELECT 1 FROM t WHERE action IN ('create user account', 'password reset')",
             "SELECT 1 FROM t WHERE a LIKE '%password %' OR a = 'the ''password'' field'",
             "SELECT 1 FROM t -- never the password\nWHERE id = $1",
+            "SELECT 1 FROM t WHERE action IN ('create user with password', 'reset password')",
+            "SELECT 'create user account', password -- hashed\nFROM t",
+            r"SELECT E'Enter your password\n'",
         ];
         let refusals = [
             "SELECT 1 FROM t WHERE name = 'O'Brien'",
@@ -291,6 +383,8 @@ mod tests {
             "BEGIN; UPDATE t SET a='...',b='...'||c||'...';INSERT INTO t VALUES('...'::date,'...')",
             "CREATE USER \"a b\" WITH NOLOGIN CONNECTION LIMIT 5 IDENTIFIED BY '...'; DROP TABLE t",
             "ALTER ROLE a SET daybook.read_log = off",
+            "ALTER ROLE a IN DATABASE d SET daybook.read_log = off",
+            "CREATE ROLE password_admin IN ROLE password_readers, \"b c\" , d ADMIN e LOGIN",
         ];
         let reads = queries.map(|sql| (Kind::Read, sql));
         let refusals = queries.into_iter().chain(refusals).map(|sql| (Kind::Refusal, sql));
