@@ -18,8 +18,9 @@ pub struct Binding {
     given: Vec<(String, Type)>,
     /// What it reads besides, as that had committed.
     sources: Vec<Relation>,
-    /// The committed columns that its names and `*` stood for, by table and cell.
-    columns: Vec<(Space, u16)>,
+    /// The committed columns that its names and `*` stood for, by table, cell and name. Under
+    /// a `*`, a new name can change what other names mean while the same cells are used.
+    columns: Vec<(Space, u16, String)>,
     changed: BTreeSet<Changed>,
     /// Also those that the client has chosen not to see.
     notices: Vec<String>,
@@ -63,8 +64,9 @@ impl Binding {
         };
         let used = plan.bound().relations.iter().filter(|_| !reads_past);
         let columns = plan.bound().columns.iter().filter(|_| !reads_past).filter_map(|used| {
-            committed.table_by_id(used.table)?.place_of_cell(used.cell)?;
-            Some((used.table, used.cell))
+            let table = committed.table_by_id(used.table)?;
+            let column = &table.columns[table.place_of_cell(used.cell)?];
+            Some((used.table, used.cell, column.name.clone()))
         });
         Self {
             columns: columns.collect(),

@@ -52,6 +52,19 @@ async fn an_answered_write_never_commits_as_other_work() {
             "INSERT INTO fill SELECT d.id FROM dose d NATURAL LEFT JOIN intake",
             "ALTER TABLE intake ADD pm INT",
         ),
+        (
+            "UPDATE dose SET pm = (SELECT am FROM (SELECT * FROM intake) i) WHERE am > 0",
+            "ALTER TABLE intake RENAME am TO x",
+        ),
+        (
+            "UPDATE dose SET am = (SELECT pm FROM (SELECT * FROM intake) i) WHERE pm > 0",
+            "ALTER TABLE intake RENAME old TO pm",
+        ),
+        (
+            "INSERT INTO fill SELECT d.id
+            FROM (SELECT * FROM dose) d NATURAL LEFT JOIN (SELECT * FROM intake) i",
+            "ALTER TABLE intake RENAME am TO x",
+        ),
         ("UPDATE dose SET am = 5", "ALTER TABLE dose DROP am, ADD am INT"),
         ("INSERT INTO fill VALUES (1)", REPLACE_FILL),
         (
@@ -85,6 +98,7 @@ async fn a_change_that_leaves_its_work_alone_fails_no_write() {
         ("ALTER TABLE dose ADD y INT; ALTER TABLE dose DROP y", "ALTER TABLE dose ADD x INT"),
         ("TRUNCATE fill", "INSERT INTO fill SELECT 1 FROM generate_series(1, 2000); DROP ROLE ann"),
         ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake DROP old"),
+        ("INSERT INTO dose SELECT id FROM intake", "ALTER TABLE intake RENAME old TO x"),
         (own, NEW_TABLE),
     ] {
         assert_eq!(commit_after(write, change).await, ["COMMIT"], "{write}, {change}");
