@@ -13,3 +13,7 @@ driver's own queries and savepoints still reports nothing.
 **Wrong guess.** Testing whether any step could carry a position missed caught errors, which can but never do.
 
 **Test.** The regression script `commit_reports_no_position`.
+
+**A caught `NOWAIT` was still left out**, as the `third` tester, a model, found with that same script. A refused lock is not held, and its
+step is taken back, so nothing showed that the transaction had looked. It now notes the refusal. Other errors that leave no step, such as
+one at Parse, have read no rows, and still report nothing.

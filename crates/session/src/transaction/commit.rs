@@ -145,8 +145,9 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        let has_looked =
-            self.attempts.is_locking() || self.steps.iter().any(|it| it.result.is_err());
+        let has_looked = self.attempts.is_locking()
+            || self.has_met_lock
+            || self.steps.iter().any(|it| it.result.is_err());
         let Self { caller, settings, attempts, .. } = self;
         let label = Label { actor: &caller.actor(&settings.person), ..Label::default() };
         attempts.finish_locks(label).await.map_err(commit_error)?;

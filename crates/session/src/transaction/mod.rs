@@ -84,6 +84,8 @@ pub struct Work {
     last_read: Option<(TrueAt, u64)>,
     /// Whether the rows of a query that was not a driver's own have brought a position.
     has_given_position: bool,
+    /// A statement has been refused a lock, which leaves no step.
+    has_met_lock: bool,
     /// The catalog, if this transaction has changed it, and the one that it began with.
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
     drawn: Arc<Drawn>,
@@ -136,6 +138,7 @@ impl Work {
             position: None,
             last_read: None,
             has_given_position: false,
+            has_met_lock: false,
             own_catalog: None,
             drawn: Arc::default(),
             request_id: Text::default(),
@@ -192,6 +195,8 @@ impl Work {
         let copy = (is_recorded && !order.changes_savepoints()).then(|| order.clone());
         let added = self.add_step(order, floor).await;
         self.taken_back = copy.filter(|_| added.as_ref().is_err_and(is_transient));
+        self.has_met_lock |=
+            added.as_ref().is_err_and(|error| error.code == SqlState::LOCK_NOT_AVAILABLE);
         added
     }
 
