@@ -109,8 +109,11 @@ impl Session {
     pub(super) fn check_not_rest_of_batch(&mut self, write: &Call) -> Result<()> {
         let is_same =
             |first: &Source| matches!(write.action(), Action::Planned(it) if it.sql == first.sql);
-        self.repeated_batch
-            .take_if(|batch| batch.statement.as_deref().is_some_and(|it| !is_same(it)));
+        // A driver that commits each row by itself sends no `BEGIN`.
+        let is_in_block = self.status != TransactionStatus::Idle;
+        self.repeated_batch.take_if(|batch| {
+            batch.statement.as_deref().is_some_and(|it| is_in_block || !is_same(it))
+        });
         let batch = self.repeated_batch.as_ref().filter(|_| self.settings().request_id.is_empty());
         let Some(RepeatedBatch { position, .. }) = batch else { return Ok(()) };
         let message = format!(

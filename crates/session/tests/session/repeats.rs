@@ -182,6 +182,20 @@ async fn so_is_the_rest_of_a_batch_that_commits_row_by_row() {
 }
 
 #[tokio::test]
+async fn a_write_inside_begin_is_not_the_next_row_of_a_batch() {
+    let (cluster, _) = start().await;
+    let add = format!("?{ADD}");
+    for (session, sum) in [(0, "| 2"), (1, "| 3")] {
+        let session = &mut cluster.session(session, "admin").await;
+        session.query("SET daybook.request_id = 'r'").await.unwrap();
+        assert_eq!(ask(session, &add).await, ["| 1"]);
+        session.query("BEGIN").await.unwrap();
+        assert_eq!(ask(session, &add).await, [sum]);
+        assert_eq!(say(session, "COMMIT").await, ["COMMIT"]);
+    }
+}
+
+#[tokio::test]
 async fn a_repeat_may_leave_out_an_undone_statement_that_was_sent_again() {
     let (cluster, _) = start().await;
     attempt(&cluster, &["SAVEPOINT s", ADD, "ROLLBACK TO s", ADD]).await;
