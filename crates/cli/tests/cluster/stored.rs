@@ -3,7 +3,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use daybook_disk::{RealDisk, SimDisk};
+use daybook_evidence::LogFolder;
+use daybook_evidence::receipt::{Receipt, ReceiptError};
 use tokio::process::Command;
 
 use crate::harness::Cluster;
@@ -73,6 +77,25 @@ async fn stored_folders_and_receipts_verify() {
             "receipt verify receipt.json --keys keys.txt --signers 1 --log daybook-data/log1",
         ] {
             cluster.run(command).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_a_receipt_from_before_version_four_may_be_of_an_answer_since_corrected() {
+    for (release, may_be) in [("0.3.0", true), ("0.4.0", false)] {
+        let record = Path::new(RECORDS).join(release);
+        let cluster = unpack(&record).await;
+        let disk = RealDisk::read_only(cluster.dir().join("log1")).unwrap();
+        let log = LogFolder::open(Arc::new(disk)).unwrap().unwrap();
+        let json = fs::read_to_string(record.join("receipt.json")).unwrap();
+        let mut receipt = Receipt::from_json(&json).unwrap();
+        receipt.answer.rows.clear();
+        let error = receipt.reproduce(&log, Arc::new(SimDisk::new(1))).unwrap_err();
+        match error {
+            ReceiptError::MaybeCorrected(_) => assert!(may_be, "{release}"),
+            ReceiptError::Refuted("answer") => assert!(!may_be, "{release}"),
+            other => panic!("{release}: {other}"),
         }
     }
 }

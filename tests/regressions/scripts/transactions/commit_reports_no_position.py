@@ -36,9 +36,12 @@ def check() -> list[str]:
             db.execute("BEGIN")
             if CONTROL:
                 db.execute("SELECT count(*) FROM t")
-            with contextlib.suppress(
-                psycopg.IntegrityError, psycopg.DataError, psycopg.errors.LockNotAvailable
-            ), db.transaction():
+            with (
+                contextlib.suppress(
+                    psycopg.IntegrityError, psycopg.DataError, psycopg.errors.LockNotAvailable
+                ),
+                db.transaction(),
+            ):
                 db.execute(sql.format(n=n))
             assert db.execute("COMMIT").statusmessage == "COMMIT"
             holder.execute("ROLLBACK")
