@@ -1,6 +1,6 @@
 """Under an id that 0.3.0 stored, a try that rolls back to another savepoint is acknowledged, and not written.
 
-Expected: 22023 (P15), as from 0.3.0. OLD_DAYBOOK is that binary. CONTROL=1 has the new binary store the id.
+Expected: 22023 (P15). 0.3.0 misses it too. OLD_DAYBOOK is that binary. CONTROL=1 has the new binary store the id.
 """
 
 import os
