@@ -17,7 +17,7 @@ Rank 1 comes first. *New* means that 0.3.0 did not have it.
 | W68 | 2, new | `try_sees_no_one_state` | `promises2` | A stored error replaces a statement that succeeded, while the others read today's state. Give `40001` at `ROLLBACK TO` |
 | H28 | 2, new | `lagging_projection_refuses_past` | `strict` | The read log's batches wait to be applied. Try `Ack::OnNotice`, and renew the claim apart |
 | H26 | 2, new | `undone_reload_starves` | `third` | A reload that `ROLLBACK TO` undid still conflicts with the table's writers |
-| R24 | 2, new | `repeat_blocks_later_writes`, `repeat_blocks_plain_writes`, `plain_write_gets_40001` | `promises2`, `third` | The guards against a driver's split batch and its own retry match too widely, and never expire |
+| R24 | 2, new | `repeat_blocks_later_writes`, `plain_write_gets_40001` | `promises2` | The guards against a driver's split batch and its own retry match too widely, and never expire |
 | S14 | 2 | `refusal_without_record` | `promises2` | A fatal error is sent without passing the session's record of refusals |
 | H16 | 2 | `feed_stuck_at_large_entry` | `ledger` | `ask_log` drops a question after 100 ms and throws away a late answer. Keep earlier questions open |
 | H21 | 2 | `restart_on_full_disks` | `ledger` | A new leader answers no read until its first entry commits. Keep a reserve on each disk |
