@@ -117,3 +117,25 @@ now "or within a round trip". Find 4 is a new refusal.
 
 Also not checked: a rolling upgrade, real power cuts, S3, retention by months or years, the sweep of request ids, portals fetched in parts,
 drivers other than libpq under faults, `distant.py`, and ten billion versions. The claimed fixes' own scripts were not run, but for the five in `review.md`.
+
+## Later runs
+
+The same harness and checker, run by a developer on the release build of `764a0df`, with the `strict` default. Four small fixes came after it.
+
+```
+a: --projections 12 --seed 2074220357 --bench 25000 --connections 3000 --no-backup --verify --writes 300 --reads 200 --faults calm,discard,crash-in-catch-up,third-failure,calm
+b: --projections 12 --seed 9472863 --bench 1000 --clerks 60 --holds --interrupts 3 --imports --writes 400 --reads 300 --rest 4 --faults calm,slow-disks,failed-syncs,leader-clock-ahead,empty-disks,empty-projection,kill-all,storm
+```
+
+| Run | Load average | Entries | `saved` checks | `answer` checks | Rules that broke |
+|---|---|---|---|---|---|
+| a | 51 to 18 | 1,909,257 | 31,773 | 35,388 | `known-error` 72 |
+| b | 15 to 32 | 160,878 | 41,290 | 44,318 | `known-error` 88, `timing: wait-limit` 29, `read-log-refusals` 21, `fresh` 3, `ledger-schema-error` 2, `now-is-recent` 1 |
+
+**Both fail the checker.** Neither lost or doubled a write, or gave a wrong `AS OF` answer. Run a held 24,000 to 27,000 entries a second before each fault,
+and kept every timing rule. These matches are by the examples that the checker prints:
+
+- `known-error` is the `55000` after a repeated batch (R24). One case was a `25P02`, which was not traced.
+- `fresh` is two caught `NOWAIT`s, since fixed, and one caught error at Parse (W67).
+- `timing: wait-limit`, `read-log-refusals` and `now-is-recent` came only under slow disks: `wait_limit_renewed`, `refusal_without_record` and `now_is_an_old_entrys`, all open.
+- `ledger-schema-error` is presumably `not_one_snapshot`. It was not traced.

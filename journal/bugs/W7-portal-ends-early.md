@@ -27,3 +27,8 @@ Nothing.
 ## Other ways, and what is left
 
 A bound query's error still went to the next write. `W7-write-gets-portals-error.md` has that.
+
+## The script can still fail, through its own race
+
+`portal_ends_early` failed once after the fix, on a busy machine. With its client starved of the processor it failed 41 times in 96, and each time the
+read log had no `57014`. So the fetch had finished before the cancel came, and asyncpg threw its rows away. The script is in `timed.txt`, unchanged.
