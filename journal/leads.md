@@ -1,0 +1,344 @@
+# Leads from the testers of 0.4.0
+
+What each tester, a model, saw or read and had no time for, in its own words. Each had the build of its day, so some leads have been fixed since.
+A "find" is one of that tester's own, and `bugs/` has those.
+
+## The `clocks` tester
+
+Seen, but with no script of their own:
+- While all writes are refused for clocks, `status --wait` exits with 0 (it prints the trouble), `/health` is 200, no metric names clocks, and deploy/alerts.yml has no rule. `Survey::takes_writes` ignores it too.
+- `status` warns of a clock only at 30 s, though one that is 200 ms off now counts as a lost replica for writes.
+- The first 0.4.0 `backup` into the old folder rewrites `head`, and 0.3.0 then refuses even `--position` before the upgrade. That is safe, but the way back is gone. The notes should say to keep a copy. CHANGELOG.md has no 0.4.0 section yet, though the receipt's message points to it.
+- `backup` across the version gap, either way, says "no log replica gave a commit point (log1 is serving; ...)", and names no version.
+
+From reading, not run:
+- A dead peer's wrong reading counts for 30 s. If the leader then jumps the same way, the two date entries for good.
+- Bounds that no longer overlap are replaced by one reading, however wide (clock.rs, `hear`). With drift and a congested link, "the best round trip" becomes the latest.
+- The reported clock is no longer raised to the last entry's time. After a leader that was 99 ms ahead, `AS OF TIME _time` may get `YD001` where it waited (P36).
+- An upgrade with full log disks admits no reader, as in find 3.
+- `REVOKE` and password changes are writes, so they cannot be made while clocks disagree and reads go on.
+- Not tried: the upgrade from 0.1.0, seven replicas, S3 backups, members changed during the upgrade.
+
+Held:
+- 110 s each on 3 and 5 replicas, 140 kills and pauses, one clock jumping by up to an hour, 12,658 acknowledged increments of W35's key. None lost, no refused write appeared, times within 100 ms, `verify` passes.
+- Upgrades from 0.3.0 and 0.2.0 after SIGKILL. Both refuse a backup that 0.4.0 added to, and 0.3.0's `verify` refuses a new log by its version.
+
+## The `commits` tester
+
+Seen once, with no script:
+- `SELECT <guard that fails>; UPDATE ...` under a session-level id and reason leaves both set. The next unrelated write is saved under that reason, and turns `request_succeeded` from false to true. 0.3.0 passes the label on too.
+- A failed statement that is no write (`LISTEN x`, a mistyped `SET`) now clears the reason, and by reading the id (`session/label.rs`, `may_write`). In 0.3.0 they stayed.
+- After a guard's refusal, a try with one more query before the guard commits (`ordinal`). The same cause as find 1.
+- `SAVEPOINT; TRUNCATE big; ROLLBACK TO; ...; COMMIT` still waits for holders of that table's rows, and gets YD003.
+- With a session-level id, a read-only block that starts with the same query as the request gets 22023 at COMMIT during a repeat. So does 0.3.0.
+- Ids of 0.3.0: a text argument `now` gets 22023 on a repeat, and so does a handled error from Parse with psycopg. 0.3.0 refuses those repeats too.
+
+Read only:
+- A role with only SELECT adds an entry for each failed query in a block under an id.
+- With an id, `AS OF` inside a block now needs the log (`recall` calls `confirm`).
+- Two live tries that each handle different errors may overtake each other for a long time.
+
+Not tried: real psqlODBC, PgBouncer, slow COPY and cancel, merged updates at the row limit, version 1 records, W8 beyond reading.
+
+Tried, with nothing found:
+- 26,173 random pipelines (savepoints, locks, cancels, leader pauses and kills), checked against their answers. Those with 40003 were checked only for double writes.
+- 493 ids, each sent by two clients at once under the same faults: each written once, with equal answers.
+- 386 random committed requests of 0.3.0, and 29 typed values in four ways, repeated after an upgrade: only the last lead above.
+
+## The `disks` tester
+
+- Find 1 without a far follower: a leader elected while a peer was down, or one whose window still starts at the genesis, also sends without an ack.
+- A surviving candidate that holds votes, or a blank disk that a deposed leader admitted just before its pause.
+- Find 2 on three replicas that all get the file, and with a 0.3.0 open segment.
+- `may_fill` drops a blank's first acks and rewinds. On slow links, after a full reboot with one empty disk, the leader needs every replica and might resign first.
+- `Leader::blanks` is never pruned within a term (tiny).
+- `scan.rs:112` may refuse an upgraded replica with a lost vote and damage before its genesis, which peers could have mended.
+- Other users of `committed()` with a copy that has no vote, such as a receipt's replay.
+
+### Tried, and held (once each, on loopback, with no concurrent load)
+Three replicas restored by 0.3.0 and upgraded; five restored by the new build, one empty at first start. A minority with empty folders, bundles or no vote,
+with and without the loss of every marker; `member replace` with and without data. Each healed within a second, no row was lost, and all folders verified against each other.
+
+## The `drivers` tester
+
+### Seen, with no script
+- Sequelize 6's `findOrCreate` fails: it sends `CREATE OR REPLACE FUNCTION`, and the error reads "CREATE OR is not supported". clients.md does not say so.
+- postgres_fdw 15 fails with `use_remote_estimate` ("could not interpret EXPLAIN output"), and on a join that selects whole rows (`r1.*`).
+- A composite foreign key is listed in the order of the parent's key, not as declared: `conkey`, `pg_get_constraintdef`, JDBC's `KEY_SEQ`.
+  The pairs are right. A tool that compares with its model may drop and add the key on each run (not tried).
+- RowDescription names no table, so JDBC's `getTableName`, `isAutoIncrement` and `isNullable` give "", false and unknown.
+- `INSERT ... RETURNING _position; SELECT 1/0` in one message shows a row with a NULL position before the error.
+- `SET CONSTRAINTS` counts as a write, so it gets `25006` in a read-only transaction. By reading, it also uses up a request id.
+- In a load, once: a pipelined transaction got `40001` at a `ROLLBACK TO s`. A later `ROLLBACK TO s` of the same pipeline revived it, and
+  it committed without the statements between. This is probably W3; check that its fix covers a failure of the *commit*.
+- In a load: `34000` for a portal after a pipelined error. By reading, a rewind closes every portal, even those from before the savepoint
+  (`wire/src/connection/mod.rs:298`).
+- In a load: `22023` in failed transactions whose ids were unique. By reading, a `ROLLBACK TO` after a recorded error meets its own record.
+- `'PT59.9999995S'::interval` is a microsecond less than in PostgreSQL.
+
+### Read only
+- In autocommit, Django's `save()` with a given key sends an UPDATE of no rows and then an INSERT. The UPDATE would use up a plain
+  `SET daybook.reason` and request id, and the INSERT would have neither (as leads-3).
+- A suspended portal's Execute does not clear an earlier cancel.
+- A second run of a transaction calls `pg_cancel_backend` and `pg_terminate_backend` again.
+- The rest of find 2: `CREATE TABLE`, load, `GRANT` hides the load from a follower that polls in between.
+
+### Tried, and nothing new
+- 21,000 typed text and binary arguments as bounds of keys; 20,000 spellings of values as drivers send them; random COPY data; binary
+  results and type modifiers of expressions; string literals in stored definitions; catalogs. All against PostgreSQL 15.
+- About 19,000 concurrent pipelined transactions with portals, streaming cursors, COPY, savepoints and deferred keys. Those that committed were
+  replayed in order on PostgreSQL. About 16,000 ran while nodes were killed, stopped and paused. No partitions.
+- Repeats of such transactions under request ids: only record-1, and find 5.
+- A copy kept from the feed through 3,800 random transactions of schema changes and writes (no column renames or added keys).
+- JDBC 42.5.5, postgres_fdw 15, TypeORM's `synchronize`, and about 170 Django migrations, against PostgreSQL.
+
+### Not reached
+- psqlODBC, pgx, Npgsql, postgres.js, Prisma, a PgBouncer that follows prepared statements, and a rebuild from a peer under open cursors.
+
+## The `history` tester
+
+- A join through a secondary index into history of an added key is ten times slower (0.43 s to 4.98 s, 900 lookups, 19,000
+  versions, one run). `ByKey::of` sets up again for each outer row, and `path_cost` may underprice it.
+- Four joins with slow plans took 1.1 to 1.4 times as long as in 0.3.0 (one run, busy machine). `Op::Number` is a possible cause.
+- `CREATE OR REPLACE VIEW` may now turn any `VARCHAR(n)` column into `VARCHAR` (`ViewColumn::admits`), not only history's.
+  0.3.0 refused with 42P16. No harm seen: an insert through it still tests the length.
+- A view over `history()` made before the key's *column* was added still goes by stored row: a change of key is an
+  `update` there, and a delete and an insert in `history()` by the manual. Not documented.
+- Read only: `op_at_horizon` may turn an `update` into an `insert` if a key changed while its index was being built.
+- Not run: the console, `export`, receipts of 0.3.0 over added keys, indexes of 0.2.0, several projections, faults.
+
+### Tried, with nothing found
+- About 90 random stories of declared and added keys (integer, text, numeric, composite; savepoints, reloads, retypes,
+  duplicates and NULLs before the key, views, horizons), checked against `AS OF`, filters and the feed. `verify --log` passed.
+- 65 such stories begun on 0.3.0: only find 4.
+- About 520 joins without history of an added key, against nested loops in Python: no wrong order.
+- Paused cursors over settings, `daybook.reads`, `daybook.applied` and `pg_stat_activity`: no false `XX000`.
+
+## The `imports` tester
+
+Scripts need `PYTHONPATH=imports/repro` and `DAYBOOK`. Finds 2, 4 and 8 use `DAYBOOK_PREVIOUS` (default daybook-0.3.0).
+
+### `named()` in tests/backup/damage.rs (by reading; the test was not run)
+- **Needed** as the code stands: at line 42, `restore(None)` with a lost or cut `head` now returns `Headless`, and would panic.
+- **As strict** on the kind of damage, and on `head` being the file that was harmed. Slightly looser in two ways: the helper supplies the
+  name `head`, so nothing checks that the message has it; and it would accept `Headless` from `verify` or `backup`, which cannot return it today.
+  Asserting `to_string().contains("head")` in that arm closes the first.
+
+### Seen once, no script
+- `--create --type v=bpchar` makes the table, and then fails with "the table was replaced ... while the import ran". 0.3.0 loaded it.
+  The plan's type prints as `character`, and is not the one read back. Use the created table's types.
+- Loaded by 0.3.0 and now refused: `TIME` as `1405`, `140500`, `T14:05`, `9:5`, `24:00:00.0`, `23:59:60`; float `5.`; interval `1 day,2 hours`;
+  and a float `1.234` in a file with tabs (needs `--decimal point`, after which a stopped 0.3.0 load resumes). The changelog should say so.
+- `REAL` takes `16777217` as 16777216 and `0.123456789` as 0.12345679 without `--round`, though files.md now says the rules hold for floats.
+- `--skip-lines` cannot skip only a line with a stray opening quote if a later line ends in `"` (`6"`). 0.3.0 could.
+- A full row above the header is still passed over if a row of only separators parts them (`Adams,York` / `,` / header).
+- Two runs of one data-only dump at once: 7 of about 500 runs were refused with "another dump's load ... has not finished". `prepare` does not leave out its own series. Harmless.
+- `import --table VIEW` now says "there is no table; add --create".
+- After `UPDATE t SET id = id + 100`, or `TRUNCATE` and refill in one transaction, a rerun advises `--again`, which would load every row twice.
+- A restore that fails at once leaves `unfinished` in any `--dir`, even a backup's folder. An empty folder so marked is refused as a new backup's place.
+- An `unfinished` in 0.3.0's form (written by hand): `up` says "run it again", and refuses. If an `up` left it, only deleting helps. `restore` goes on.
+- `restore` accepts another cluster's `admin.password` without a word.
+- 0.3.0's `backup` against new nodes fails with "no log replica gave a commit point (log1 is serving)", and names no version.
+
+### Not tried
+- A follower that trickles bytes holds `backup` for ever, now that only silence ends a reply.
+- A restore into a folder with an interrupted `up`'s flag keeps that flag if it fails early, so `up` would then make an empty cluster.
+- S3, slow links, a restore paused in mid-run, a type change during a part, and whether a dry run's `setval` is rolled back.
+
+### Held
+- 100 s of kills and pauses on 3 logs and 2 projections: 247 files and dumps, each by two racing, killed imports, all exact. 306 backups all exited 0
+  with the write acknowledged just before; `verify` passed.
+- Real `pg_dump` in nine other shapes, each with dry runs and a rerun.
+- A stopped CSV and dump of 0.3.0 resume. A 0.3.0 backup is extended, verified and restored, and a wrong `cluster.key` is refused for it.
+
+## The `ledger` tester
+
+### Read only
+- **A grant is sent again every 100 ms** until it arrives (`log/src/serve/queue.rs`, `Note::Keep`), and its last row may be 16 MiB. On a slow link, one contended large row should fill the main lane.
+- **Answers, source probes and fetches share the bulk lane.** Find 1's abandoned copies should delay a change of source, and push others' answers out of the 32 MiB queue.
+- **Find 13's readers** should also keep a slow leader in place (`raft/slowness.rs`, `carries_large_entry`) and switch off shedding.
+- **Find 4 without damage:** `install` holds the same lock through its syncs.
+- **Hung reads on a projection** each take a blocking thread (`step_aside`), so 512 of them should end as find 3 does. So should 256 long queries beside 256 long writes on one client thread.
+- **A damaged projection on a full disk** cannot empty itself, since `Store::reset` must first write a manifest.
+- **The sweep of request ids** can stick for good on a record near 64 MiB that follows small ones in a batch (`session/src/housekeeping.rs`, `delete_some`).
+- **A roster that a full disk could not save** is never saved again by that process (`cluster/src/membership.rs`, `adopt`).
+- **A restart in the middle of a heavy tile** forgets `leaf_bytes` (`proof/src/tree.rs`), so its proofs may hash gigabytes.
+- **A clock that is over two years fast** stops a node from starting, as its certificate "has expired".
+- Log lines are written on the network thread, so a blocked standard error should freeze it.
+
+### Seen, with no script
+- 100 to 180 feed readers over a 60 MB entry grew a log replica by 1.3 to 1.4 GiB. It levelled off there, so I do not call it unbounded.
+- One early `40003`: see `promise-check.md`.
+
+### Earlier leads that I did not try
+A merge that fills a small disk; the emptied form of store-2; a damaged donor that is never told; a torn `tree-0-N`; over 64 fetchers;
+claims of over 4,096 spans; other parts of a frame past 256 MiB; `now()` getting `YD002`; real power cuts; positions past 2^32.
+
+### Read, with nothing found
+The certifier, rebasing, speculation and watches; the fate of proposals across links and terms; polls and early reads; index backfill;
+deferred keys; holds and sweeps; merges, gaps and installing a copy; the catalog cache.
+
+## The `promises2` tester
+
+- While no majority of the clocks agrees, a lone write gets YD003, but under load many get 40003, with every node in touch.
+- With every link cut, all twelve projections closed sessions with "cannot answer in time, and others can".
+- r10's fall to 8,600 entries a second, with the ledger beside the brief's failures, was not repeated on a quiet machine.
+- Find 1 should also hold for 42501 and other errors at Parse or Bind.
+- A try that ends in 40001 does not always take its refusal back (find 2), so a busy request can need further tries.
+
+## The `reads` tester
+
+- **Unexplained, once:** `ledger_stalled_write_freezes_projection.py` failed in set-up (`status --wait 60` exited 1) on the busy machine. I kept no output.
+  It passed next time, and 91 rounds of start, SIGTERM, start were clean.
+- Under `strict` and load, `BEGIN; SELECT count(*) FROM daybook.reads WHERE time > ...; INSERT; COMMIT` got 40001 in 46 of 50 tries (`synced`: 13 of 51). A quiet cluster is fine.
+- By reading: `forget_unreleased` drops a ticket noted after `wait_to_release` (a `daybook.receipt()` row made during `FETCH`). If an error follows in that request, its rows may leave uncommitted.
+- By reading: a failed login is now answered before its record is written, so a kill can lose it (P87).
+- Any role can drop its own parameters from its record, by adding a string with `password '`. Documented, and the read stays `possible`, but it can never be settled.
+- Not tried: real power cuts and the boot id, a full disk under `read-log-custody`, gaps after `restore`, console receipts over the new lane, drivers other than psycopg.
+
+### What held
+- The scripts for S1, `member remove`, the `status` remedy, and ledger 2 and 3 pass.
+- 18 scripts, simple and pipelined, as `strict` with the log paused: no row left, and the connections stayed.
+- Ten kinds of `strict` work, with the leader paused and then killed: no error but 40001, and no wait over 0.2 s. No history checker was run.
+- Sound 0.3.0 files are committed once, with no false gap. A change to `strict` lost no read of an open transaction.
+
+## The `schemas` tester
+
+### Seen once on the real system, no script
+- **S2, stored state.** A view that a member gave to a superuser under 0.3.0 still reads every table after the upgrade. The upgrade notes should say to review such views.
+- **P42.** For a 0.3.0 table named `pg_settings`, `SELECT * FROM pg_settings AS OF POSITION p` silently gives the catalog after the upgrade. Intended, but the changelog has no entry for this or any other change here.
+- **New.** `d DATE DEFAULT '302027-01-05'`, then `TYPE TIMESTAMP`: 0.3.0 refused. Now it is accepted, and each insert that uses the default gets `22008`. The `CAST` from `retype.rs:121` is bound and never evaluated.
+- Unquoted and rounded constants still change at a retype: `INT DEFAULT 1.5` gives 2, then 1.5. `NUMERIC(5,1) DEFAULT '1.25'` gives 1.3, then 1.25. `CHECK (x / 30 = 1)` keeps its text from `INT` to `NUMERIC`. I believe PostgreSQL does the same; not run.
+- With a composite self-reference, `UPDATE staff SET pharmacy = 2, id = id + 1` silently gives a row another manager, as in 0.3.0. It follows from "a reference that the statement itself changed is not cascaded", though `manager` was not changed. `27000` would be safer.
+- `REVOKE` on a dropped table's name by a role with no right to it now succeeds as a no-op (was `42P01`). By the code, it tells who holds grants there.
+- `status` does not say that a restore has paused retention.
+
+### Tried, and sound
+- 25 s of 8 clients on 2 projections, with cascades, key shifts, upserts and locks: 11,218 transactions and 3,295 checks, with no duplicate, orphan or wrong parent. No faults were injected.
+- Reads and DML over stray entries; unique keys after a retype; two restores in a row, with `verify`; large JSON and arrays; about 80 keywords as new column names; 42 forms of check through a `VARCHAR` widening.
+
+### Not tried
+- Month ends on a real clock (read only). Kills during a build. Data of 0.2.0. Stray entries under a primary key that was added later, in `history()` and `diff()`. The memory of `Cascades::plan` with millions of children. The cost of the new rechecks on index reads.
+
+## The `second` tester
+
+### The two changed tests in crates/cli/tests/cluster/imports.rs (read, not run)
+- `a_file_whose_rows_have_gone_is_never_called_loaded`: **needed** by the new rule ("empty now, or refuse"), and as strict about the rows after an emptying. It **drops the `SELECT 1` round**, which the rule did not require: two files in a table that was never emptied, each run again without `--again`. Put that back. It also makes plain that `TRUNCATE`, then reloading several files, needs a fresh label each time for all but the first.
+- `the_parts_that_0_3_0_loaded_are_recognised_and_those_that_failed_are_not`: **needed only because of find 5, and less strict.** The parent moves to another table and the dump runs first, so that no row of `t` is written before the dump resumes. The old case now fails on the real system. The added check of the next id is a gain.
+
+### Seen, not written up
+- A daily `TRUNCATE` and import of a file whose first or last two rows stay the same slows with each day: 0.18 s to 0.8 s over 30 rounds of 20,000 rows, and 0.17 s to about 1 s over 50 rounds of 5 rows. 0.3.0 stays at 0.1 s. `refuse_edited_copy` (series.rs) asks about every earlier file, and notes never expire.
+- `"3 days,4 hours"` for an `INTERVAL` loaded in 0.3.0 and is refused now. It may predate this diff.
+- `pg_get_viewdef` shows the old name in `'w'::regclass` after a rename, while the view follows the new one. It does so for plain table names too, as in 0.3.0.
+- Small unprepared statements took 8 to 20% more CPU than in 0.3.0 (noisy machine). `stack_bytes` (parse/nested.rs) now asks for 64 KiB a token on every parse. Measure it.
+
+### Not tried
+- A file that 0.3.0 loaded has no "pair" notes, so an edited copy should still load twice. files.md does not say so.
+- Two different files that share their first or last two rows are refused, as documented. Judge how common that is.
+- `would_insert` (server.rs) leaves `BEGIN` open on an error, and needs `SELECT` if `RETURNING 1` does.
+- Skewed clocks, the restore's genesis time, repeats of index builds past the horizon, sequence clashes from 0.2.0, the copied folder's ports, and H5's freezes.
+
+## The `segments` tester
+
+- Catch-up now needs the leader's disk for each parcel. A leader whose reads hang, or whose 64 `disk_answers` are taken by readers of old entries (`running.rs:156`), may stall a refill that sound followers could serve.
+- `Word::Unreadable` accepts the lender's word. With find 1 on a lender and damage on the leader, foreign entries could spread.
+- `Segment::frames` drops a whole span (about 128 KiB) if its last frame is bad, where 0.3.0 lost one frame. That matters to a running lone replica.
+- A rebooted lone replica whose only open segment is missing starts from its sealed ones, though sealing always waits for a later frame, so the loss can be seen. This is the last step of find 4.
+- In a restored cluster, a leader that has just mended a lost segment from before the genesis has `sealed_end` below it. An empty follower could append those entries, and a crash would then give a false `ForeignLog`. The window is short.
+- Find 2 with a surviving *candidate* that already holds votes, which the model also excludes.
+- Find 1 for a chain of restores (A, B, C), and for offline `verify`.
+
+### Tried, and held
+- About 250 rounds of one-replica faults under load, on two clusters of three; one was restored by 0.3.0 from five replicas and then upgraded. Faults: empty folder, kills soon after start, missing, cut, zeroed and stale segments, lost vote or marker.
+  All 6,750 acknowledged writes kept their positions, and every folder verified at the end. There were no partitions, so W1's discarded tails were mostly checked by reading only.
+- H13: keys of up to 8 KB with shared prefixes or suffixes, an index, updates and deletes, begun on 0.3.0 and upgraded. Scans and lookups at past positions matched a model, `verify` passed, and the largest file had 62 MB.
+  The projection's peak memory was 1.9 GB; I did not find out why. I did not run the full 4 GiB case.
+- Refill with 55 MB entries: as fast as 0.3.0, with no growth in the leader's memory.
+
+## The `statements` tester
+
+Not shown, unless it says so.
+
+- Parse, Bind, Describe(statement), Execute: `refresh` replaces the statement, but the portal keeps the old one, and so is checked against a description that was not sent.
+- Find 1 behind PgBouncer, where the next statement may be another client's.
+- Find 4 for portals and cursors.
+- `is_misled` needs `seen < made_at`, so a binary argument is never called stale for an older schema.
+- `stack_bytes` maps up to 83 MB for each parse with more than four JOINs. Cost not measured.
+- Seen, but it is H5: a one-row INSERT under a CHECK with a slow pattern still blocks other sessions. The fix tests checks for `is_volatile` only (write/src/dml/mod.rs:98); `is_brief` would cover it.
+- Request records of version 3 are written whatever the cluster version. That is safe only because 0.4.0 needs a full stop.
+- Not tried: lagging projections, node faults, postgres.js, tokio-postgres.
+
+### The two assertions in pipelines.rs (by reading; tests not run)
+
+- `positions.len()` 2 to 3: right for the new behaviour, and as exact. It records a real change (find 7), and like the old one it checks no position's value.
+- `error 0A000 (prepare again)`: right, and stricter, since it also requires the routine name.
+
+### What held
+
+- JDBC with untyped arguments across a widening: 60 combinations of batch, generated keys, RETURNING and reuse. Its own retry kept the id and reason.
+- psqlODBC across a widening; 9 forms of ORDER BY numbers; blocking functions in defaults, checks, LIMIT and RETURNING.
+- About 45 EXECUTE arguments and 25 text arguments answer as in 0.3.0, but for the wording of errors. So do the read log's parameters.
+
+## The `strict` tester
+
+- A small `daybook.wait_limit` now fails token reads on a sound cluster: 22 of 30 at 1 ms and 2 of 30 at 5 ms, but none at 0, which gets a second. 0.3.0: none. Documented, but a trap (`witness/unsent.rs:82`).
+- 30 clients with `FOR UPDATE` on one row took 3.5 s, against 2.0 s in 0.3.0 (one run, busy machine). The lock is held over one more commit, so P60's limit comes sooner. Not tried with thousands, or with distance.
+- By reading: a transaction that reads `daybook.reads` and conflicts may claim part of space 4, and hold up batches and so every reader. I saw no delay.
+- By reading: find 2 should also work with a suspended portal.
+- By reading: `had_role` takes 0.3.0's unset roles for `strict`. That matters once `reads` find 6 is fixed by a gap that reaches back before the upgrade.
+- Not tried: the console, `restore`, `bench`, full disks, power cuts, drivers other than psycopg.
+
+### What held
+- `known_reads_lost_with_a_disk.py` passes.
+- After an upgrade from 0.3.0, eight readers ran through `receipt`, `export`, `import`, `backup`, `lead`, `renew`, `member remove`, SIGTERM, a rolling restart of the log, a lost projection disk and a killed leader:
+  1,031 answered reads, each with one record, and errors only on the projections that were stopped. `demo` works.
+- While the clocks differ, default reads go on: beside refused writers, in a transaction, on an emptied projection, under the fast leader and after a restart.
+- With no majority, failing scans, errors that quote a row, `EXPLAIN ANALYZE` and new cursors let no row out.
+
+## The `third` tester
+
+Seen:
+- history-4's `stored` case still fails with `DAYBOOK_OLD` set. The diff renames the variable to `DAYBOOK_THIRD` in the regression copy, so the case runs only if that is set. A grep found no note of the exception in the changelog.
+- `INSERT ... WHERE EXISTS (SELECT * FROM s)` now gets 40001 after another's `ADD COLUMN` on `s`. 0.3.0 commits. Documented, but needless.
+- Under an id of 0.3.0, ROLLBACK TO a missing savepoint gives 3B001 where it gave 22023, and once the reverse. Nothing is written.
+
+By reading, not tried:
+- `Refusals::find` stops at the first missing key. Once housekeeping deletes an expired refusal 0, a younger refusal 1 is invisible, and comes back when 0 is used again.
+- `give_up` runs only at ROLLBACK. After a lost connection, commits-1 (b) and (c) should remain.
+- `give_up` records a borrowed error that is no longer true, and checks no fence of its own.
+- `label.rs` `may_write`: an `EXECUTE` of a write that cannot be parsed no longer uses up the reason.
+- The batch guard is not armed for a row-by-row batch with literals (psycopg2's `executemany` in autocommit).
+
+Not tested beyond the finds' own scripts: segments, the marker, `verify`, join order. Not run: history-3, and a reload over a slow link.
+
+Changed tests:
+- wire/schema_changes.rs: needed for the new guard, and still checks the rows. It now asserts a 55000 for what 0.3.0 allowed (find 2).
+- stories/refusals.txt: needed. `SELECT 1` keeps the old case on the refusal path, and NULL is commits-7. As strict, except that a second try getting the standing error is no longer sent there (story `two` covers it). The added `SELECT 1` steps around find 1, and story `ended` asserts it.
+- passwords.rs: the changed expectations cut more, or differ by a space. As strict for those texts, but the rules are looser (find 6).
+- wire/endings.rs: not in fix.diff.
+
+## The `tools` tester
+
+Seen once by hand, with no script:
+- A file of several parts, run again with `--skip-lines 2`, is loaded a second time with exit 0 (7 rows became 13). files.md says that changed options are refused. It is user-8's kind: take the first row's digest before any line is skipped.
+- `receipt --out` replaces a symbolic link or a pipe with a plain file, and exits with 0. The link's target keeps its old contents (cli/src/receipt.rs:134). `export` writes through. By reading, root's `--out /dev/stdout` would replace that too; I did not try it.
+- `verify` says ok, with no "not checked" line, for a damaged or missing `label`, `read-log-*` or `tree-twin-head`, a missing `tree-head`, and a `vote` with one half damaged. It exits with 1 for a blank log replica's folder that has only its `label`.
+- A dump made with `--rows-per-insert` says "loaded 1 rows" for 4: statements are counted.
+- `import` takes `20240-01-31 10:00` into a `DATE` and drops the time, drops the offset of such a year in a `TIMESTAMP`, and ignores `--time-zone` for a year BC (cells.rs, `None => return Ok(as_sql(..))`).
+- JSON Lines writes `0044-03-15T12:00:00Z BC`, which is not ISO 8601.
+
+From reading only:
+- A dump's `--dry-run` rehearses nothing if an earlier dump with the same first statement was loaded (dump/mod.rs, the receipt before `rehearse`).
+- A table that is replaced by a copy between two parts gets the later parts under the old table's request ids. A second run would then load every row again.
+- `status`, with most log disks blank, does not say to run `backup` at once, as operations.md does.
+- `member remove` and `replace` tell the leaving node before they save the list. Ctrl-C during its drain leaves a signed generation that the operator's folder lacks (near known-4).
+- A dump's part that passes 64 MiB only at `COMMIT` would use up its id, and the halved part could not be sent.
+
+Tried, and found sound:
+- 69 random moves, key changes, kills and renewals, beside writers, backups and killed imports: all 32,072 acknowledged writes at their positions, no backup short, and 99 files each loaded once. A node that was paused during its `replace` keeps running, which is known.
+- Six restores in a row through 1, 3, 5 and 7 replicas, with wiped disks and lost markers. Restores of 140 MB with horizons and `TRUNCATE`, checked by `verify --log`.
+- 4,170 queries and views before and after the upgrades from 0.1.0 and 0.2.0. Random schema histories across upgrade, receipt, replay and restore. Imports resumed, and read records left waiting, across an upgrade.
+- About 40 real `pg_dump`s, compared with PostgreSQL 15 where they loaded. `export` against `sql` for 90 expressions with type modifiers.
+- The lead about two marker folders: by reading, each folder has its own incarnation, so a majority knows that the older one is retired.
+
+Not reached: S3 (read, not run), power cuts during the commands, `renew` beside `member replace`, and the systemd unit.
