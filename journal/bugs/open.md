@@ -13,6 +13,7 @@ Rank 1 comes first. *New* means that 0.3.0 did not have it.
 | S2 | 2 | `horizon_hides_borrowed_view` | `second` | Only expired entries say who changed the view. See its file |
 | W18 | 2 | `horizon_still_changes_op` | `history` | Only for reloads that 0.3.0 stored. See its file |
 | W29 | 2 | `uuid_drawn_per_row_in_subquery` | The fixer of W29 | An item that could see an outer row is not kept |
+| W58 | 2 | `resorted_file_loads_twice` | The fixer of W58 | A file is known by its bytes and its first and last rows. See its files |
 | W49 | 2 | `feed_skips_during_regrant` | `drivers` | The feed filters tables by today's grants and moves on. Refuse at an entry where the role gains or loses a table |
 | W68 | 2, new | `try_sees_no_one_state` | `promises2` | A stored error replaces a statement that succeeded, while the others read today's state. Give `40001` at `ROLLBACK TO` |
 | H28 | 2, new | `lagging_projection_refuses_past` | `strict` | The read log's batches wait to be applied. Try `Ack::OnNotice`, and renew the claim apart |
