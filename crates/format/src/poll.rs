@@ -26,7 +26,7 @@ pub struct Standing {
     pub leadership: Leadership,
     /// Its incarnation, if that is confirmed.
     pub confirmed: Option<Incarnation>,
-    /// From a leader that has committed in its term.
+    /// From a leader that knows how much earlier terms committed.
     pub report: Option<LeaderReport>,
 }
 

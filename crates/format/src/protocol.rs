@@ -48,8 +48,8 @@ pub enum ToLog {
     /// To the leader: this link's projection has writers, and is falling behind. For a moment,
     /// refuse as busy the bulk proposals of other links. It affects progress only.
     Behind { link: Position },
-    /// To every replica at once. Only the leader's copy has footprints. A leader that has not yet
-    /// committed in its term also takes it as an `AskCommit`.
+    /// To every replica at once. Only the leader's copy has footprints. A leader that has nothing
+    /// to report yet also takes it as an `AskCommit`.
     Poll { ask: u64, footprints: Vec<Footprint> },
 }
 

@@ -64,8 +64,9 @@ pub(crate) enum Says {
     Ping(Ping),
     /// Your term is over. Mine is on the envelope.
     Outdated,
-    /// My log has named a later incarnation of you than this one, and that one is silent.
-    Retired(Incarnation),
+    /// Draw a new incarnation, if this is yours. Either my log has named a later one, which is
+    /// silent, or nothing can commit while you stay confirmed and lack my last incarnation entry.
+    Redraw(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
         last: Position,
@@ -86,6 +87,10 @@ pub struct Ping {
     pub finds_leader_slow: bool,
     pub confirmed: bool,
     pub stalled: bool,
+    /// Whether it would sync an entry that it was sent now.
+    pub is_ready: bool,
+    /// How many replicas it knows to count and be ready, itself among them, and no peer that leads.
+    pub ready_followers: usize,
     pub quorum_round_trip: Option<Duration>,
 }
 
@@ -163,6 +168,10 @@ pub(crate) struct Ack {
     pub round: u64,
     /// The follower's disk holds the leader's log up to here.
     pub durable: Position,
+    /// Where the log on its disk ends, whoever's it is.
+    pub stored: Position,
+    /// It knows the leader's log to be committed up to here.
+    pub commit: Position,
     pub rewind: Option<Rewind>,
     pub assembled: Option<Assembled>,
     pub confirmed: bool,

@@ -174,6 +174,33 @@ impl Latencies {
         core.latencies.live(now).find(is_fit).map(|it| it.member.id)
     }
 
+    /// Whether that follower of this leader could commit in its place.
+    pub fn could_commit(core: &Core, follower: LogId) -> bool {
+        let heard = core.latencies.latencies[follower.index()].heard;
+        heard.is_some_and(|it| {
+            Self::with_own(core, it.ping.ready_followers) >= core.config.majority()
+        })
+    }
+
+    /// A count of ready replicas, with this one if it is.
+    fn with_own(core: &Core, others: usize) -> usize {
+        others + usize::from(core.counts(core.member()) && core.storage.is_ready(core.now.time))
+    }
+
+    /// A peer that `follows` and could commit as leader, when this one cannot.
+    pub fn better_leader(core: &Core, follows: impl Fn(LogId) -> bool) -> Option<LogId> {
+        let now = core.now.time;
+        let is_fit = |it: &&Heard| follows(it.member.id) && Self::could_commit(core, it.member.id);
+        let best = Self::ready(core).find(is_fit)?;
+        let is_better = Self::with_own(core, Self::ready(core).count()) < core.config.majority();
+        (is_better && !core.latencies.carries_large_entry(now)).then_some(best.member.id)
+    }
+
+    /// The peers that would help to commit an entry.
+    fn ready(core: &Core) -> impl Iterator<Item = &Heard> {
+        core.latencies.live(core.now.time).filter(|it| it.ping.is_ready && core.counts(it.member))
+    }
+
     /// Makes the next ping go out in this step.
     pub fn hurry(&mut self) {
         self.ping_due = Time::default();
@@ -223,6 +250,8 @@ impl Latencies {
         core.latencies.ping_due = now + (core.config.timing.ping - TICK / 2);
         core.latencies.summary = Self::summarize(core, leads);
         let has_time = core.agreed_time().is_some();
+        let ready_followers =
+            Self::with_own(core, Self::ready(core).filter(|it| !it.ping.leads).count());
         for peer in core.config.peers() {
             let echo = core.latencies.latencies[peer.index()].owed.take().map(|owed| Echo {
                 to: owed.member.incarnation,
@@ -238,6 +267,8 @@ impl Latencies {
                 finds_leader_slow,
                 confirmed: core.me.confirmed,
                 stalled: core.storage.is_stalled(),
+                is_ready: core.storage.is_ready(now),
+                ready_followers,
                 quorum_round_trip: core.latencies.summary.quorum_round_trip,
             };
             core.say(peer, Says::Ping(ping));

@@ -141,7 +141,19 @@ impl Follower {
                 bytes: bytes.len(),
             });
             let is_blank = is_blank_under_leader(core);
-            let ack = Ack { to, round, durable, rewind, assembled, confirmed, is_blank, stalled };
+            let (stored, commit) = (core.held(), core.storage.commit().min(self.matched));
+            let ack = Ack {
+                to,
+                round,
+                durable,
+                stored,
+                commit,
+                rewind,
+                assembled,
+                confirmed,
+                is_blank,
+                stalled,
+            };
             core.say(leader, Says::Ack(ack));
         }
     }

@@ -8,6 +8,7 @@ use daybook_format::probe::reached;
 use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
+use super::streak::Streak;
 use crate::core::{Core, Latencies};
 use crate::message::Says;
 
@@ -17,6 +18,8 @@ pub struct Handover {
     attempt: Option<Attempt>,
     /// Until then, a leader with a failing disk or clock does not try again.
     resting_until: Time,
+    review_at: Time,
+    outdone: Streak,
 }
 
 /// A chosen heir.
@@ -38,7 +41,13 @@ struct Attempt {
 impl Handover {
     pub fn new(core: &Core) -> Self {
         let resting_until = core.now.time + core.config.timing.election;
-        Self { request: None, attempt: None, resting_until }
+        Self {
+            request: None,
+            attempt: None,
+            resting_until,
+            review_at: core.now.time,
+            outdone: Streak::default(),
+        }
     }
 
     pub fn request(&mut self, core: &Core, heir: LogId) {
@@ -46,11 +55,19 @@ impl Handover {
         self.request = Some(Request { heir, needs, expires });
     }
 
-    /// A leader that cannot date entries gives way to a replica that can.
-    pub fn review_clock(&mut self, core: &Core) {
+    /// A leader that cannot commit, or date entries, gives way to a replica that can.
+    pub fn review(&mut self, core: &Core, live: impl Iterator<Item = Report> + Clone) {
+        if core.now.time < self.review_at {
+            return;
+        }
+        self.review_at = core.now.time + core.config.timing.heartbeat;
+        let follows = |id| live.clone().any(|it| it.member.id == id);
+        let (now, better) = (core.now.time, Latencies::better_leader(core, follows));
+        let has_lasted = self.outdone.reaches(core.config.timing.election, now, better.is_some());
         if self.request.is_none()
-            && core.now.time >= self.resting_until
-            && let Some(heir) = Latencies::better_timekeeper(core)
+            && now >= self.resting_until
+            && let Some(heir) =
+                better.filter(|_| has_lasted).or_else(|| Latencies::better_timekeeper(core))
         {
             self.request(core, heir);
         }
@@ -78,7 +95,9 @@ impl Handover {
             self.attempt = None;
             return true;
         }
-        let fit = live.filter(|it| !it.stalled && core.counts(it.member));
+        // An election gains nothing if its winner could not commit.
+        let could_commit = |it: &Report| is_retiring || Latencies::could_commit(core, it.member.id);
+        let fit = live.filter(|it| !it.stalled && core.counts(it.member) && could_commit(it));
         let is_chosen = |it: &Report| {
             self.request.is_some_and(|r| r.heir == it.member.id && it.durable >= r.needs)
         };
@@ -97,7 +116,7 @@ impl Handover {
         let Some(attempt) = &mut self.attempt else { return true };
         let last = storage.last().position;
         if now >= attempt.ends || (heir.is_none() && storage.commit() == last) {
-            *self = Self { request: None, attempt: None, resting_until: now + timing.election * 2 };
+            *self = Self { resting_until: now + timing.election * 2, ..Self::new(core) };
             return !is_retiring;
         }
         // An heir that lacked entries ignored the last order, so each gain earns it another.

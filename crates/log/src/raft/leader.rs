@@ -11,6 +11,7 @@ use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Tip};
 use super::election::Voter;
 use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
+use super::streak::Streak;
 use crate::ClientId;
 use crate::core::{Core, Member};
 use crate::message::Ack;
@@ -26,7 +27,7 @@ struct Ask {
     number: u64,
     /// A quorum must answer this round first.
     round: u64,
-    /// The commit point when it arrived, or the first of this term. A later one would be no
+    /// The commit point when it arrived, or when this leader was first informed. A later one would be no
     /// fresher, and its reader would wait longer for it to be applied.
     commit: Option<Tip>,
 }
@@ -35,9 +36,12 @@ struct Ask {
 pub struct Leader {
     /// This term's first entry. No earlier one commits by being counted.
     first: Position,
+    /// Whether its commit point is known to hold all that earlier terms have committed, or ever will.
+    is_informed: bool,
     /// The last incarnation entry, and the first round to announce it.
     incarnations_at: Position,
     incarnations_round: u64,
+    obstructed: Streak,
     /// What happens now is announced in this round or a later one.
     round: u64,
     /// Whether `round` has been sent, so that an answer to it may predate what happens now.
@@ -69,14 +73,18 @@ impl Leader {
                 member,
                 round: 0,
                 durable,
+                stored: None,
+                commit: Position::ORIGIN,
                 stalled: false,
                 heard_at: now,
             })
         };
         let mut leader = Self {
             first: last.next(),
+            is_informed: false,
             incarnations_at: last.next(),
             incarnations_round: 1,
+            obstructed: Streak::default(),
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
@@ -143,6 +151,8 @@ impl Leader {
             member: core.member(),
             round: self.round,
             durable: core.held(),
+            stored: Some(core.held()),
+            commit: core.storage.commit(),
             stalled: core.storage.is_stalled(),
             heard_at: core.now.time,
         };
@@ -201,7 +211,7 @@ impl Leader {
     }
 
     /// Answers at once: the projection hears from the followers itself whether this term is over.
-    /// Until the term's first entry commits there is nothing to report, so the poll waits as an ask.
+    /// Until this leader is informed there is nothing to report, so the poll waits as an ask.
     pub fn poll(
         &mut self,
         core: &mut Core,
@@ -209,7 +219,7 @@ impl Leader {
         ask: u64,
         footprints: &[Footprint],
     ) -> Option<LeaderReport> {
-        if core.storage.commit() < self.first && !planted("poll-before-first-commit") {
+        if !self.is_informed && !planted("poll-before-first-commit") {
             self.serve(core, client, ToLog::AskCommit { ask });
             return None;
         }
@@ -226,14 +236,13 @@ impl Leader {
     /// Commits, answers and sends. Returns whether to go on leading.
     pub fn advance(&mut self, core: &mut Core, is_retiring: bool) -> bool {
         self.advance_commit(core);
+        self.learn_inherited_commit(core);
         self.close_batch_if_due(core);
         core.confirm_if_ready(core.held());
         self.sequencer.announce_commits(core);
         self.answer_asks(core);
         self.sequencer.advance_queue(core);
-        let is_heartbeat = core.now.time >= self.heartbeat_at;
-        if is_heartbeat {
-            self.handover.review_clock(core);
+        if core.now.time >= self.heartbeat_at {
             self.fresh_round();
         }
         if !std::mem::replace(&mut self.is_round_sent, true) {
@@ -248,6 +257,7 @@ impl Leader {
         let (now, patience) = (core.now.time, Self::patience(core));
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let live = reports.filter(|report| now.since(report.heard_at) < patience);
+        self.handover.review(core, live.clone());
         self.handover.advance(core, live, is_retiring) && self.is_in_touch(core)
     }
 
@@ -280,23 +290,52 @@ impl Leader {
         }
     }
 
+    /// Finds out how much of the inherited log has committed, even if full disks keep this term's
+    /// first entry from committing. Every quorum has a disk with each committed entry. So if one has
+    /// entered this term with nothing past the commit point, no earlier term can have committed more.
+    fn learn_inherited_commit(&mut self, core: &mut Core) {
+        if self.is_informed {
+            return;
+        }
+        let commit = self.reports(core).map(|report| report.commit).max().unwrap_or_default();
+        core.storage.commit_to(commit);
+        self.is_informed = commit >= self.first
+            || self.has_quorum(core, |report| report.stored.is_some_and(|end| end <= commit));
+    }
+
     /// Lets the last incarnation entry commit while a blank disk is still filling: a majority holds it, and
     /// every other replica has promised, by answering, not to count until it holds it too.
     fn are_incarnations_assured(&self, core: &Core) -> bool {
+        self.unassured(core).is_some_and(|mut rest| rest.next().is_none())
+    }
+
+    /// The confirmed replicas that lack the last incarnation entry, if a majority holds it and
+    /// all the rest have answered its announcement.
+    fn unassured<'a>(&'a self, core: &Core) -> Option<impl Iterator<Item = Report> + use<'a>> {
         let holds = |report: &Report| report.durable >= self.incarnations_at;
-        let promised =
-            |report: &Report| report.round >= self.incarnations_round && !report.member.confirmed;
-        self.reports(core).filter(holds).count() >= core.config.majority()
-            && self.reports(core).filter(|it| holds(it) || promised(it)).count()
-                == core.config.replicas
+        let answered = |report: &Report| holds(report) || report.round >= self.incarnations_round;
+        (self.reports(core).filter(holds).count() >= core.config.majority()
+            && self.reports(core).filter(answered).count() == core.config.replicas)
+            .then(|| self.reports(core).filter(move |it| !holds(it) && it.member.confirmed))
+    }
+
+    /// The replicas that alone have kept the last incarnation entry from committing for some time,
+    /// as a full or hung disk does. With new incarnations they would be unconfirmed, and not in its way.
+    pub fn obstacles(&mut self, core: &Core) -> Vec<Member> {
+        let (now, limit) = (core.now.time, core.config.timing.election * 2);
+        let is_waiting = core.storage.commit() < self.incarnations_at
+            && self.reports(core).all(|it| now.since(it.heard_at) < Self::patience(core));
+        let unassured = is_waiting.then(|| self.unassured(core)).flatten();
+        let members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
+        if self.obstructed.reaches(limit, now, !members.is_empty()) { members } else { Vec::new() }
     }
 
     /// Raft's read index (Ongaro's thesis, section 6.4). A quorum that answers a round sent after
-    /// the ask had elected nobody else when the ask arrived, so nothing newer had committed. Before
-    /// this term's first entry commits, the commit point here may be behind the last leader's, so
-    /// asks wait for that too.
+    /// the ask had elected nobody else when the ask arrived, so nothing newer had committed. Until
+    /// this leader is informed, its commit point may be behind the last leader's, so asks wait for
+    /// that too.
     fn answer_asks(&mut self, core: &mut Core) {
-        if self.asks.is_empty() || core.storage.commit() < self.first {
+        if self.asks.is_empty() || !self.is_informed {
             return;
         }
         let arrived = self.asks.iter_mut().rev().take_while(|ask| ask.commit.is_none());

@@ -23,6 +23,7 @@ mod liveness;
 mod progress;
 mod retired;
 mod slowness;
+mod streak;
 
 use std::time::Duration;
 
@@ -33,7 +34,7 @@ use rand::Rng;
 
 pub use leader::Leader;
 
-use crate::core::{Core, Latencies, ignores_incarnations, is_clearly_slower};
+use crate::core::{Core, Latencies, Member, ignores_incarnations, is_clearly_slower};
 use crate::hard_state::HardState;
 use crate::message::{Ping, Says};
 use crate::serve::KeyTable;
@@ -152,7 +153,7 @@ impl Raft {
             Says::VoteReply(reply) => {
                 self.election.take_reply(core, (from, incarnation), is_current, reply)
             }
-            Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
+            Says::Redraw(incarnation) if incarnation == core.me.incarnation => self.redraw(core),
             // A deposed leader must not be acknowledged, or it could commit over its successor.
             // Telling it spares its clients the wait for check-quorum.
             Says::Append(_) if !is_current => core.say(from, Says::Outdated),
@@ -191,7 +192,7 @@ impl Raft {
                 }
             }
             Says::Resigned => self.election.suspect(core, from, Cause::Other),
-            Says::TakeOver { .. } | Says::Retired(_) | Says::Outdated | Says::Ping(_) => {}
+            Says::TakeOver { .. } | Says::Redraw(_) | Says::Outdated | Says::Ping(_) => {}
         }
         Ok(())
     }
@@ -226,7 +227,7 @@ impl Raft {
             reached("log-retired-incarnation-ignored");
             let alone = to.map(|_| self.retired.hear_retired(from, core.now.time, (term, round)));
             if alone >= Some(self.probation(core)) {
-                core.say(from, Says::Retired(incarnation));
+                core.say(from, Says::Redraw(incarnation));
             }
             return is_unchecked;
         }
@@ -288,6 +289,7 @@ impl Raft {
     }
 
     fn lead(&mut self, core: &mut Core, voters: &[Voter]) {
+        core.storage.catch_up.aim(None);
         let table = std::mem::take(&mut self.key_table);
         self.leader = Some(Box::new(Leader::new(core, voters, table)));
     }
@@ -334,6 +336,16 @@ impl Raft {
         }
         if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
             self.resign(core);
+        }
+        for Member { id, incarnation, .. } in
+            self.leader.as_mut().map(|it| it.obstacles(core)).unwrap_or_default()
+        {
+            reached("log-obstacle-redrawn");
+            if id == core.config.id {
+                self.redraw(core);
+            } else {
+                core.say(id, Says::Redraw(incarnation));
+            }
         }
         Latencies::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
         self.observed.advance(core, self.leader.is_some());

@@ -29,15 +29,15 @@ impl Storage {
         out: &mut impl Requests,
     ) {
         let rested = now.since(self.written_at);
-        if !self.is_writing && (!self.is_full || rested >= self.config.timing.retry) {
-            self.start_write(vote, is_stopping || self.is_full || rested >= IDLE, out);
+        if self.writing_since.is_none() && (!self.is_full || rested >= self.config.timing.retry) {
+            self.start_write(now, vote, is_stopping || self.is_full || rested >= IDLE, out);
         }
         self.start_chore(now, out);
         self.write_rate.advance(now);
         self.tail.evict(self.commit.min(self.durable.position), self.config.sizes.cache_bytes);
     }
 
-    fn start_write(&mut self, vote: Vote, is_idle: bool, out: &mut impl Requests) {
+    fn start_write(&mut self, now: Time, vote: Vote, is_idle: bool, out: &mut impl Requests) {
         let mut entries = self.unwritten();
         // Only a segment that has ended can be sealed, and so repaired.
         let last_segment = self.catalog.open.back().filter(|it| it.last > it.after);
@@ -65,7 +65,7 @@ impl Storage {
         let time = last.and_then(|entry| Header::decode(entry).ok()).map(|(it, _)| it.time);
         let frames = (!entries.is_empty()).then(|| (self.place(&entries), entries));
         let disk = self.catalog.disk.clone();
-        self.is_writing = true;
+        self.writing_since = Some(now);
         out.run(Work::Write(WriteJob {
             disk,
             ballot: unsaved,
@@ -106,7 +106,7 @@ impl Storage {
     }
 
     pub fn finish_write(&mut self, now: Time, mut done: WriteDone) -> Result<(), LogError> {
-        (self.is_writing, self.written_at) = (false, now);
+        (self.writing_since, self.written_at) = (None, now);
         self.placement.record(&mut self.catalog, &mut done, &self.config.sizes);
         self.ballot_on_disk = done.ballot.or(self.ballot_on_disk);
         if done.had_spare {

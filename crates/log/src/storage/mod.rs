@@ -23,6 +23,8 @@ pub mod vote;
 mod write_rate;
 mod writer;
 
+use std::time::Duration;
+
 use daybook_format::probe::reached;
 use daybook_format::protocol::Stretch;
 use daybook_format::{Header, Position, Term, Time, Timestamp, Tip};
@@ -51,6 +53,8 @@ use writer::Placement;
 
 /// With this many open segments, sealing is behind.
 const MANY_OPEN_SEGMENTS: usize = 8;
+/// A disk that takes this long over one write is not counted on for the next.
+const HUNG_WRITE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Storage {
@@ -74,7 +78,8 @@ pub struct Storage {
     pub is_founder: bool,
     /// As [`Ballot::is_all_marked`].
     is_all_marked: bool,
-    is_writing: bool,
+    /// When the write that is under way began.
+    writing_since: Option<Time>,
     is_full: bool,
     written_at: Time,
     catalog: Catalog,
@@ -112,7 +117,7 @@ impl Storage {
             ballot_on_disk: None,
             is_founder: scan.is_founder,
             is_all_marked,
-            is_writing: false,
+            writing_since: None,
             is_full: false,
             written_at: now,
             catalog: scan.catalog,
@@ -184,6 +189,13 @@ impl Storage {
         self.is_full
             || self.is_refilling()
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
+    }
+
+    /// Whether it would sync an entry that it was sent now: it has room, is near the commit
+    /// point, and its disk has not hung.
+    pub fn is_ready(&self, now: Time) -> bool {
+        let is_hung = self.writing_since.is_some_and(|since| now.since(since) >= HUNG_WRITE);
+        !self.is_stalled() && !is_hung && !self.catch_up.is_far()
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.

@@ -102,7 +102,8 @@ fn three_blank_disks_never_elect() {
 }
 
 /// V and W answer the leader but hold nothing new. If those answers could commit the entry that
-/// names S's replacement, the old S could later elect V or W without it.
+/// names S's replacement, the old S could later elect V or W without it. So it waits until both
+/// have given up their confirmations.
 #[test]
 fn confirmed_replicas_that_only_answer_do_not_commit_incarnations() {
     let mut cluster = Cluster::quiet(5, 7, Sizes::tiny());
@@ -113,9 +114,13 @@ fn confirmed_replicas_that_only_answer_do_not_commit_incarnations() {
     cluster.machines[w].write_ms = 60_000;
     cluster.double(s, cluster.machines[s].disk.copy(0));
     cluster.split(&[5]);
-    cluster.run(3000);
+    cluster.run(1000);
     assert!(cluster.status(s).durable > before.position);
     assert_eq!(cluster.history.tip(), before);
+    cluster.until("it commits", 2000, |it| it.history.tip() != before);
+    assert!(!cluster.status(v).confirmed && !cluster.status(w).confirmed);
+    cluster.split(&[5, v, w]);
+    stays_leaderless(&mut cluster, &[5, v, w]);
 }
 
 #[test]

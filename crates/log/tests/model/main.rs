@@ -130,6 +130,9 @@ impl Model for Bounded {
             Property::always("every vote is enough", |model: &Self, (it, _): &Self::State| {
                 !it.is_stuck(model.0)
             }),
+            Property::always("no quorum hides a commit", |model: &Self, (it, _): &Self::State| {
+                !it.misinforms_a_leader(model.0)
+            }),
             Property::always("a term has one leader", |_, (it, _): &Self::State| {
                 !it.has_two_leaders_in_a_term
             }),
@@ -197,6 +200,7 @@ fn each_mistake_is_found_within_the_same_bounds() {
         (Rule::AnyVoteFounds, BUNDLES),
         (Rule::FillAnyBlank, BUNDLES),
         (Rule::DistrustFounders, FOUNDING),
+        (Rule::InformedByAnyMajority, RIVALS),
     ] {
         assert!(counterexample(rule, budget).is_some(), "{rule:?} broke nothing");
     }

@@ -32,6 +32,7 @@ pub enum Rule {
     DistrustFounders,
     AnyVoteFounds,
     FillAnyBlank,
+    InformedByAnyMajority,
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
@@ -251,6 +252,21 @@ impl Cluster {
                 && it.count_disks(rule) < MAJORITY
         };
         self.has_genesis && !self.is_reinstalled && self.replicas.iter().any(is_stuck)
+    }
+
+    /// Whether a leader's answers could tell it that an entry has not committed, when an earlier
+    /// term has committed it. They would if a quorum had acknowledged without that entry.
+    pub fn misinforms_a_leader(&self, rule: Rule) -> bool {
+        let (committed, term) = &self.committed;
+        let leaders = self.replicas.iter().filter(|it| matches!(it.role, Role::Leader { .. }));
+        leaders.filter(|it| it.term > *term).any(|it| {
+            let acknowledgements = it.tally().filter(|(_, answer)| answer.promised > 0);
+            let lacking = acknowledgements.filter(|(_, it)| usize::from(it.held) < committed.len());
+            match rule {
+                Rule::InformedByAnyMajority => lacking.count() >= MAJORITY,
+                _ => it.is_quorum(rule, lacking),
+            }
+        })
     }
 
     pub fn stand(&mut self, id: Process, is_heir: bool) -> Option<()> {

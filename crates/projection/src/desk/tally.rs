@@ -3,7 +3,7 @@
 //! It is Raft's read index, with the projection counting in the leader's place. Every answer was
 //! made after the poll was sent, and so after its readers began. Take the leader of term `T`:
 //!
-//! 1. It had committed in `T`, so its commit point held all that had committed in terms up to `T`.
+//! 1. It reports only once its commit point holds all that has committed in terms up to `T`.
 //! 2. A later term commits nothing until a quorum has voted in it. That quorum shares a replica with
 //!    a majority that counts, and a confirmed incarnation never goes back to an earlier term. So if
 //!    such a majority answered in `T`, no later term had committed anything when the poll was sent.

@@ -80,6 +80,10 @@ impl CatchUp {
         self.goal = goal;
     }
 
+    pub fn is_far(&self) -> bool {
+        self.goal.is_some()
+    }
+
     fn is_leader(&self, peer: LogId) -> bool {
         self.goal.is_some_and(|(_, far)| far.leader == peer)
     }

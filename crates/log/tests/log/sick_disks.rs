@@ -1,0 +1,111 @@
+//! Disks that are full or hung, and stay so. Whoever could still commit or answer does.
+
+use daybook_disk::SimDisk;
+use daybook_format::protocol::{FromLog, ToLog};
+use daybook_log::{Input, Trouble};
+
+use crate::cluster::Cluster;
+
+const HUNG_MS: u64 = 600_000;
+
+fn fill(cluster: &mut Cluster, machine: usize) {
+    let disk = &cluster.machines[machine].disk;
+    disk.set_capacity(Some(disk.used_bytes()));
+    cluster.until("the disk is full", 20_000, |it| {
+        it.status(machine).troubles.contains(&Trouble::DiskFull)
+    });
+}
+
+fn hang(cluster: &mut Cluster, machine: usize) {
+    cluster.machines[machine].write_ms = HUNG_MS;
+    cluster.run(100);
+}
+
+#[track_caller]
+fn assert_fresh_reads_are_served(cluster: &mut Cluster) {
+    cluster.run(3000);
+    cluster.heard.clear();
+    cluster.send(cluster.leader().expect("a replica leads"), ToLog::AskCommit { ask: 1 });
+    cluster.run(100);
+    let tip = cluster.history.tip();
+    let is_fresh = matches!(cluster.heard[..], [FromLog::Commit { commit, .. }] if commit == tip);
+    assert!(is_fresh, "{:?} at {tip:?}", cluster.heard);
+}
+
+#[test]
+fn a_full_leader_stays_if_nobody_else_could_commit() {
+    let mut cluster = Cluster::running(3, 1);
+    let [leader, a, b, ..] = cluster.cast();
+    let term = cluster.status(leader).term;
+    fill(&mut cluster, a);
+    fill(&mut cluster, leader);
+    cluster.give(leader, Input::HandOverTo(cluster.machines[b].id));
+    assert_fresh_reads_are_served(&mut cluster);
+    assert_eq!((cluster.leader(), cluster.status(leader).term), (Some(leader), term));
+    cluster.heal_and_check();
+}
+
+#[test]
+fn reads_outlast_the_leader_while_most_disks_are_full() {
+    for (seed, comes_back) in (0..12).map(|seed| (seed, seed % 2 == 0)) {
+        let mut cluster = Cluster::running(3, seed);
+        let [leader, a, b, ..] = cluster.cast();
+        fill(&mut cluster, a);
+        fill(&mut cluster, b);
+        cluster.run(100);
+        cluster.kill(leader);
+        if comes_back {
+            cluster.start(leader);
+        }
+        assert_fresh_reads_are_served(&mut cluster);
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn a_full_or_hung_disk_keeps_no_rebooted_replica_from_counting() {
+    for (replicas, first_rebooted, seed) in [(3, 0, 1), (3, 1, 2), (5, 0, 3), (5, 1, 4)] {
+        for sicken in [fill, hang] {
+            let mut cluster = Cluster::running(replicas, seed);
+            let cast = cluster.cast();
+            sicken(&mut cluster, cast[replicas - 1]);
+            // A hung disk cannot save a vote, which an election among these would need.
+            let first = if cluster.machines[cast[replicas - 1]].write_ms == HUNG_MS {
+                1
+            } else {
+                first_rebooted
+            };
+            let rebooted = &cast[first..][..replicas / 2];
+            rebooted.iter().for_each(|&it| cluster.cut_power(it));
+            rebooted.iter().for_each(|&it| cluster.start(it));
+            cluster
+                .until("they count", 6000, |it| rebooted.iter().all(|&m| it.status(m).confirmed));
+            cluster.write(20);
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_neighbour_cannot_help_gives_way_to_a_quorum_that_can_commit() {
+    let refill: fn(&mut Cluster, usize) = |cluster, machine| {
+        let disk = SimDisk::new(0);
+        disk.set_capacity(Some(10_000));
+        cluster.swap_disk(machine, disk);
+        cluster.run(1000);
+    };
+    for sicken in [refill, fill, hang] {
+        let mut cluster = Cluster::running(5, 2);
+        cluster.write(500);
+        let [leader, neighbour, middle, ..] = cluster.cast();
+        sicken(&mut cluster, neighbour);
+        cluster.split(&[leader, neighbour]);
+        cluster.machines[middle].sides = 3;
+        // Each ask starts a round, so no heartbeat is ever due.
+        for ask in 0..400 {
+            cluster.send(leader, ToLog::AskCommit { ask });
+            cluster.run(10);
+        }
+        assert_eq!(cluster.leader(), Some(middle));
+        cluster.write(20);
+    }
+}
