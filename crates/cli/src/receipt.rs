@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use daybook_client::{Client, ClientError, Rows, Target};
 use daybook_cluster::{Home, Peer};
 use daybook_evidence::receipt::{Question, Receipt, ReceiptError};
+use daybook_format::Position;
 use daybook_proof::{Name, PublicKeys};
 use futures_util::future::try_join_all;
 
@@ -222,7 +223,7 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
         args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?.with_context(failed)?;
     }
 
-    let Receipt { role, statement, parameters, position, time, answer, .. } = receipt;
+    let Receipt { role, statement, parameters, position, time, horizon, answer, .. } = receipt;
     let columns = answer.columns.into_iter().map(|column| column.name).collect();
     say!("statement   {statement:?}");
     for (number, parameter) in (1..).zip(parameters) {
@@ -232,6 +233,9 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
         "asked by    {role:?}\nposition    {position} of {}, at {time}",
         verified.checkpoint.origin
     );
+    if horizon != Position::ORIGIN {
+        say!("horizon     {horizon}, so the answer leaves out what had ended by that position");
+    }
     let signers: Vec<_> = verified.signers.into_iter().filter_map(|name| name.projection).collect();
     say!("signed by   {}\n", signers.join(", "));
     say!("{}", crate::sql::to_columns(&Rows { columns, rows: answer.rows, count: 0 }));

@@ -164,6 +164,14 @@ fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {
     for (witness, upto) in witnesses.into_iter().filter(|(_, upto)| *upto != Position::ORIGIN) {
         say!("  matches {witness} up to position {upto}");
     }
+    if found.compared < found.other_committed {
+        say!(
+            "not checked: positions {} to {}, which only the other copy has committed; this one \
+             lags, or was cut short",
+            found.compared.next(),
+            found.other_committed
+        );
+    }
     let vouched = found.checkpointed.max(found.compared);
     if vouched < last {
         say!("not checked: positions {} to {last} against anything kept elsewhere", vouched.next());

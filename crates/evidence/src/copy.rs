@@ -9,7 +9,7 @@ use daybook_log::{LogError, LogReader};
 use daybook_proof::{Entries, EntriesError, TreeFiles};
 
 /// A log from position 1 that nothing is writing: a stopped replica's folder, or a backup.
-pub trait LogCopy: Entries {
+pub trait LogCopy: Entries + Sync {
     /// The last entry that it holds.
     fn last(&self) -> Position;
 

@@ -15,11 +15,28 @@ pub enum ReplayError {
     #[error("the log ends at position {last}, before position {wanted}; use a later copy")]
     Short { last: Position, wanted: Position },
 
+    #[error(
+        "this copy of the log is known to be committed only up to position {committed}, and the \
+         cluster may have discarded what it holds at position {wanted}; use a later copy"
+    )]
+    Uncommitted { committed: Position, wanted: Position },
+
     #[error(transparent)]
     Log(#[from] EntriesError),
 
     #[error("the replay's scratch store failed: {0}")]
     Scratch(#[from] StoreError),
+}
+
+impl ReplayError {
+    /// Only a copy's committed entries can contradict anything, or vouch for it.
+    pub(crate) fn require_committed(log: &dyn LogCopy, wanted: Position) -> Result<(), Self> {
+        match (log.committed(), log.last()) {
+            (_, last) if last < wanted => Err(Self::Short { last, wanted }),
+            (committed, _) if committed < wanted => Err(Self::Uncommitted { committed, wanted }),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The state after entries `1..=position`.

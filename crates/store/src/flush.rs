@@ -84,6 +84,7 @@ impl Flusher {
     fn try_work(&mut self, store: &Shared) -> Result<()> {
         let sealed = self.sealed.clone().expect("there is something to flush");
         let Some(mut job) = self.job.take() else {
+            store.ensure_manifest()?;
             let versions = Versions::new(sealed.segments);
             let dictionary = self.dictionary(store, &versions)?;
             self.job = Some(Job::new(store, versions, dictionary, &mut self.heads));

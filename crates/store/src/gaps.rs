@@ -5,10 +5,14 @@
 //! one need only ask what has been written there since. The manifest keeps the widest notes.
 
 use std::cmp::Reverse;
+use std::sync::OnceLock;
 
 use daybook_format::{KeyRange, Position};
-use daybook_lock::RwLock;
+use daybook_lock::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+use crate::layout::MANIFEST;
 
 const MOST_GAPS: usize = 128;
 
@@ -35,25 +39,55 @@ impl Gap {
     }
 }
 
-/// In the order of their making.
 #[derive(Default)]
-pub struct Gaps(RwLock<Vec<Gap>>);
+pub struct Gaps {
+    /// In the order of their making.
+    notes: RwLock<Vec<Gap>>,
+    /// What the audit has yet to cross of those that a manifest gave.
+    unchecked: Mutex<Vec<Gap>>,
+    damage: OnceLock<StoreError>,
+}
 
 impl Gaps {
     pub fn new(mut gaps: Vec<Gap>) -> Self {
         gaps.truncate(MOST_GAPS);
-        Self(RwLock::new(gaps))
+        Self { unchecked: Mutex::new(gaps.clone()), notes: RwLock::new(gaps), ..Self::default() }
+    }
+
+    pub fn unchecked(&self) -> Option<Gap> {
+        self.unchecked.lock().last().cloned()
+    }
+
+    /// What [`Self::unchecked`] gave is true: all of it, or up to where the `rest` starts.
+    pub fn checked(&self, rest: Option<Vec<u8>>) {
+        let mut unchecked = self.unchecked.lock();
+        if let Some((mut gap, rest)) = unchecked.pop().zip(rest) {
+            gap.keys.start = rest;
+            unchecked.push(gap);
+        }
+    }
+
+    /// It is false, and scans may have made other notes from it.
+    pub fn refute(&self) -> StoreError {
+        self.unchecked.lock().clear();
+        self.notes.write().clear();
+        let problem = "a note of deleted keys hides a live row".into();
+        self.damage.get_or_init(|| StoreError::Damaged { file: MANIFEST.into(), problem }).clone()
+    }
+
+    pub fn damage(&self) -> Option<StoreError> {
+        self.damage.get().cloned()
     }
 
     /// The latest that has `key`, and that a reader at `position` can use.
     pub fn around(&self, key: &[u8], position: Position) -> Option<Gap> {
-        let gaps = self.0.read();
+        let gaps = self.notes.read();
         let usable = gaps.iter().filter(|gap| gap.position <= position && gap.keys.contains(key));
         usable.max_by_key(|gap| (gap.position, &gap.keys.end)).cloned()
     }
 
     pub fn note(&self, gap: Gap) {
-        let mut gaps = self.0.write();
+        let mut gaps = self.notes.write();
         let is_outdated = |old: &Gap| old.position <= gap.position && gap.covers(old);
         let mut excess = gaps.iter().filter(|old| is_outdated(old)).count();
         gaps.retain(|old| {
@@ -72,7 +106,7 @@ impl Gaps {
 
     /// Drops the notes from before `position` whose stretch has since had `key` written into it.
     pub fn forget(&self, key: &[u8], position: Position) {
-        self.0.write().retain(|gap| !(gap.position < position && gap.keys.contains(key)));
+        self.notes.write().retain(|gap| !(gap.position < position && gap.keys.contains(key)));
     }
 
     /// The widest notes from up to `position`, leaving out those that a later one covers.
@@ -81,7 +115,7 @@ impl Gaps {
             gap.position <= position
                 && gap.keys.start.len().max(gap.keys.end.len()) <= MOST_WIDE_KEY_BYTES
         };
-        let mut gaps: Vec<_> = self.0.read().iter().rev().filter(fits).cloned().collect();
+        let mut gaps: Vec<_> = self.notes.read().iter().rev().filter(fits).cloned().collect();
         gaps.sort_by_key(|gap| Reverse(gap.position));
         let mut widest: Vec<Gap> = Vec::new();
         for gap in gaps {

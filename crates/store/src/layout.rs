@@ -7,6 +7,7 @@ use daybook_format::{Position, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::audit::are_runs_in_order;
 use crate::directory::Directory;
 use crate::folder::{FileId, Folder, StoredFile};
 use crate::gaps::{Gap, Gaps};
@@ -109,13 +110,16 @@ impl Layout {
         let runs = manifest.runs.into_iter().map(|(meta, tables)| {
             Arc::new(Run::new(meta, tables.into_iter().map(&mut table).collect()))
         });
-        Ok(Self {
+        let layout = Self {
             head: manifest.head,
             cleaned: manifest.cleaned,
             runs: runs.collect(),
             directory: Directory::default(),
             gaps: Arc::new(Gaps::new(manifest.gaps)),
-        })
+        };
+        are_runs_in_order(&layout)
+            .then_some(layout)
+            .ok_or_else(|| damaged("its runs are out of order"))
     }
 
     pub fn files(&self) -> BTreeMap<FileId, Arc<StoredFile>> {

@@ -8,6 +8,7 @@
 //! The store has no write-ahead log: after a crash its caller applies again from
 //! [`Store::durable`]. It has no threads or clock either. `docs/store.md` gives the byte formats.
 
+mod audit;
 mod cursors;
 mod directory;
 mod error;

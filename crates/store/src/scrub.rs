@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::audit::Audit;
 use crate::folder::{FileId, FileRef, StoredFile};
 use crate::store::Shared;
 use crate::{Progress, Result};
@@ -39,9 +40,11 @@ impl FileCheck {
     }
 }
 
-/// Goes through the files in the order of their names.
+/// Each pass audits the hints that are new, then goes through the files in the order of their names.
 #[derive(Default)]
 pub struct Scrubber {
+    audit: Audit,
+    is_in_pass: bool,
     last: Option<FileId>,
     /// Weak, so that a slow scrub keeps no replaced file on the disk.
     current: Option<(std::sync::Weak<StoredFile>, FileCheck)>,
@@ -49,17 +52,21 @@ pub struct Scrubber {
 
 impl Scrubber {
     pub fn step(&mut self, store: &Shared) -> Result<Progress> {
+        if !std::mem::replace(&mut self.is_in_pass, true) {
+            self.audit.begin(&store.layout());
+        }
+        if self.audit.step(store)? == Progress::Worked {
+            return Ok(Progress::Worked);
+        }
         let current = self.current.take().and_then(|(file, check)| Some((file.upgrade()?, check)));
         let next = || {
-            let stored = store
-                .layout()
-                .files()
-                .into_values()
-                .find(|stored| Some(stored.file.id) > self.last);
+            let stored = store.layout().files().into_values().find(|stored| {
+                Some(stored.file.id) > self.last && !self.audit.has_failed(stored.file.id)
+            });
             stored.map(|stored| (stored, FileCheck::default()))
         };
         let Some((stored, mut check)) = current.or_else(next) else {
-            self.last = None;
+            (self.last, self.is_in_pass) = (None, false);
             return Ok(Progress::Idle);
         };
         self.last = Some(stored.file.id);

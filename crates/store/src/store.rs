@@ -146,6 +146,14 @@ impl Shared {
         Ok(())
     }
 
+    /// Call it before writing tables. Tables without a manifest then mean that one was lost.
+    pub fn ensure_manifest(&self) -> Result<()> {
+        let is_new = !self.is_follower
+            && self.layout().head.tip.position == Position::ORIGIN
+            && self.folder.read_small(MANIFEST)?.is_none();
+        if is_new { self.commit(|_| {}) } else { Ok(()) }
+    }
+
     fn write_manifest(&self, layout: Layout) -> Result<Arc<Layout>> {
         if !self.is_follower {
             self.folder.sync()?;
@@ -310,7 +318,7 @@ impl Store {
         self.or_import(own, |it| it.started_follower().map_or(Ok(own), |it| it.merge_step(now)))
     }
 
-    /// Checks one more chunk. `Idle` ends a pass over every file; the next call starts another.
+    /// Checks one more chunk, or some more hints. `Idle` ends a pass over every file; the next call starts another.
     pub fn scrub_step(&self) -> Result<Progress> {
         self.0.scrubber.lock().step(&self.0)
     }
@@ -318,7 +326,7 @@ impl Store {
     /// Damage that a read or a step has found in a file that the store still uses.
     pub fn damage(&self) -> Option<StoreError> {
         let files = std::cell::LazyCell::new(|| self.0.layout().files());
-        self.0.folder.damage(|id| files.contains_key(&id))
+        self.0.folder.damage(|id| files.contains_key(&id)).or_else(|| self.0.layout().gaps.damage())
     }
 
     /// Durably returns to the origin. Open views stay valid.

@@ -146,6 +146,7 @@ impl Importer {
         })?;
         // Before writing, so that a disk filled by an earlier attempt can be swept.
         *store.importing.lock() = Some(layout.clone());
+        store.ensure_manifest()?;
         store.folder.replace_small(IMPORT, manifest)?;
         let (files, present) = (layout.files(), store.folder.present()?);
         let total_bytes = files.values().map(|stored| stored.file.bytes).sum();

@@ -3,6 +3,7 @@
 //! What they sign is a C2SP note with one line for each field, so a verifier can say which field
 //! was changed. `docs/evidence.md` gives the format.
 
+mod host;
 mod question;
 mod reproduce;
 
@@ -44,6 +45,12 @@ pub enum ReceiptError {
 
     #[error("the log does not bear out its `{0}`")]
     Refuted(&'static str),
+
+    #[error(
+        "its `horizon` is {claimed}, and this copy of the log has moved the horizon only to \
+         {reached}; the receipt is false unless a later copy bears it out"
+    )]
+    UnprovenHorizon { claimed: Position, reached: Position },
 
     #[error("its statement fails on the replayed log: {0}")]
     Statement(#[from] SqlError),

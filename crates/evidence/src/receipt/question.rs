@@ -5,17 +5,20 @@
 //! the time of the position, and there is no `current_user`, and no system table but the read log's.
 
 use daybook_catalog::{Catalog, CatalogCache};
+use daybook_format::Timestamp;
 use daybook_query::{Binder, Bound, Context, Env, Parsed, Plan, ReadPoint, ast, parse};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{self as value, Result, SqlError, Type, Value, text};
 use serde::{Deserialize, Serialize};
 
+use super::host::{EntryAt, ReceiptHost};
 use crate::read_log::{ReadLogNames, ReadLogRows};
 
 /// The most text in an answer.
 pub const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// What a cell counts for besides its text, so that empty ones are bounded too.
 const CELL_BYTES: usize = 8;
+const ANOTHER_DAY_MICROS: i64 = 100 * 86_400_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
@@ -73,10 +76,19 @@ impl Question {
     /// What the statement's own `AS OF` or `AT LEAST` asks for.
     pub fn read_point(&self) -> Result<Option<ReadPoint>> {
         let Some(clause) = self.parsed()?.at else { return Ok(None) };
-        let (mut declared, settings) = (vec![None; self.parameters.len()], Default::default());
+        let mut declared = vec![None; self.parameters.len()];
         clause.declare(&mut declared);
         let types: Vec<_> = declared.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
-        clause.resolve(&self.arguments(&types, &settings)?, &settings).map(Some)
+        let asked_at = |now| {
+            let settings = value::Context { now: Timestamp(now).into(), ..Default::default() };
+            clause.resolve(&self.arguments(&types, &settings)?, &settings)
+        };
+        let point = asked_at(0)?;
+        if point != asked_at(ANOTHER_DAY_MICROS)? {
+            let error = SqlError::unsupported("a receipt as of a time that depends on the clock");
+            return Err(error.with_hint("Nobody could check it later. Give a date and a time."));
+        }
+        Ok(Some(point))
     }
 
     /// `catalog` is the snapshot's.
@@ -96,11 +108,16 @@ impl Question {
 }
 
 impl Prepared<'_> {
-    /// Only the limits, the deadline and the way to cancel are taken from `within`.
+    /// Only the limits, the deadline, the way to cancel and the log are taken from `within`.
     pub fn answer(&self, within: &Context<'_>) -> Result<Answer> {
+        self.answer_from(&|position| within.host.entry(position), within)
+    }
+
+    pub(super) fn answer_from(&self, entry: &EntryAt<'_>, within: &Context<'_>) -> Result<Answer> {
         let (catalogs, watch) = (&CatalogCache::default(), Env::new(self.snapshot, &[], within));
         let check = &|| watch.check();
-        let host = &ReadLogRows { snapshot: self.snapshot, catalogs, check };
+        let reads = ReadLogRows { snapshot: self.snapshot, catalogs, check };
+        let host = &ReceiptHost { reads, entry };
         let context = Context { settings: &self.settings, host, ..*within };
         let (columns, mut rows, mut bytes) = (self.plan.columns(), Vec::new(), 0);
         self.plan.execute(&Env::new(self.snapshot, &self.arguments, &context), &mut |row| {

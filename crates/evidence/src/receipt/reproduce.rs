@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
-use daybook_format::{ClusterVersion, Header, Kind, Timestamp, key};
-use daybook_proof::{Checkpoint, Walk};
+use daybook_format::{ClusterVersion, DecodeError, Entry, Header, Kind, Position, Timestamp, key};
+use daybook_proof::{Checkpoint, EntriesError, Walk};
 use daybook_query::{Context, ReadPoint};
 use daybook_store::{Reader, Snapshot, View};
+use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
 use super::{Receipt, ReceiptError, require};
@@ -18,14 +19,18 @@ impl Receipt {
     /// trimmed, so this works however far the horizon has moved since.
     pub fn reproduce(&self, log: &dyn LogCopy, scratch: Arc<dyn Disk>) -> Result<(), ReceiptError> {
         let Replay { view, root } = Replay::run(log, self.position, scratch)?;
-        require(view.tip().hash.to_string() == self.chain_hash, Refuted("chain_hash"))?;
+        if view.tip().hash.to_string() != self.chain_hash {
+            ReplayError::require_committed(log, self.position)?;
+            return Err(Refuted("chain_hash"));
+        }
         let checkpoint = Checkpoint::unchecked(&self.checkpoint);
         require(checkpoint.is_ok_and(|it| it.root == root), Refuted("checkpoint"))?;
         require(self.is_position_asked(log, &view)?, Refuted("position"))?;
 
         let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
+        self.check_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
-        match self.answer_again(&snapshot, &catalog) {
+        match self.answer_again(log, &snapshot, &catalog) {
             Err(cause @ (Refuted("answer") | Statement(_))) if !is_corrected(&snapshot) => {
                 Err(ReceiptError::MaybeCorrected(Box::new(cause)))
             }
@@ -33,13 +38,39 @@ impl Receipt {
         }
     }
 
-    fn answer_again(&self, snapshot: &Snapshot, catalog: &Catalog) -> Result<(), ReceiptError> {
+    fn answer_again(
+        &self,
+        log: &dyn LogCopy,
+        snapshot: &Snapshot,
+        catalog: &Catalog,
+    ) -> Result<(), ReceiptError> {
         let prepared = self.question().prepare(snapshot, catalog)?;
         require(prepared.time() == self.time, Refuted("time"))?;
-        require(
-            prepared.answer(&Context::new(&prepared.settings))? == self.answer,
-            Refuted("answer"),
-        )
+        let entry = |position| {
+            entry_at(log, position).map_err(|cause| SqlError::internal(cause.to_string()))
+        };
+        let answer = prepared.answer_from(&entry, &Context::new(&prepared.settings))?;
+        require(answer == self.answer, Refuted("answer"))
+    }
+
+    /// The horizon must be one that the log had, at the receipt's position or since.
+    fn check_horizon(&self, log: &dyn LogCopy, view: &View) -> Result<(), ReceiptError> {
+        let (claimed, mut reached) = (self.horizon, view.horizon());
+        let mut walk = Walk::new(log, view.tip());
+        while reached < claimed {
+            let stretch = walk.next(log.committed()).map_err(ReplayError::from)?;
+            let stretch = stretch.ok_or(ReceiptError::UnprovenHorizon { claimed, reached })?;
+            for entry in stretch.entries.entries() {
+                let Entry { header, body } = entry.and_then(Entry::decode).map_err(unreadable)?;
+                let write = body.writes().find(|write| write.key == key::HORIZON);
+                if let Some(horizon) = write.and_then(|write| key::horizon_from(write.value))
+                    && reached < claimed
+                {
+                    reached = reached.max(horizon.min(header.position));
+                }
+            }
+        }
+        require(reached == claimed, Refuted("horizon"))
     }
 
     /// Whether the statement's own `AS OF` or `AT LEAST` means the receipt's position.
@@ -59,12 +90,24 @@ fn is_corrected(snapshot: &Snapshot) -> bool {
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(ClusterVersion::CORRECTED)
 }
 
+fn unreadable(cause: DecodeError) -> ReplayError {
+    EntriesError::Unreadable(cause.to_string()).into()
+}
+
+fn entry_at(log: &dyn LogCopy, position: Position) -> Result<Vec<u8>, ReplayError> {
+    let stretch = Walk::from_position(log, position.previous()).next(position)?.unwrap_or_default();
+    let first = stretch.entries.entries().next();
+    let first = first.ok_or(ReplayError::Short { last: log.last(), wanted: position })?;
+    Ok(first.map_err(unreadable)?.to_vec())
+}
+
 /// When the state at `view` stopped being the present.
 fn next_time(log: &dyn LogCopy, view: &View) -> Result<Timestamp, ReplayError> {
-    let (last, mut tip) = (log.last(), view.tip());
+    let (last, mut tip) = (log.committed(), view.tip());
     loop {
         let wanted = tip.position.next();
-        let stretch = Walk::new(log, tip).next(wanted.min(last))?.unwrap_or_default();
+        ReplayError::require_committed(log, wanted)?;
+        let stretch = Walk::new(log, tip).next(wanted)?.unwrap_or_default();
         let first = stretch.entries.entries().next();
         let header = first.and_then(|entry| Header::decode(entry.ok()?).ok());
         let (header, _) = header.ok_or(ReplayError::Short { last, wanted })?;

@@ -8,7 +8,7 @@ use daybook_proof::{Checkpoint, EntriesError, Frontier, TreeFiles, Walk};
 
 use super::stored_tree::StoredTree;
 use super::{Fault, Span};
-use crate::LogCopy;
+use crate::{LogCopy, ReplayError};
 
 /// What was kept elsewhere.
 #[derive(Clone, Copy, Default)]
@@ -26,6 +26,8 @@ pub struct LogFindings {
     pub stored_tree: Position,
     pub checkpointed: Position,
     pub compared: Position,
+    /// How far the other copy has committed. Beyond `compared`, this one lags or was cut.
+    pub other_committed: Position,
 }
 
 pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings, Fault> {
@@ -36,6 +38,7 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     }
     let compared = against.other.map(|other| other.committed().min(log.committed()));
     let mut pass = Pass {
+        log,
         tip: Tip::ORIGIN,
         latest: (Term::default(), Timestamp(i64::MIN)),
         edge: Frontier::default(),
@@ -48,7 +51,7 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     };
     pass.meet_checkpoints()?;
     while pass.tip.position < log.last() {
-        pass.take_stretch(log, &log.read(pass.tip.position, log.last())?)?;
+        pass.take_stretch(&log.read(pass.tip.position, log.last())?)?;
     }
     log.check_files()?;
 
@@ -61,10 +64,12 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     }
     let Pass { tip, checkpointed, compared, .. } = pass;
     let (root, committed) = (pass.edge.root(), log.committed());
-    Ok(LogFindings { tip, root, committed, stored_tree, checkpointed, compared })
+    let other_committed = against.other.map(LogCopy::committed).unwrap_or_default();
+    Ok(LogFindings { tip, root, committed, stored_tree, checkpointed, compared, other_committed })
 }
 
 struct Pass<'a> {
+    log: &'a dyn LogCopy,
     tip: Tip,
     latest: (Term, Timestamp),
     edge: Frontier,
@@ -79,7 +84,7 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    fn take_stretch(&mut self, log: &dyn LogCopy, stretch: &Stretch) -> Result<(), Fault> {
+    fn take_stretch(&mut self, stretch: &Stretch) -> Result<(), Fault> {
         if stretch.before != self.tip {
             return Err(EntriesError::Unjoined(self.tip.position).into());
         }
@@ -88,7 +93,7 @@ impl Pass<'_> {
             self.take(position, entry.map_err(|cause| Fault::Undecodable { position, cause })?)?;
         }
         if self.tip != stretch.after || stretch.entries.is_empty() {
-            return Err(Fault::Unchained(narrow(log, stretch)));
+            return Err(Fault::Unchained(narrow(self.log, stretch)));
         }
         Ok(())
     }
@@ -143,6 +148,7 @@ impl Pass<'_> {
         let (first, last) = (self.checkpointed.next(), self.tip.position);
         while let Some(checkpoint) = self.checkpoints.pop_front_if(|next| next.size == last) {
             if checkpoint.root != self.edge.root() {
+                ReplayError::require_committed(self.log, last)?;
                 return Err(Fault::Checkpoint(Span { first: first.min(last), last }));
             }
             self.checkpointed = last;

@@ -8,7 +8,7 @@ use daybook_format::{KeyRange, Op, Position, Tip};
 use daybook_store::{Options, Progress, Reader, Store, VersionRef, View};
 
 use super::Fault;
-use crate::{LogCopy, Replay};
+use crate::{LogCopy, Replay, ReplayError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowFindings {
@@ -36,12 +36,12 @@ impl Earliest {
 }
 
 impl StoredRows {
-    /// Checks every file against the name that the manifest gives it.
+    /// Checks every file against its name, and every hint that lets a read skip data.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Fault> {
         let names = disk.list().unwrap_or_default();
         let store = Store::open(disk, Options::default())?;
         if names.iter().any(|name| name.ends_with(".run"))
-            && !names.iter().any(|name| name == "manifest" || name == "import")
+            && !names.iter().any(|name| matches!(&**name, "manifest" | "import" | "repair"))
         {
             return Err(Fault::NoManifest);
         }
@@ -57,6 +57,9 @@ impl StoredRows {
     pub fn compare(&self, log: &dyn LogCopy, scratch: Arc<dyn Disk>) -> Result<u64, Fault> {
         let (ours, position) = (&self.view, self.view.tip().position);
         let truth = &Replay::run(log, position, scratch)?.view;
+        if ours.tip() != truth.tip() {
+            ReplayError::require_committed(log, position)?;
+        }
         let differing = [
             (ours.tip() != truth.tip(), "chain hash"),
             (ours.horizon() != truth.horizon(), "retention horizon"),

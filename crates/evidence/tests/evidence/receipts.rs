@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use daybook_catalog::CatalogCache;
 use daybook_disk::{RealDisk, SimDisk};
-use daybook_evidence::receipt::{Receipt, ReceiptError, Testimony};
+use daybook_evidence::receipt::{Question, Receipt, ReceiptError, Testimony};
 use daybook_evidence::verify::{Against, check_log};
-use daybook_evidence::{LogFolder, Replay};
-use daybook_format::{ClusterId, ProjectionId};
-use daybook_proof::{Checkpoint, Name, NoteKey, PublicKeys};
+use daybook_evidence::{LogCopy, LogFolder, Replay};
+use daybook_format::protocol::Stretch;
+use daybook_format::{ClusterId, Position, ProjectionId};
+use daybook_proof::{Checkpoint, Entries, EntriesError, Name, NoteKey, PublicKeys};
 use daybook_query::Context;
 use serde_json::{Value, json};
 
-use crate::forge::History;
+use crate::forge::{History, at};
 
 fn example(name: &str) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/examples").join(name)
@@ -170,4 +171,83 @@ fn a_replay_that_differs_before_version_four_fails_and_names_the_changelog() {
     let complaint = reproduce(&receipt).unwrap_err().to_string();
     assert!(complaint.starts_with("the log does not bear out its `answer`. "), "{complaint}");
     assert!(complaint.contains("the changelog lists"), "{complaint}");
+}
+
+/// A log that is known to be committed only so far.
+struct Partly(LogFolder, u64);
+
+impl Entries for Partly {
+    fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
+        self.0.read(after, last)
+    }
+}
+
+impl LogCopy for Partly {
+    fn last(&self) -> Position {
+        self.0.last()
+    }
+
+    fn committed(&self) -> Position {
+        at(self.1)
+    }
+
+    fn check_files(&self) -> Result<(), EntriesError> {
+        Ok(())
+    }
+}
+
+/// A receipt at position 600 with no answer, so one that passes every other check is refuted for that.
+fn complaint(history: &History, horizon: u64, log: &dyn LogCopy) -> String {
+    let key = NoteKey::new(Name::of_log(ClusterId([1; 16])), [2; 32]);
+    let receipt = Receipt {
+        statement: "SELECT 1".into(),
+        parameters: Vec::new(),
+        position: at(600),
+        time: "1970-01-01 00:00:00.006+00".into(),
+        horizon: at(horizon),
+        chain_hash: history.tips()[600].hash.to_string(),
+        checkpoint: Checkpoint::sign(&key, at(600), history.checkpoint(600).root),
+        ..receipt("lookup.json")
+    };
+    receipt.reproduce(log, Arc::new(SimDisk::new(1))).unwrap_err().to_string()
+}
+
+#[test]
+fn a_horizon_passes_only_if_the_log_committed_that_very_one() {
+    let history = History::new(600, 100, 10).with_horizon(200).with_horizon(400);
+    for (horizon, committed, expected) in [
+        (0, 600, "bear out its `answer`"),
+        (200, 602, "bear out its `answer`"),
+        (400, 602, "bear out its `answer`"),
+        (300, 602, "bear out its `horizon`"),
+        (400, 601, "only to 200"),
+        (600, 602, "only to 400"),
+    ] {
+        let said = complaint(&history, horizon, &Partly(history.log(), committed));
+        assert!(said.contains(expected), "{horizon}: {said}");
+    }
+}
+
+#[test]
+fn an_entry_that_has_not_committed_refutes_nothing() {
+    let truth = History::new(600, 100, 10);
+    let discarded = truth.edited(|deeds| deeds[599].actor = "deposed");
+    for (committed, expected) in [(599, [true; 2]), (600, [false; 2])] {
+        let log = Partly(discarded.log(), committed);
+        let against = Against { checkpoints: &[truth.checkpoint(600)], other: None };
+        let said = [complaint(&truth, 0, &log), check_log(&log, against).unwrap_err().to_string()];
+        assert_eq!(said.each_ref().map(|it| it.contains("use a later copy")), expected, "{said:?}");
+    }
+}
+
+#[test]
+fn a_time_that_depends_on_the_clock_has_no_receipt() {
+    let point = |time: &str| {
+        let statement = "SELECT * FROM rx AS OF TIME $1".into();
+        Question { statement, parameters: vec![Some(time.into())] }.read_point()
+    };
+    for time in ["now", "today", "yesterday 12:00", "tomorrow"] {
+        assert!(point(time).unwrap_err().message.contains("depends on the clock"), "{time}");
+    }
+    point("2026-03-03 12:00").unwrap();
 }

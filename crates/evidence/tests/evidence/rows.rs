@@ -2,7 +2,8 @@ use std::sync::Arc;
 
 use daybook_disk::{Disk, SimDisk};
 use daybook_evidence::verify::{Fault, StoredRows};
-use daybook_store::Options;
+use daybook_format::Time;
+use daybook_store::{Options, Store};
 
 use crate::forge::{History, at, row_forgeries, settle};
 
@@ -62,4 +63,18 @@ fn damage_to_any_file_is_named_without_a_log() {
             assert!(fault.contains(&file), "{file}: {fault}");
         }
     }
+}
+
+#[test]
+fn a_store_that_stops_anywhere_in_its_first_flush_is_sound() {
+    let (truth, disk) = (truth(), Arc::new(SimDisk::new(1)));
+    let store = Store::open(disk.clone(), Options::tiny()).unwrap();
+    store.apply(&truth.batch(0..600), truth.tips()[600]).unwrap();
+    let mut has_seen_tables = false;
+    while store.durable().position == at(0) {
+        has_seen_tables |= disk.list().unwrap().iter().any(|name| name.ends_with(".run"));
+        StoredRows::open(Arc::new(disk.copy(1))).unwrap();
+        store.flush_step(Time(1)).unwrap();
+    }
+    assert!(has_seen_tables);
 }

@@ -324,6 +324,26 @@ impl BlockReader {
         Ok(true)
     }
 
+    /// The same, but it refuses a version that [`Self::seek`] or [`Self::settle`] would misjudge:
+    /// one out of order, or whose key does not say all that it shares with the last.
+    pub fn step_strictly(&mut self, is_first: bool) -> Result<bool, DecodeError> {
+        if !self.at_end() {
+            let Record { flags, shared, suffix, distance, .. } =
+                Record::at(&self.block.bytes, self.offset)?;
+            let follows = match (is_first, flags & SAME_KEY != 0) {
+                (true, _) => shared == 0 && flags & CHANGE == 0,
+                (false, true) => distance > 0,
+                (false, false) => {
+                    shared <= self.key.len()
+                        && suffix.first() > self.key.get(shared)
+                        && flags & CHANGE == 0
+                }
+            };
+            follows.then_some(()).ok_or(DecodeError::Invalid("order of versions"))?;
+        }
+        self.step()
+    }
+
     /// Moves from the block's start to its first key that is at least `target`, if it has one.
     pub fn seek(&mut self, target: &[u8]) -> Result<bool, DecodeError> {
         // How much of `target` the last key matched. A key that keeps more of that one is also

@@ -19,7 +19,7 @@ const LEAD_BYTES: usize = 8;
 const ENTRY_BYTES: usize = 28;
 const MOST_LEAD_LINES: usize = 20;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fence {
     pub key: Vec<u8>,
     pub position: Position,
@@ -122,6 +122,25 @@ impl Index {
         [self.prefix(), self.rest(index).0].concat()
     }
 
+    pub fn fence(&self, index: usize) -> Fence {
+        Fence { key: self.fence_key(index), position: self.rest(index).1 }
+    }
+
+    #[inline]
+    pub fn dead_from(&self, index: usize) -> DeadFrom {
+        DeadFrom(self.number(self.entry(index) + 24) as u32)
+    }
+
+    /// Whether it is what [`Self::new`] makes of its entries, so that a search goes by their fences.
+    pub fn is_well_made(&self) -> bool {
+        let listed = |index| Listed {
+            fence: self.fence(index),
+            extent: self.extent(index),
+            dead_from: self.dead_from(index),
+        };
+        Self::new(&(0..self.len()).map(listed).collect::<Vec<_>>()).0 == self.0
+    }
+
     pub fn extent(&self, index: usize) -> Extent {
         let entry = self.entry(index);
         let start = self.number(if index == 0 { 4 } else { entry - ENTRY_BYTES + 4 }) as u32;
@@ -132,7 +151,7 @@ impl Index {
     /// Whether every key in an extent reads as deleted at `at`.
     #[inline]
     pub fn is_dead(&self, index: usize, at: Position) -> bool {
-        let from = DeadFrom(self.number(self.entry(index) + 24) as u32);
+        let from = self.dead_from(index);
         from != DeadFrom::NEVER && u64::from(from.0) * DeadFrom::UNIT <= at.get()
     }
 

@@ -3,6 +3,7 @@
 //! The file has blocks, index pages that list the blocks, filter pages, and a root that lists the
 //! pages. The manifest has the root's checksum, the root the pages', and the pages the blocks'.
 
+mod audit;
 mod block;
 mod cache;
 mod change;
@@ -24,6 +25,7 @@ use daybook_format::{DecodeError, KeyHash, Position, Space};
 use daybook_memory::uncharged;
 use serde::{Deserialize, Serialize};
 
+pub use audit::TableAudit;
 pub use block::BlockReader;
 pub use cache::PageCache;
 pub use dictionary::{DictionaryFile, Lexicon, Trained};

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use daybook_disk::Disk;
 use daybook_format::{KeyRange, Op, Position, row};
-use daybook_store::Reader;
+use daybook_store::{Progress, Reader};
 
 use crate::harness::{Node, drain};
 use crate::model::{Model, key_of};
@@ -28,6 +28,7 @@ fn append(model: &mut Model, numbers: std::ops::Range<u32>) {
 fn check(node: &Node, model: &Model) {
     let (view, all) = (node.store.view(), KeyRange::all());
     let (horizon, tip) = (view.horizon(), view.tip().position);
+    while node.store.scrub_step().unwrap() == Progress::Worked {}
     assert_eq!(tip, model.last().tip.position);
     assert_eq!(drain(view.latest().history(&all)).unwrap(), model.history(&all, horizon, tip));
     for at in (horizon.get()..=tip.get()).step_by(23).map(Position::new) {
