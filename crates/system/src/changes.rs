@@ -17,11 +17,11 @@ use daybook_format::{Entry, Op, Position, Space, Write};
 use daybook_projection::ReadError;
 use daybook_query::Bounds;
 use daybook_store::{Reader, Snapshot, VersionRef};
-use daybook_value::{Json, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
 use crate::log::{position_value, role_in, text_or_null};
-use crate::{Emit, System, SystemTable};
+use crate::{Emit, System, SystemTable, coverage, document};
 
 pub(crate) const OF_ALL: SystemTable = SystemTable {
     name: "changes",
@@ -50,6 +50,10 @@ fn changes(
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
     let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
+    if only.is_none() {
+        let bound = Position::new((*bounds.of(0).end()).max(0) as u64);
+        coverage::check(system, after, bound.min(system.snapshot.position()))?;
+    }
     let (feed, view) = (Feed { system, only }, system.snapshot.view());
     if *bounds.of(0).end() > system.snapshot.position().get() as i64 {
         let now = feed.state(system.snapshot.clone())?;
@@ -257,7 +261,7 @@ impl Step<'_> {
         Ok(keys.into_iter().map(change).collect())
     }
 
-    /// The rows that the entry wrote, and those that gained or lost a value with a column.
+    /// The rows that the entry wrote, and those whose documents its change of schema altered.
     fn changed_rows(
         &self,
         old: &Table,
@@ -270,11 +274,8 @@ impl Step<'_> {
         if let Some((was, is)) = keys {
             writes = self.by_key(writes, [(old, was), (new, is)])?;
         }
-        let is_in = |table: &Table, cell| table.place_of_cell(cell).is_some();
-        let dropped: Vec<_> = old.columns.iter().map(|column| !is_in(new, column.cell)).collect();
-        let gains = new.columns.iter().any(|it| it.missing.is_some() && !is_in(old, it.cell));
         let mut writes = writes.iter().peekable();
-        if gains || dropped.contains(&true) {
+        if document::may_change(old, new) {
             let goes_on = self.each_row(&self.before, old, keys.map(|it| it.0), |row| {
                 let mut is_written = false;
                 while let Some(write) = writes.next_if(|write| *write.key <= *row.key) {
@@ -283,9 +284,7 @@ impl Step<'_> {
                         return Ok(false);
                     }
                 }
-                let mut lost = Vec::new();
-                old.decode(row.key, row.value, Some(&dropped), &mut lost)?;
-                if is_written || !gains && lost.iter().all(Value::is_null) {
+                if is_written || !document::changes([old, new], row, &self.feed.system.context)? {
                     return Ok(true);
                 }
                 self.emit(new, Some((old, row)), Some((new, row)), emit)
@@ -330,7 +329,7 @@ impl Step<'_> {
             _ => "update",
         };
         let [old, new] = [old, new].map(|side| {
-            side.map(|(table, row)| row_document(self.feed.system, table, row.key, row.value))
+            side.map(|(table, row)| document::of_row(table, row, &self.feed.system.context))
         });
         let Entry { header, body } = self.entry;
         emit(&[
@@ -344,13 +343,4 @@ impl Step<'_> {
             new.transpose()?.into(),
         ])
     }
-}
-
-fn row_document(system: &System<'_>, table: &Table, key: &[u8], value: &[u8]) -> Result<Json> {
-    let (mut values, context) = (Vec::new(), &system.context);
-    table.decode(key, value, None, &mut values)?;
-    let members = table.columns.iter().zip(values).map(|(column, value)| {
-        Ok((column.name.as_str().into(), Json::of_stored(&value, context)?))
-    });
-    Ok(Json::object(members.collect::<Result<_>>()?))
 }

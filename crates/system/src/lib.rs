@@ -2,6 +2,8 @@
 //! row in `TABLES`.
 
 mod changes;
+mod coverage;
+mod document;
 mod log;
 mod proofs;
 mod schema_changes;

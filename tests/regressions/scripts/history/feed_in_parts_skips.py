@@ -1,21 +1,21 @@
 """The manual's way to take the change feed in parts skips changes when the backlog ends.
 
-Steps: docs/transactions.md says "To take a backlog in parts, add WHERE position <= p ... and go on from p". A
-follower does so in steps of 100 positions, beside a writer. On YD001 it does what the error says, and asks again
-later.
-Expected: every change once (P40), or a refusal of the part that is not complete.
-Got: the part that passes the commit point is answered short, with no error. Going on from its p skips the rest of it.
-CONTROL=1 goes on from the smaller of p and daybook.position.
+Steps: docs/transactions.md said to add `WHERE position <= p` and "go on from `p`". A follower does as the manual now
+says, in steps of 100 positions, beside a writer. On YD001 it does what the error says, and asks again later.
+Expected: every change once (P40).
+Got, by the old recipe: the part that passes the commit point is answered short, and going on from its p skips the rest.
+
+Run it from the checkout, since it takes the recipe from the manual.
 """
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 from rig import Cluster, run
 
-CONTROL = os.environ.get("CONTROL") == "1"
+RECIPES = {"go on from `p`": False, "go on from the smaller of `p` and `daybook.position`": True}
 ROWS, STEP = 1000, 100
 
 
@@ -27,6 +27,8 @@ def write(c: Cluster, ids: range) -> None:
 
 
 def check() -> list[str]:
+    manual = " ".join(Path("docs/transactions.md").read_text().split())
+    [takes_smaller] = [smaller for words, smaller in RECIPES.items() if words in manual]
     with Cluster() as c, c.connect() as db, ThreadPoolExecutor() as pool:
         db.execute("CREATE TABLE rx (id INT PRIMARY KEY); CREATE TABLE other (id INT PRIMARY KEY)")
         after = int(db.info.parameter_status("daybook.position"))
@@ -46,11 +48,8 @@ def check() -> list[str]:
             try:
                 part = "SELECT new->>'id' FROM daybook.changes(%s, 'rx') WHERE position <= %s"
                 seen += [int(n) for (n,) in db.execute(part, [after, upto])]
-                after = (
-                    min(upto, int(db.info.parameter_status("daybook.position")))
-                    if CONTROL
-                    else upto
-                )
+                read = int(db.info.parameter_status("daybook.position"))
+                after = min(upto, read) if takes_smaller else upto
             except psycopg.DatabaseError as error:
                 if error.sqlstate != "YD001":
                     raise
