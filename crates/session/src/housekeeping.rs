@@ -116,12 +116,14 @@ fn delete_some(
         if step == IDS_PER_SWEEP_STEP || txn.written_bytes() > 1 << 20 {
             return Ok((deleted, record.key.to_vec()));
         }
-        if record.position <= expired.through
-            && !request::is_permanent(record.key)
-            && let Some(old) = txn.get(record.key)?
-        {
-            txn.delete(record.key.to_vec(), old.value).map_err(write_error)?;
-            deleted += 1;
+        if record.position > expired.through || request::is_permanent(record.key) {
+            continue;
+        }
+        for key in request::Refusals::expired_with(txn, record.key)? {
+            if let Some(old) = txn.get(&key)? {
+                txn.delete(key, old.value).map_err(write_error)?;
+                deleted += 1;
+            }
         }
     }
     Ok((deleted, range.end.clone()))

@@ -5,7 +5,7 @@ use daybook_format::Space;
 use daybook_projection::Lock;
 use daybook_value::{Result, SqlError, SqlState};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct TableLock {
     /// Each is a dotted name.
     pub tables: Vec<Vec<String>>,

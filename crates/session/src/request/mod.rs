@@ -4,6 +4,7 @@
 //! fingerprint and the result of each statement. Every attempt reads that key, so at most one
 //! commits, and the others answer from the record. `docs/transactions.md` specifies the bytes.
 
+mod earlier;
 mod effect;
 mod fingerprint;
 mod record;
@@ -17,10 +18,14 @@ use daybook_format::{Position, Space, Timestamp};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, Type, Value, binary};
 
+pub use self::effect::StoredEffect;
 pub use self::fingerprint::Fingerprint;
 pub use self::record::{Identity, Part, Record, Recorded, Stored};
 pub use self::refusals::{Refusal, Refusals};
 pub use self::repeat::Repeat;
+
+/// Where the id starts in its key.
+const ID_OFFSET: usize = Space::PREFIX_BYTES + size_of::<u32>();
 
 pub fn key(role: RoleId, id: &str) -> Vec<u8> {
     [&spaces::REQUESTS.prefix(), &role.0.to_be_bytes(), id.as_bytes()].concat()
@@ -29,7 +34,7 @@ pub fn key(role: RoleId, id: &str) -> Vec<u8> {
 /// Whether a key's id is one of `daybook import`'s. Those are all that tells it, however much
 /// later, that a file has been loaded.
 pub fn is_permanent(key: &[u8]) -> bool {
-    key[Space::PREFIX_BYTES + size_of::<u32>()..].starts_with(b"import/1/")
+    key[ID_OFFSET..].starts_with(b"import/1/")
 }
 
 pub fn put_row(out: &mut Vec<u8>, types: impl Iterator<Item = Type>, row: &[Value]) {
@@ -63,5 +68,16 @@ pub fn reused(id: &str, position: Position) -> SqlError {
     .with_hint(
         "This try added nothing. If it is a retry, do not send it under a new id, which could \
          write twice. Other work needs an id of its own.",
+    )
+}
+
+/// For a try that a [`Record::is_ambiguous`] record can neither vouch for nor rule out.
+pub fn ambiguous(id: &str, position: Position) -> SqlError {
+    SqlError::invalid_parameter(format!(
+        "request id \"{id}\" committed at position {position}, under a release that did not record \
+         which savepoint it returned to"
+    ))
+    .with_hint(
+        "This try added nothing. If it is a retry, its work is saved: do not send it under a new id.",
     )
 }

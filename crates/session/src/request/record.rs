@@ -15,9 +15,12 @@ const VERSION: u8 = 3;
 pub enum Stored {
     /// The request has ended, with a commit or an error.
     Record(Record),
-    Refusal(Refusal),
+    /// As they were first stored.
+    BareRefusal(Refusal),
     /// The refusals before it no longer stand.
     Withdrawal,
+    /// With [`Refusal::answers`].
+    Refusal(Refusal, u128),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +33,9 @@ pub struct Record {
     pub has_follow_up: bool,
     /// The table and the index of each build that it left. Versions before 3 did not say.
     pub builds: Option<Vec<(u32, u32)>>,
+    /// It is from before version 3, and does not say which of its writes `ROLLBACK TO` undid.
+    #[serde(skip)]
+    pub is_ambiguous: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -171,6 +177,8 @@ impl Record {
             .or(earlier.last().filter(|it| it.1.as_ref().is_err_and(is_about_savepoint)));
         let error = ending.and_then(|(_, result)| result.as_ref().err().cloned());
         let has_undone = earlier.iter().flat_map(|it| &it.1).any(|it| it.command() == "ROLLBACK");
+        let commands: Vec<_> = earlier.iter().flat_map(|it| &it.1).map(|it| it.command()).collect();
+        let is_ambiguous = super::earlier::may_keep_other_writes(&commands);
         let (mut steps, last) = (Vec::new(), earlier.len().saturating_sub(1));
         for (place, (fingerprint, result)) in earlier.into_iter().enumerate() {
             let part = match result.as_ref().map(StoredEffect::command) {
@@ -184,7 +192,7 @@ impl Record {
         }
         let mut effects = steps.iter().flat_map(|step| &step.result);
         let may_build = effects.any(|it| matches!(it.command(), "CREATE INDEX" | "ALTER TABLE"));
-        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new) }
+        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new), is_ambiguous }
     }
 }
 

@@ -19,6 +19,9 @@ pub struct Refusal {
     pub place: usize,
     pub statement: Identity,
     pub error: SqlError,
+    /// A digest of those statements' answers, which is stored beside it.
+    #[serde(skip)]
+    pub answers: Option<u128>,
 }
 
 #[derive(Default)]
@@ -35,13 +38,30 @@ impl Refusals {
         [request, &[0], &number.to_be_bytes()].concat()
     }
 
+    /// The keys to delete now that `key` has expired. [`Refusals::find`] stops at a missing number,
+    /// so a request's refusals go together, with the last.
+    pub fn expired_with(reader: &dyn Reader, key: &[u8]) -> Result<Vec<Vec<u8>>> {
+        let Some((request, number)) = Self::split(key) else { return Ok(vec![key.to_vec()]) };
+        let is_last = reader.get(&Self::key(request, number + 1))?.is_none();
+        Ok((0..=number).take_while(|_| is_last).map(|it| Self::key(request, it)).collect())
+    }
+
+    fn split(key: &[u8]) -> Option<(&[u8], u32)> {
+        let (rest, number) = key.split_last_chunk()?;
+        let request = rest.strip_suffix(&[0]).filter(|request| request.len() > super::ID_OFFSET)?;
+        Some((request, u32::from_be_bytes(*number)))
+    }
+
     pub fn find(reader: &dyn Reader, request: &[u8], lifetime: Duration) -> Result<Self> {
         let mut found = Self::default();
         while let key = Self::key(request, found.next)
             && reader.get(&key)?.is_some()
         {
             match super::find(reader, &key, lifetime)? {
-                Some((Stored::Refusal(refusal), _)) => found.standing.push(refusal),
+                Some((Stored::Refusal(refusal, answers), _)) => {
+                    found.standing.push(Refusal { answers: Some(answers), ..refusal })
+                }
+                Some((Stored::BareRefusal(refusal), _)) => found.standing.push(refusal),
                 _ => found.standing.clear(),
             }
             found.next += 1;

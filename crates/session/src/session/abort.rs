@@ -4,7 +4,6 @@ use std::mem;
 
 use daybook_value::{SqlError, SqlState};
 
-use super::label::may_write;
 use super::{Session, TransactionStatus};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::{Fate, Replaces};
@@ -19,7 +18,7 @@ impl Session {
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
         if let Some(Refused::Text(script)) = &refused {
-            self.has_tried_to_write |= may_write(script);
+            self.has_tried_to_write |= self.may_write(script);
         }
         let mut is_in_block = self.status != TransactionStatus::Idle;
         let mut is_doomed = mem::take(&mut self.has_lost_savepoint);

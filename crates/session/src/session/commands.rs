@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState, Type};
@@ -107,7 +108,13 @@ impl Session {
             None => Arc::clone(&today),
             past => self.shared().catalogs.definitions(&self.snapshot(past).await?)?,
         };
-        lock.check(&catalog, &today, self.caller().role)?;
+        let (role, lock) = (self.caller().role, lock.clone());
+        let checked = lock.check(&catalog, &today, role);
+        let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, role);
+        match as_of {
+            None => self.or_in_transaction(checked, check, call.memory_bytes()).await?,
+            Some(_) => checked?,
+        };
         Ok(Reply::Done(Outcome::of("LOCK TABLE")))
     }
 

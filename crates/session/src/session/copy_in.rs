@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_catalog::Catalog;
 use daybook_value::Result;
 
 use super::Session;
@@ -18,7 +19,12 @@ impl Session {
         let invited = match copy.invite(&catalog, committed) {
             // Its record will answer it, whatever has become of the table.
             Err(_) if self.repeated_request()?.is_some() => copy.invite_repeat(),
-            invited => invited?,
+            invited => {
+                let copy = Arc::clone(copy);
+                let invite =
+                    move |own: &Arc<Catalog>, committed: &Catalog| copy.invite(own, committed);
+                self.or_in_transaction(invited, invite, call.memory_bytes()).await?
+            }
         };
         Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))
     }

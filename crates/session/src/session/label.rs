@@ -27,13 +27,18 @@ impl Session {
             Action::Command(_) => false,
         }
     }
-}
 
-/// For a script that could not be read or bound. It errs toward yes.
-pub(super) fn may_write(script: &str) -> bool {
-    syntax::split(script).any(|sql| match Command::parse(sql) {
-        Ok(Some(command)) => matches!(command, Command::CopyFrom(_)),
-        Ok(None) => !syntax::starts_as_query(sql),
-        Err(_) => sql.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy")),
-    })
+    /// For a script that could not be read or bound. It errs toward yes.
+    pub(super) fn may_write(&self, script: &str) -> bool {
+        let starts_with = |sql: &str, verb: &str| {
+            sql.get(..verb.len()).is_some_and(|it| it.eq_ignore_ascii_case(verb))
+        };
+        syntax::split(script).any(|sql| match Command::parse(sql) {
+            Ok(Some(command)) => {
+                self.names_write(&Statement::new(Action::Command(command), Vec::new(), Ok(None)))
+            }
+            Ok(None) => !syntax::starts_as_query(sql),
+            Err(_) => starts_with(sql, "copy") || starts_with(sql, "execute"),
+        })
+    }
 }

@@ -229,7 +229,10 @@ impl Session {
         self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(&call);
         self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
-        self.refuse_retry(&call)?;
+        self.refuse_rest_of_batch(&call)?;
+        if self.may_be_retry(&call) {
+            Box::pin(self.refuse_retry(&call)).await?;
+        }
         // A commit that a held result depends on is part of that statement's wait.
         if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
             self.renew_wait_limit();
@@ -286,9 +289,6 @@ impl Session {
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
-        if call.is_write() {
-            self.check_not_rest_of_batch(&call)?;
-        }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
         }
@@ -423,6 +423,7 @@ impl Session {
         self.take_position();
         end_scopes(&mut self.scopes);
         self.work = None;
+        self.retry.forget_first();
         if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();
         }

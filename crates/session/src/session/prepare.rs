@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_query::ReadPoint;
-use daybook_value::{Result, SqlError, SqlState, Type};
+use daybook_query::{ReadClause, ReadPoint};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
-use super::Session;
+use super::{Session, TransactionStatus};
 use crate::engine::Shared;
+use crate::errors::is_transient;
 use crate::job::Pace;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
 use crate::statement::{Action, Prepared};
 use crate::syntax::{self, Command, Operand, SettingUse};
+use crate::transaction::Question;
 use crate::witness::Refused;
 use crate::{Call, Column, Expected, Statement};
 
@@ -78,8 +80,12 @@ impl Session {
         // A statement that names its position may have to work while the log is away.
         let names_position = source.parsed.at.is_some() || self.settings().as_of.is_some();
         let is_local = freshness == Freshness::Local || names_position || !source.is_shared;
-        let mut planned = self.plan_today(&source, is_local).await;
-        if planned.is_err() && is_local && !names_position {
+        let older = self.snapshot_catalog().filter(|_| !source.is_write && !names_position);
+        let mut planned = match &older {
+            Some(catalog) => self.plan(&source, Arc::clone(catalog)).await,
+            None => self.plan_today(&source, is_local).await,
+        };
+        if planned.is_err() && (is_local || older.is_some()) && !names_position {
             planned = self.plan_today(&source, false).await;
         }
         if names_position
@@ -94,6 +100,11 @@ impl Session {
             true => self.repeated_request()?,
             false => None,
         };
+        if repeated.is_none() && !self.may_read_past(&source) {
+            let (asked, bytes) = (Arc::clone(&source), source.memory_bytes());
+            let plan = move |catalog: &Arc<Catalog>, _: &Catalog| asked.plan(catalog);
+            planned = self.or_in_transaction(planned, plan, bytes).await;
+        }
         // The first try's record will answer for this one, with the columns of its day.
         let step = repeated.as_ref().and_then(|(record, _)| self.likely_step(record, &source));
         let stored = step.and_then(|step| step.result.as_ref().ok());
@@ -238,6 +249,38 @@ impl Session {
         }
     }
 
+    fn snapshot_catalog(&self) -> Option<Arc<Catalog>> {
+        self.work.as_ref()?.snapshot_catalog().cloned()
+    }
+
+    fn may_read_past(&self, source: &Source) -> bool {
+        // Any arguments will do to tell a token.
+        let (arguments, context) =
+            (vec![Value::Int(0); source.declared_types().len()], <_>::default());
+        let is_past = |it: &ReadClause| {
+            !matches!(it.resolve(&arguments, &context), Ok(ReadPoint::AtLeast(_)))
+        };
+        self.settings().as_of.is_some() || source.parsed.at.as_ref().is_some_and(is_past)
+    }
+
+    /// Takes today's answer to a question about the schema. An error inside a transaction is one
+    /// of its results, so there the transaction answers instead.
+    pub(super) async fn or_in_transaction<T: Send + 'static>(
+        &mut self,
+        today: Result<T>,
+        question: impl Question<T>,
+        bytes: usize,
+    ) -> Result<T> {
+        match (&today, &mut self.work) {
+            (Err(error), Some(work))
+                if !is_transient(error) && self.status == TransactionStatus::Open =>
+            {
+                Box::pin(work.ask_schema(question, bytes)).await
+            }
+            _ => today,
+        }
+    }
+
     /// Does work whose cost grows with the length of `sql`, where it delays no other session.
     async fn with_text<T: Send + 'static>(
         &self,
@@ -276,22 +319,24 @@ impl Session {
             self.job(call.clone().expecting(Expected::Any)),
             matches!(point, Some(ReadPoint::AsOf(_) | ReadPoint::AsOfTime(_))),
         );
-        let catalog = match point {
-            Some(_) => self.shared().catalogs.definitions(&self.snapshot(point).await?)?,
-            None => self.catalog(false).await?,
+        let catalog = match (point, self.snapshot_catalog().filter(|_| !source.is_write)) {
+            (Some(_), _) => self.shared().catalogs.definitions(&self.snapshot(point).await?)?,
+            (None, Some(older)) => older,
+            (None, None) => self.catalog(false).await?,
         };
-        let today = match is_past && source.is_insert_with_clause() {
-            true => Some(self.catalog(false).await?),
-            false if let Some(planned) = job.plan(&source, &catalog, Pace::Brief)? => {
-                return Ok(planned.columns.clone());
+        let planned = if is_past && source.is_insert_with_clause() {
+            let today = self.catalog(false).await?;
+            self.caller().on_thread(move || job.plan_from_past(&source, &today, &catalog)).await??
+        } else {
+            let planned = self.plan_job(&job, &source, &catalog).await.map(Some);
+            let plan = move |catalog: &Arc<Catalog>, _: &Catalog| {
+                job.plan(&source, catalog, Pace::Patient)
+            };
+            match is_past {
+                true => planned?,
+                false => self.or_in_transaction(planned, plan, call.memory_bytes()).await?,
             }
-            false => None,
         };
-        let plan = move || match today {
-            Some(today) => job.plan_from_past(&source, &today, &catalog),
-            None => job.plan(&source, &catalog, Pace::Patient),
-        };
-        let planned = self.caller().on_thread(plan).await??;
         Ok(planned.expect("a patient job always plans").columns.clone())
     }
 

@@ -160,7 +160,7 @@ impl Session {
         Ok(Query { job, source, planned, snapshot, today })
     }
 
-    async fn plan_job(
+    pub(super) async fn plan_job(
         &self,
         job: &Job,
         source: &Arc<Source>,

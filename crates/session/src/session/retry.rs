@@ -1,58 +1,109 @@
 //! A driver's own retry must not write without the request id and the reason of its first try.
 //!
 //! Outside `BEGIN`, some drivers answer the error of [`is_stale`] by preparing their statement
-//! again and sending it, unasked. The failed try has used up the id and the reason. Nothing tells
-//! such a retry from a new write of the same text, which must not get them, so it is refused.
+//! again and sending it, unasked. The failed try has used up the id and the reason. A new write
+//! with the same text and arguments must not get them, and looks the same, so both are refused.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
-use std::sync::Arc;
 
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_format::Position;
+use daybook_value::{Result, SqlError, SqlState, Text, Type};
 use foldhash::fast::FixedState;
 
 use super::{Session, TransactionStatus};
-use crate::plans::Source;
+use crate::request::{self, put_row};
 use crate::statement::Action;
 use crate::{Call, is_stale};
 
 /// More than a driver has in flight.
 const MAX_AWAITED: usize = 1024;
+const MAX_COMPARED_ARGUMENTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Retry {
-    /// The transaction's first write.
-    first: Option<Arc<Source>>,
+    /// The transaction's first write, and whether its statement had been used before.
+    first: Option<(Call, bool)>,
     /// One for each failure that a driver may yet answer, oldest first.
     awaited: VecDeque<Failed>,
 }
 
-/// Hashes of a write's text, and of its id and reason.
 struct Failed {
-    text: u64,
+    write: Write,
+    /// A hash of its id and reason.
     label: u64,
+    /// Its id and the position that it failed at, unless its statement may have been a cached one.
+    request: Option<(Text, Position)>,
+}
+
+/// Hashes of a write's text and arguments.
+struct Write {
+    text: u64,
+    arguments: Vec<(Type, u64)>,
+}
+
+impl Retry {
+    /// Call when a transaction has ended, so that its arguments are freed.
+    pub fn forget_first(&mut self) {
+        self.first = None;
+    }
+}
+
+impl Write {
+    fn of(call: &Call) -> Self {
+        let Action::Planned(source) = call.action() else { unreachable!("a write has a plan") };
+        let (types, values) = call.arguments.given();
+        let argument = |(&ty, value)| {
+            let mut bytes = Vec::new();
+            put_row(&mut bytes, [ty].into_iter(), std::slice::from_ref(value));
+            (ty, hash(bytes))
+        };
+        // The expressions of `EXECUTE` may give other values each time.
+        let count = if call.arguments.are_assigned() { 0 } else { MAX_COMPARED_ARGUMENTS };
+        let arguments = types.iter().zip(values).take(count).map(argument).collect();
+        Self { text: hash(&source.sql), arguments }
+    }
+
+    /// A retry may encode an argument for another type.
+    fn may_be(&self, other: &Self) -> bool {
+        let mut pairs = self.arguments.iter().zip(&other.arguments);
+        self.text == other.text && pairs.all(|(one, other)| one.0 != other.0 || one.1 == other.1)
+    }
 }
 
 impl Session {
     /// Call before each call runs.
-    pub(super) fn refuse_retry(&mut self, call: &Call) -> Result<()> {
-        self.retry.first.take_if(|_| self.work.is_none());
-        let Action::Planned(source) = call.action() else { return Ok(()) };
-        if !source.is_write {
-            return Ok(());
+    pub(super) fn may_be_retry(&mut self, call: &Call) -> bool {
+        if !matches!(call.action(), Action::Planned(source) if source.is_write) {
+            return false;
         }
-        self.retry.first.get_or_insert_with(|| Arc::clone(source));
-        if self.retry.awaited.is_empty() {
-            return Ok(());
+        let was_used = call.statement.note_use();
+        if self.status == TransactionStatus::Idle {
+            self.retry.first.get_or_insert_with(|| (call.clone(), was_used));
         }
-        let (text, label) = (hash(&source.sql), self.label());
+        !self.retry.awaited.is_empty()
+    }
+
+    pub(super) async fn refuse_retry(&mut self, call: &Call) -> Result<()> {
+        let (write, label) = (Write::of(call), self.label());
         if label.is_some() || self.status != TransactionStatus::Idle {
             // The application has sent it again, so its driver has not.
-            self.retry.awaited.retain(|it| (it.text, Some(it.label)) != (text, label));
+            self.retry.awaited.retain(|it| (it.write.text, Some(it.label)) != (write.text, label));
             return Ok(());
         }
-        let place = self.retry.awaited.iter().position(|it| it.text == text);
-        place.and_then(|place| self.retry.awaited.remove(place)).map_or(Ok(()), |_| Err(refusal()))
+        let place = self.retry.awaited.iter().position(|it| it.write.may_be(&write));
+        let Some(failed) = place.and_then(|place| self.retry.awaited.remove(place)) else {
+            return Ok(());
+        };
+        // The same holds if it has sent the request on another connection since.
+        if let Some((id, failed_at)) = failed.request {
+            let (key, now) = (request::key(self.caller().role, &id), self.snapshot(None).await?);
+            let found = request::find(&now, &key, self.shared().options.request_id_lifetime)?;
+            if found.is_some_and(|(_, at)| at > failed_at) {
+                return Ok(());
+            }
+        }
+        Err(refusal())
     }
 
     /// Call at each error, before its transaction ends.
@@ -60,11 +111,13 @@ impl Session {
         let may_come =
             is_stale(error) && self.status == TransactionStatus::Idle && self.has_tried_to_write;
         let first = self.retry.first.take().filter(|_| may_come);
-        if let Some((first, label)) = first.zip(self.label()) {
+        if let Some(((first, was_used), label)) = first.zip(self.label()) {
             if self.retry.awaited.len() == MAX_AWAITED {
                 self.retry.awaited.pop_front();
             }
-            self.retry.awaited.push_back(Failed { text: hash(&first.sql), label });
+            let (id, at) = (&self.settings().request_id, self.shared().projection.view().tip());
+            let request = (!was_used && !id.is_empty()).then(|| (id.clone(), at.position));
+            self.retry.awaited.push_back(Failed { write: Write::of(&first), label, request });
         }
     }
 

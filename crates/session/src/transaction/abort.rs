@@ -64,6 +64,7 @@ impl Work {
             .or(taken_back)
             .filter(|it| is_transient(&error) && !it.job.settings.request_id.is_empty());
         self.asides.forget_after(self.seen);
+        self.schema_errors.forget_after(self.seen);
         if is_at_fault {
             self.seen += 1;
         } else if replaced.is_some() {
@@ -73,9 +74,6 @@ impl Work {
         self.is_ending = false;
         if let Some(Order { job, .. }) = &failed {
             self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
-        }
-        if error.code != SqlState::IN_FAILED_SQL_TRANSACTION {
-            self.has_gone_on = !is_at_fault;
         }
         if error.code == SqlState::SERIALIZATION_FAILURE {
             self.take_refusal_back().await;

@@ -145,7 +145,9 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
+        self.check_may_go_on()?;
         let has_looked = self.attempts.is_locking()
+            || self.schema_errors.has_any()
             || self.has_met_lock
             || self.steps.iter().any(|it| it.result.is_err());
         let Self { caller, settings, attempts, .. } = self;

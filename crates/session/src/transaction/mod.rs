@@ -8,6 +8,7 @@ mod deferred;
 mod recording;
 mod refusal;
 mod run;
+mod schema_errors;
 mod script;
 mod streaming;
 
@@ -25,6 +26,8 @@ use self::budget::Share;
 use self::recording::Asides;
 use self::run::Attempt;
 pub use self::run::{Effect, Order};
+pub use self::schema_errors::Question;
+use self::schema_errors::SchemaErrors;
 use self::streaming::Streaming;
 use crate::caller::Caller;
 use crate::errors::is_transient;
@@ -92,12 +95,13 @@ pub struct Work {
     request_id: Text,
     tried_to_write: bool,
     asides: Asides,
+    schema_errors: SchemaErrors,
     /// The statement that has just failed with a transient error, if its request has an id.
     taken_back: Option<Order>,
     /// If its client has been given a refusal, the number of the next.
     refused_before: Option<u32>,
-    /// Since the last error of a step, its client has been given an answer that is no step.
-    has_gone_on: bool,
+    /// A number of steps that have been seen, and a digest of their answers.
+    seen_answers: (usize, u128),
     /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
     fence: Option<u32>,
     /// Its commit has been asked for.
@@ -144,9 +148,10 @@ impl Work {
             request_id: Text::default(),
             tried_to_write: false,
             asides: Asides::default(),
+            schema_errors: SchemaErrors::default(),
             taken_back: None,
             refused_before: None,
-            has_gone_on: false,
+            seen_answers: (0, 0),
             fence: None,
             is_ending: false,
             fate: Fate::Unwritten,
@@ -179,6 +184,12 @@ impl Work {
         self.own_catalog.as_ref().map(|(own, _)| own)
     }
 
+    /// The catalog of its next query, if that is known and may be older than today's.
+    pub fn snapshot_catalog(&self) -> Option<&Arc<Catalog>> {
+        let run = self.run.as_ref().or(self.lent.as_deref())?;
+        (self.attempts.is_fresh() && !self.tried_to_write).then_some(&run.catalog)
+    }
+
     /// What [`Work::own_catalog`] is without the transaction's changes.
     pub fn committed_catalog(&self) -> Option<&Arc<Catalog>> {
         self.own_catalog.as_ref().map(|(_, committed)| committed)
@@ -204,6 +215,9 @@ impl Work {
         let job = &order.job;
         self.attempts.set_wait_limit(job.settings.wait_limit);
         self.name_request(&job.settings)?;
+        if !order.changes_savepoints() {
+            self.check_may_go_on()?;
+        }
         self.tried_to_write |= job.call.is_write();
         self.floor = self.floor.max(floor);
         self.charge(size_of::<Step>() + job.call.memory_bytes())?;
@@ -293,6 +307,16 @@ impl Work {
 
     fn current(&mut self) -> &mut Attempt {
         self.run.as_mut().expect("a run has begun")
+    }
+
+    /// The run, once its results are final: for an answer that is no step.
+    async fn fresh_run(&mut self) -> Result<&mut Attempt> {
+        self.reclaim();
+        if self.run.is_none() {
+            self.run_again().await?;
+        }
+        self.confirm().await?;
+        Ok(self.current())
     }
 
     fn note_catalog(&mut self) {

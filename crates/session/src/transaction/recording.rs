@@ -1,6 +1,5 @@
 //! Making a request's record: what its client was told, and what became of each statement.
 
-use daybook_projection::Script;
 use daybook_value::{Result, SqlError};
 
 use super::run::Earlier;
@@ -58,11 +57,11 @@ impl Work {
             error: self.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
             has_follow_up: follow_ups.clone().next().is_some(),
             builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
+            is_ambiguous: false,
         }
     }
 
     pub fn note_aside(&mut self, aside: Recorded) {
-        self.has_gone_on = true;
         self.asides.told.push((self.steps.len(), aside));
     }
 
@@ -90,12 +89,7 @@ impl Work {
     pub async fn recall(&mut self, job: &Job) -> Result<Option<Outcome>> {
         self.attempts.set_wait_limit(job.settings.wait_limit);
         self.name_request(&job.settings)?;
-        self.reclaim();
-        if self.run.is_none() {
-            self.run_again().await?;
-        }
-        self.confirm().await?;
-        let run = self.current();
+        let run = self.fresh_run().await?;
         run.look_up(job)?;
         let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
         let answer = repeat.answer(job, Fingerprint::of(job), (false, true)).transpose()?;
@@ -107,9 +101,8 @@ impl Work {
         self.run.as_ref()?.repeat()
     }
 
-    /// Its statement, if it has only one.
-    pub fn lone_call(&self) -> Option<&Call> {
-        if let [only] = &self.steps[..] { Some(&only.order.job.call) } else { None }
+    pub fn calls(&self) -> impl ExactSizeIterator<Item = &Call> {
+        self.steps.iter().map(|step| &step.order.job.call)
     }
 }
 

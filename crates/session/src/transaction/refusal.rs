@@ -1,20 +1,23 @@
-//! An error under a request id is committed before it leaves, so that no stalled try commits later.
+//! All tries under one request id are runs of one transaction, which has one outcome.
 //!
-//! One that ends a transaction which has written is the request's record. Any other is a
-//! [`Refusal`], in an entry of its own, and its try may go on. A try that goes on from it commits
-//! only if the error is still true. If it fails with `40001`, it takes the refusal back, since its
-//! client will try again. If its client gives up instead, the error becomes the request's record.
+//! - The outcome is the request's record: a commit, or an error that its client cannot go on from,
+//!   or has not. A try that finds it gets its answers, and no others.
+//! - Any other error may yet turn out to be its client's last answer. So it is committed as a
+//!   [`Refusal`] before it leaves. That stops the tries that had begun, and later ones get it too.
+//! - No try goes on from an error that is not true of the state that it reads. It gets `40001`, as
+//!   any run does whose answers have changed, and takes the refusals back, so that the next is free.
 
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{commit_error, write_error};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Effect, Order, Step, Work};
 use crate::arguments::is_about_parameter;
 use crate::errors::is_transient;
-use crate::request::{self, Identity, Refusal, Refusals, Stored};
+use crate::request::{self, Identity, Refusal, Refusals, Stored, StoredEffect};
 
 impl Work {
     /// Commits the error of this step, if it must be. Returns false if the run has gone stale.
@@ -29,8 +32,13 @@ impl Work {
         if self.repeat().is_some() {
             return Ok(true);
         }
-        if self.refusal_of(order, place).is_some_and(|refusal| refusal.error == *error) {
+        if let Some(first) = self.refusal_of(order, place).filter(|it| it.error == *error) {
+            let (first, is_in_doubt) = (first.answers, self.has_borrowed() && self.has_savepoint());
             self.refused_before = Some(self.next_refusal());
+            // An earlier state's error may follow only that state's results.
+            if is_in_doubt && first.is_some_and(|first| first != self.answers_before(place)) {
+                return Err(commit_error(CommitError::Changed));
+            }
             return Ok(true);
         }
         self.settings = order.job.settings.clone();
@@ -40,14 +48,16 @@ impl Work {
         if order.changes_savepoints() {
             return Ok(true);
         }
-        let statement = Identity::of(&order.job, fingerprint);
-        self.refuse(Refusal { place: self.ordinal(place), statement, error: error.clone() }).await
+        let (statement, error) = (Identity::of(&order.job, fingerprint), error.clone());
+        let refusal = Refusal { place: self.ordinal(place), statement, error, answers: None };
+        let answers = self.answers_before(place);
+        self.refuse(Stored::Refusal(refusal, answers)).await
     }
 
-    async fn refuse(&mut self, refusal: Refusal) -> Result<bool> {
+    async fn refuse(&mut self, refusal: Stored) -> Result<bool> {
         self.check_fence()?;
         let next = self.next_refusal();
-        let (is_put, at) = self.put_unless_overtaken(next, Stored::Refusal(refusal)).await?;
+        let (is_put, at) = self.put_unless_overtaken(next, refusal).await?;
         match is_put {
             true => (self.refused_before, self.fence) = (Some(next + 1), Some(next + 1)),
             false => self.floor = self.floor.max(at),
@@ -62,17 +72,15 @@ impl Work {
         }
     }
 
-    /// Call when its client rolls back. If that follows an error, the request has ended with it.
-    /// Should this fail, the refusal still stands.
+    /// Call when its client rolls back. If it has not gone on from an error, not even by `ROLLBACK
+    /// TO`, the request has ended with that. Should this fail, the refusal still stands.
     pub async fn give_up(&mut self) {
-        let last = self.steps.iter().rposition(|step| !step.order.changes_savepoints());
-        let is_outcome = |step: &Step| step.result.as_ref().is_err_and(has_run);
-        if let Some(last) =
-            last.filter(|&last| self.tried_to_write && is_outcome(&self.steps[last]))
-            && !self.has_gone_on
+        if self.tried_to_write
+            && self.steps.last().is_some_and(|last| last.result.as_ref().is_err_and(has_run))
+            && self.check_fence().is_ok()
             && let Some(next) = self.refused_before
         {
-            let record = Stored::Record(self.record(last + 1));
+            let record = Stored::Record(self.record(self.steps.len()));
             if let Ok((true, at)) = self.put_unless_overtaken(next, record).await {
                 self.position = Some(at);
             }
@@ -133,15 +141,24 @@ impl Work {
         Err(error)
     }
 
+    fn has_borrowed(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.has_borrowed_error)
+    }
+
+    /// Refuses to go on from an error that is no longer true. Its client may still roll back.
+    pub(super) fn check_may_go_on(&self) -> Result<()> {
+        if self.has_borrowed() { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
+    }
+
     /// Refuses a try that another's error has overtaken, or that went on from an untrue one.
     pub(super) fn check_fence(&self) -> Result<()> {
         let Some(run) = &self.run else { return Ok(()) };
         let is_overtaken = !run.refusals.standing.is_empty()
             && self.fence.is_some_and(|fence| run.refusals.next > fence);
-        if is_overtaken || run.has_borrowed_error {
+        if is_overtaken {
             return Err(commit_error(CommitError::Changed));
         }
-        Ok(())
+        self.check_may_go_on()
     }
 
     /// Makes the run lose to any refusal that it does not know of.
@@ -162,14 +179,29 @@ impl Work {
         standing.iter().find(|it| it.place == place && it.statement.fits(&order.job, fingerprint))
     }
 
-    /// How many of the request's statements come before a step, without those of its driver.
+    /// How many of the application's statements come before a step.
     fn ordinal(&self, place: usize) -> usize {
-        let is_own = |Step { order, result }: &&Step| {
-            let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
-            order.fingerprint.is_some() && !order.changes_savepoints() && !is_drivers
-        };
-        self.steps[..place].iter().filter(is_own).count()
+        self.steps[..place].iter().filter(|step| is_own(step)).count()
     }
+
+    /// A digest of their answers.
+    fn answers_before(&mut self, place: usize) -> u128 {
+        let extend = |digest: u128, steps: &[Step]| {
+            steps.iter().filter(|step| is_own(step)).fold(digest, |digest, step| {
+                let answer = (digest, step.result.as_ref().map(StoredEffect::new));
+                xxh3_128(&postcard::to_extend(&answer, Vec::new()).expect("an answer encodes"))
+            })
+        };
+        let (counted, digest) = self.seen_answers;
+        self.seen_answers = (self.seen, extend(digest, &self.steps[counted..self.seen]));
+        extend(self.seen_answers.1, &self.steps[self.seen..place])
+    }
+}
+
+/// Whether it is a statement of the request, and not one that a driver may add.
+fn is_own(Step { order, result }: &Step) -> bool {
+    let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
+    order.fingerprint.is_some() && !order.changes_savepoints() && !is_drivers
 }
 
 /// Whether the statement got as far as running. If not, its error is no outcome.

@@ -37,6 +37,9 @@ impl Script for Work {
     }
 
     async fn replay_briefly(&mut self, txn: Transaction) -> Result<bool> {
+        if self.schema_errors.has_any() {
+            return Ok(false);
+        }
         let mut run = self.next_run(txn)?;
         let effects = self.steps.iter().map(|step| run.perform(&step.order, Pace::Brief).ok()?);
         let effects: Option<Vec<Effect>> = effects.collect();
@@ -73,6 +76,10 @@ impl Script for Work {
                     );
                 }
                 Some(Err(error)) => return Err(self.fail_commit(error.clone())),
+                Some(Ok(())) if repeat.record.is_ambiguous => {
+                    let error = request::ambiguous(&self.request_id, repeat.position);
+                    return Err(self.fail_commit(error));
+                }
                 Some(Ok(())) => {}
             }
             let mut effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
@@ -128,6 +135,7 @@ impl Work {
             if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
                 tokio::task::yield_now().await;
             }
+            self.check_schema_errors(place).await?;
             let mut result = self.perform_again(place).await;
             if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty()) {
                 result = self.or_refused(&self.steps[place].order.clone(), place, result);
@@ -146,6 +154,9 @@ impl Work {
                 self.failure = Some(place);
                 break;
             }
+        }
+        if self.failure.is_none() {
+            self.check_schema_errors(self.steps.len()).await?;
         }
         self.current().is_again = false;
         self.note_catalog();

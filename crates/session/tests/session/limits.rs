@@ -62,6 +62,28 @@ async fn an_expired_request_id_is_free_again_and_then_deleted() {
 }
 
 #[tokio::test]
+async fn an_expired_refusal_does_not_take_a_later_one_with_it() {
+    let lifetime = Duration::from_secs(3600);
+    let cluster = Cluster::with(Options { request_id_lifetime: lifetime, ..Options::default() });
+    let session = &mut cluster.session(0, "admin").await;
+    say(session, "CREATE TABLE t (k INT)").await;
+    let start = "BEGIN; SET LOCAL daybook.request_id = 'x'";
+    say(session, &format!("{start}; SELECT 1 / 0")).await;
+    say(session, "ROLLBACK").await;
+    cluster.running.set_clock_ahead(lifetime * 2);
+    pass_time(session).await;
+    let guard = format!("{start}; SELECT 1 / count(*) FROM t WHERE k = 7");
+    assert_eq!(say(session, &guard).await, ["error 22012"]);
+    say(session, "ROLLBACK; INSERT INTO t VALUES (7)").await;
+    cluster.engines[0].delete_expired_requests().await.unwrap();
+    assert_eq!(say(session, &guard).await, ["error 22012"]);
+    say(session, "ROLLBACK").await;
+    cluster.running.set_clock_ahead(lifetime * 4);
+    pass_time(session).await;
+    assert_eq!(cluster.engines[0].delete_expired_requests().await, Ok(2));
+}
+
+#[tokio::test]
 async fn the_id_of_an_import_never_expires() {
     let cluster =
         Cluster::with(Options { request_id_lifetime: Duration::ZERO, ..Options::default() });

@@ -154,7 +154,10 @@ async fn the_rest_of_a_repeated_batch_is_refused() {
         for then in [Then::More, Then::Sync] {
             session.execute(Call::new(add.clone(), Vec::new()), then).await.unwrap();
         }
-        assert_eq!(say(session, ADD).await, [if is_repeat { "error 55000" } else { "| 3" }]);
+        assert_eq!(
+            ask(session, &format!("?{ADD}")).await,
+            [if is_repeat { "error 55000" } else { "| 3" }]
+        );
         let reset = say(session, "RESET daybook.request_id; DELETE FROM held WHERE k = 2").await;
         assert_eq!(reset, ["RESET", "DELETE 0"]);
     }
@@ -192,6 +195,46 @@ async fn a_write_inside_begin_is_not_the_next_row_of_a_batch() {
         session.query("BEGIN").await.unwrap();
         assert_eq!(ask(session, &add).await, [sum]);
         assert_eq!(say(session, "COMMIT").await, ["COMMIT"]);
+    }
+}
+
+#[tokio::test]
+async fn only_what_may_be_the_rest_of_a_batch_is_refused() {
+    const OTHER: &str = "DELETE FROM held WHERE k = 2";
+    for (statements, between, next, is_refused) in [
+        (2, None, ADD, true),
+        (2, Some(LOOKUP), ADD, true),
+        (200, None, OTHER, true),
+        (2, None, OTHER, false),
+        (200, Some("SELECT 1"), ADD, false),
+        (200, Some("BEGIN"), ADD, false),
+        (200, Some("SET daybook.reason = 'other'"), ADD, false),
+    ] {
+        let (cluster, mut session) = start().await;
+        for _ in 0..2 {
+            session = cluster.session(1, "admin").await;
+            session.query("SET daybook.request_id = 'r'").await.unwrap();
+            let add = session.prepare(ADD, &[], Freshness::Local).await.unwrap();
+            for _ in 0..statements {
+                session.execute(Call::new(add.clone(), Vec::new()), Then::More).await.unwrap();
+            }
+            session.sync().await.unwrap();
+            assert_eq!(session.take_released().len(), statements);
+        }
+        session.query(between.unwrap_or_default()).await.unwrap();
+        let answer = ask(&mut session, &format!("?{next}")).await;
+        assert_eq!(answer == ["error 55000"], is_refused, "{statements} {between:?} {answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_execute_that_cannot_be_parsed_uses_up_the_reason() {
+    let (_cluster, mut admin) = start().await;
+    admin.query(&format!("PREPARE p AS {ADD}")).await.unwrap();
+    for script in ["EXECUTE p (", "EXECUTE p; SELECT ("] {
+        admin.query("SET daybook.reason = 'why'").await.unwrap();
+        assert_eq!(say(&mut admin, script).await, ["error 42601"]);
+        assert_eq!(say(&mut admin, "SHOW daybook.reason").await, ["|"], "{script}");
     }
 }
 

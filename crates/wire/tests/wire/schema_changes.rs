@@ -188,9 +188,7 @@ async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
     };
     // The key that comes next with no label, as a driver's own retry does.
     let lookup = ("SELECT typname FROM pg_type WHERE oid = 23", Some("1"));
-    for (between, next) in
-        [("", Some("1")), ("", Some("2")), ("SELECT 1", Some("1")), lookup, ("", None)]
-    {
+    for (between, next) in [("", Some("1")), ("SELECT 1", Some("1")), lookup, ("", None)] {
         let mut scene = Scene::new(TABLE).await;
         scene.client.parse("i", insert).describe("Si").sync().answer().await;
         scene.change("ALTER TABLE t ADD other INT", false).await;
@@ -199,8 +197,10 @@ async fn a_stale_writes_id_and_reason_are_neither_passed_on_nor_dropped() {
         assert_eq!(scene.answer().await, STALE);
         scene.say(between).await;
         if let Some(key) = next {
+            assert!(send(&mut scene, "3").await.ends_with("INSERT 0 1, ready I"));
             assert!(send(&mut scene, key).await.ends_with("error 40001, ready I"), "{key}");
-            assert!(scene.say("SELECT count(*) FROM t").await.contains("[0]"));
+            let saved = scene.say("SELECT k, _reason FROM t; DELETE FROM t").await;
+            assert!(saved.contains("[3 NULL], SELECT 1"), "{saved}");
         }
         for _ in 0..2 {
             scene.say(name).await;

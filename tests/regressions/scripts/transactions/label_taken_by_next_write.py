@@ -3,7 +3,7 @@
 Steps: asyncpg's prepare(), which is never retried unasked, gets 0A000 under an id and a reason. The session goes on
 to another write of the same text, with no id and no reason: (a) with other arguments; (b) with the same, after the
 failed request has been sent again on another connection, as a pool does.
-Expected: that write is saved with no reason, after at most one 40001, and the failed request can be sent again.
+Expected: that write is saved with no reason, as in 0.3.0, and the failed request can be sent again.
 Got: (a) it is saved under the other's reason, and the other gets 22023; (b) it is acknowledged, and not written.
 With CONTROL=1 the session sends SELECT 1 after the error.
 """
@@ -47,19 +47,11 @@ async def fail(c: Cluster, table: str, sql: str) -> tuple[asyncpg.Connection, st
     raise AssertionError("expected 0A000")
 
 
-async def write(db: asyncpg.Connection, sql: str, patient: int) -> None:
-    """It may be refused once, since it cannot be told from a driver's own retry."""
-    try:
-        await db.fetch(sql, patient)
-    except asyncpg.SerializationError:
-        await db.fetch(sql, patient)
-
-
 async def compare(c: Cluster) -> list[str]:
     wrong, other = [], await connect(c)
     sql = "INSERT INTO a (patient) VALUES ($1) RETURNING *"
     db, label = await fail(c, "a", sql)
-    await write(db, sql, 11)
+    await db.fetch(sql, 11)
     if reason := await other.fetchval("SELECT _reason FROM a WHERE patient = 11"):
         wrong.append(f"patient 11 was written with no reason, and is saved under {reason!r}")
     await other.execute(label)
@@ -74,7 +66,7 @@ async def compare(c: Cluster) -> list[str]:
     db, label = await fail(c, "b", sql)
     await other.execute(label)
     await other.fetch(sql, 10)
-    await write(db, sql, 10)
+    await db.fetch(sql, 10)
     if (count := await other.fetchval("SELECT count(*) FROM b")) != 2:
         wrong.append(
             f"two inserts were acknowledged, one of them with no id, and the table has {count} row"

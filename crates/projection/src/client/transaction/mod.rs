@@ -4,7 +4,7 @@ mod claims;
 mod put_back;
 mod speculative;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -46,7 +46,7 @@ pub struct Transaction {
     /// Rows that it does away with, though it writes none of their keys.
     left_behind: Vec<KeyRange>,
     /// Each old space that it has put a key back from, with the new one.
-    successions: BTreeSet<(Space, Space)>,
+    successions: Vec<(Space, Space)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -109,6 +109,7 @@ impl Pending {
 pub struct Savepoint {
     replaced: usize,
     left_behind: usize,
+    successions: usize,
 }
 
 impl Transaction {
@@ -122,7 +123,7 @@ impl Transaction {
             speculation: None,
             locks: Vec::new(),
             left_behind: Vec::new(),
-            successions: BTreeSet::new(),
+            successions: Vec::new(),
         }
     }
 
@@ -345,12 +346,18 @@ impl Transaction {
     /// Drops every write and keeps every read, so that an error can be checked like an answer.
     pub fn discard_writes(&mut self) {
         self.writes = Writes::default();
+        self.left_behind.clear();
+        self.successions.clear();
         self.reads.get_mut().forget_rebases();
     }
 
     pub fn savepoint(&mut self) -> Savepoint {
         let replaced = self.writes.undo.get_or_insert_default().replaced.len();
-        Savepoint { replaced, left_behind: self.left_behind.len() }
+        Savepoint {
+            replaced,
+            left_behind: self.left_behind.len(),
+            successions: self.successions.len(),
+        }
     }
 
     pub fn release_savepoints(&mut self) {
@@ -366,6 +373,7 @@ impl Transaction {
         }
         self.writes.undo = Some(undo);
         self.left_behind.truncate(savepoint.left_behind);
+        self.successions.truncate(savepoint.successions);
         // A later update of the same key must not pass for one that was undone.
         self.reads.get_mut().forget_rebases();
     }

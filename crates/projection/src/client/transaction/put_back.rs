@@ -44,7 +44,9 @@ impl Transaction {
         old: Space,
     ) -> Result<(), WriteError> {
         let was_live = self.snapshot.get(&in_space(old, &key))?.is_some();
-        self.successions.extend(Space::of(&key).map(|new| (old, new)));
+        let succession = Space::of(&key).map(|new| (old, new));
+        let is_new = succession.is_some_and(|it| !self.successions.contains(&it));
+        self.successions.extend(succession.filter(|_| is_new));
         let replaces = Some(Replaces { old, was_live });
         Ok(self.write(key, Pending { replaces, ..Pending::new(Op::Insert, value) })?)
     }
@@ -74,5 +76,30 @@ impl Transaction {
             })?;
         }
         Ok(turned)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use daybook_disk::SimDisk;
+    use daybook_format::Label;
+    use daybook_store::{Options, Store};
+
+    use super::*;
+
+    #[test]
+    fn an_undone_reload_leaves_no_read() {
+        let store = Store::open(Arc::new(SimDisk::new(0)), Options::default()).unwrap();
+        let mut txn = Transaction::new(store.view().latest());
+        let key = |space: u32| [&Space(space).prefix()[..], b"k"].concat();
+        txn.put_back(key(101), "kept", Space(100)).unwrap();
+        let savepoint = txn.savepoint();
+        txn.put_back(key(103), "undone", Space(102)).unwrap();
+        txn.roll_back_to(&savepoint);
+        assert_eq!(txn.proposal(Label::default()).unwrap().reads.ranges, [Space(100).range()]);
+        txn.discard_writes();
+        assert!(!txn.puts_back());
     }
 }

@@ -1,0 +1,87 @@
+//! Errors that the schema gives a statement before it can run, as at Parse.
+//!
+//! They are no steps, but their client may go on from them. So each comes from the run's own
+//! catalog, and every later run must give it at the same place.
+
+use std::sync::Arc;
+
+use daybook_catalog::Catalog;
+use daybook_projection::CommitError;
+use daybook_value::{Result, SqlError};
+use daybook_write::commit_error;
+
+use super::Work;
+use crate::errors::is_transient;
+
+/// Takes a catalog, and the same without the transaction's own changes. It may take long.
+pub trait Question<T>: Fn(&Arc<Catalog>, &Catalog) -> Result<T> + Send + Sync + 'static {}
+
+impl<T, F: Fn(&Arc<Catalog>, &Catalog) -> Result<T> + Send + Sync + 'static> Question<T> for F {}
+
+#[derive(Clone)]
+struct SchemaError {
+    /// How many steps came before. Invariant: it never falls from one to the next.
+    place: usize,
+    question: Arc<dyn Question<()>>,
+    error: SqlError,
+}
+
+#[derive(Default)]
+pub struct SchemaErrors(Vec<SchemaError>);
+
+impl SchemaErrors {
+    pub fn has_any(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn forget_after(&mut self, steps: usize) {
+        self.0.retain(|it| it.place <= steps);
+    }
+}
+
+impl Work {
+    /// Puts a question, which holds so many bytes, to the schema that the transaction reads.
+    pub async fn ask_schema<T: Send + 'static>(
+        &mut self,
+        question: impl Question<T>,
+        bytes: usize,
+    ) -> Result<T> {
+        self.check_may_go_on()?;
+        self.fresh_run().await?;
+        let question = Arc::new(question);
+        let answer = self.ask(Arc::clone(&question)).await;
+        if let Some(error) = answer.as_ref().err().filter(|error| !is_transient(error)).cloned() {
+            self.charge(size_of::<SchemaError>() + error.message.len() + bytes)?;
+            let question = Arc::new(move |own: &Arc<Catalog>, committed: &Catalog| {
+                question(own, committed).map(drop)
+            });
+            self.schema_errors.0.push(SchemaError { place: self.steps.len(), question, error });
+        }
+        answer
+    }
+
+    /// Call when a later run has performed so many steps. A repeat reads nothing.
+    pub(super) async fn check_schema_errors(&mut self, steps: usize) -> Result<()> {
+        let mut next = self.schema_errors.0.partition_point(|it| it.place < steps);
+        while let Some(first) = self.schema_errors.0.get(next).filter(|it| it.place == steps)
+            && self.repeat().is_none()
+        {
+            let SchemaError { question, error, .. } = first.clone();
+            match self.ask(question).await {
+                Err(now) if is_transient(&now) => return Err(now),
+                Err(now) if now == error => next += 1,
+                _ => return Err(commit_error(CommitError::Changed)),
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask<T: Send + 'static>(
+        &mut self,
+        question: Arc<impl Question<T> + ?Sized>,
+    ) -> Result<T> {
+        let run = self.current();
+        let (own, committed) = (Arc::clone(&run.catalog), Arc::clone(&run.committed));
+        self.caller.on_thread(move || question(&own, &committed)).await?
+    }
+}
