@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-IS_NEW = "daybook_format::ClusterVersion(5)"
+IS_NEW = "daybook_format::ClusterVersion(6)"
 GREETING = f"""if connection.version >= {IS_NEW} {{
     frame::send(&mut connection.stream, &"hello").await?;
     let _: String = frame::receive(&mut connection.stream, GREETING_BYTES).await?;
@@ -19,7 +19,7 @@ EDITS = [
         "[lints]",
         '[[bin]]\nname = "daybook-next"\npath = "src/main.rs"\n[lints]',
     ),
-    ("crates/format/src/version.rs", "NEWEST: Self = Self(4)", "NEWEST: Self = Self(5)"),
+    ("crates/format/src/version.rs", "NEWEST: Self = Self(5)", "NEWEST: Self = Self(6)"),
     # A message that an older peer would take for something else.
     (
         "crates/cluster/src/handshake.rs",

@@ -45,7 +45,7 @@ def test_a_quorum_commits_the_version_first_and_the_old_release_is_shut_out(tmp_
         cluster.start("proj2", old)
         until(lambda: admits(cluster, 0))
         with cluster.connect(0) as db:
-            assert db.execute("SELECT daybook.cluster_version()").fetchall() == [(4,)]
+            assert db.execute("SELECT daybook.cluster_version()").fetchall() == [(5,)]
             db.execute("INSERT INTO rx VALUES (2)")
             db.execute(f"SET daybook.as_of_position = {before}".encode())
             then = db.execute("SELECT daybook.cluster_version(), id FROM rx").fetchall()
@@ -75,4 +75,4 @@ def test_a_quorum_commits_the_version_first_and_the_old_release_is_shut_out(tmp_
             cluster.stop(name)
             refusal = daybook(old, *cluster.command(name, old)[1:])
             assert refusal.returncode != 0
-            assert "cluster version 4" in refusal.stderr
+            assert "cluster version 5" in refusal.stderr

@@ -86,7 +86,7 @@ def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster) -> None:
             cluster.command(name, old), check=False, capture_output=True, text=True
         )
         assert refusal.returncode != 0
-        assert "cluster version 5" in refusal.stderr
+        assert "cluster version 6" in refusal.stderr
         cluster.start(name, new)
         cluster.wait_until_whole()
     assert answers_at(cluster, cluster.position())[0] == ("next", 5)

@@ -1,4 +1,4 @@
-//! Mending what releases up to 0.3.0 stored, in the entry that commits cluster version 4.
+//! Mending what releases up to 0.3.0 stored, in the entry that first raises the cluster version.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

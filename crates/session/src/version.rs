@@ -65,7 +65,7 @@ impl Engine {
         if version_at(&txn)? >= version {
             return Ok(());
         }
-        if version_at(&txn)? < ClusterVersion::OLDEST {
+        if version_at(&txn)? < ClusterVersion::MENDED {
             self.0.writer.mend_catalog(&mut txn)?;
         }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;
