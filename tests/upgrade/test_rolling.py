@@ -68,19 +68,19 @@ def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster) -> None:
             load.during(lambda: cluster.replace(name, build))  # noqa: B023
 
     replace(("proj1", new), ("log1", new), ("log2", new), ("proj2", new), ("log3", new))
-    assert answers_at(cluster, cluster.position())[0] == ("public", 4)
+    assert answers_at(cluster, cluster.position())[0] == ("public", 5)
     replace(("log1", old), ("proj1", old), ("proj3", new), ("proj1", new))
     before = cluster.position()
     earlier = answers_at(cluster, before)
-    assert earlier[0] == ("public", 4)
+    assert earlier[0] == ("public", 5)
 
     replace(("log1", new))
-    until(lambda: answers_at(cluster, cluster.position())[0] == ("next", 5))
+    until(lambda: answers_at(cluster, cluster.position())[0] == ("next", 6))
     load.during(lambda: None)
     assert answers_at(cluster, before) == earlier
 
     for name in ["log2", "proj2"]:
-        until(lambda: "layout 5" in (cluster.folder / name / "label").read_text())  # noqa: B023
+        until(lambda: "layout 6" in (cluster.folder / name / "label").read_text())  # noqa: B023
         cluster.stop(name)
         refusal = subprocess.run(
             cluster.command(name, old), check=False, capture_output=True, text=True
@@ -89,4 +89,4 @@ def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster) -> None:
         assert "cluster version 6" in refusal.stderr
         cluster.start(name, new)
         cluster.wait_until_whole()
-    assert answers_at(cluster, cluster.position())[0] == ("next", 5)
+    assert answers_at(cluster, cluster.position())[0] == ("next", 6)

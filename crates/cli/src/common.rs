@@ -6,6 +6,8 @@ use anyhow::{Context, ensure};
 use daybook_client::Target;
 use daybook_cluster::Home;
 
+pub(crate) use crate::output::say;
+
 /// Where `up` keeps a cluster, and where other commands look for one.
 pub const DEFAULT_DIR: &str = "daybook-data";
 
@@ -69,13 +71,3 @@ pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Res
     runtime.shutdown_background();
     outcome
 }
-
-/// Like `println!`, but a reader that has gone away is no reason to stop.
-macro_rules! say {
-    ($($argument:tt)*) => {{
-        use std::io::Write;
-        _ = writeln!(std::io::stdout(), $($argument)*);
-    }};
-}
-
-pub(crate) use say;

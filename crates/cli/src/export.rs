@@ -1,15 +1,15 @@
 //! `daybook export`.
 
-use std::fs::{self, File};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use daybook_client::Target;
 use daybook_files::export::{ExportError, Exported, Format, Request, export};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::common::{UrlArg, block_on};
+use crate::output;
 
 /// Write a query's rows as CSV, JSON Lines or Parquet
 ///
@@ -72,20 +72,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn to_file(target: &Target, request: &Request<'_>, path: &Path) -> anyhow::Result<Exported> {
-    let failure = || format!("cannot write {}", path.display());
     let style = ProgressStyle::with_template("{spinner} {human_pos} rows")?;
     let counter = ProgressBar::new_spinner().with_style(style);
-    // A device, a pipe or a link must be written through, not replaced.
-    if fs::symlink_metadata(path).is_ok_and(|found| !found.is_file()) {
-        return write(target, request, File::create(path).with_context(failure)?, counter);
-    }
-    let folder = std::path::absolute(path)?.with_file_name("");
-    let draft = tempfile::NamedTempFile::with_prefix_in(".daybook-export-", folder)
-        .with_context(failure)?;
-    let exported = write(target, request, draft.as_file(), counter)?;
-    draft.as_file().sync_all().with_context(failure)?;
-    draft.persist(path).with_context(failure)?;
-    Ok(exported)
+    output::to_file(path, |file| write(target, request, file, counter))
 }
 
 fn write(

@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let reason = options.reason.clone().unwrap_or_else(|| format!("import of {name}"));
     let (table, is_dry_run) =
         (options.table.clone().unwrap_or("the dump's tables".into()), options.dry_run);
+    let is_dump = options.table.is_none();
     let style = ProgressStyle::with_template("{msg:8} {wide_bar} {bytes}/{total_bytes}")?;
     let bar = ProgressBar::new(file.metadata()?.len()).with_style(style);
     let watched = bar.clone();
@@ -47,6 +48,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Loaded { rows, earlier_rows, position, is_created, .. } = loaded?;
     let at = position.map_or(String::new(), |position| format!(", position {position}"));
     match rows - earlier_rows {
+        _ if is_dry_run && is_dump => say!(
+            "checked the dump's statements, but not the values of its {rows} rows; nothing was \
+             written"
+        ),
         _ if is_dry_run => say!("checked {rows} rows for {table}; nothing was written"),
         new if earlier_rows == 0 => say!("loaded {new} rows into {table}{at}"),
         0 if !is_created => say!(

@@ -29,17 +29,18 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = Home::in_folder(&args.dir)?;
     let layout = Layout { logs: args.logs, projections: args.projections };
-    let held = HeldHome::take(&home, Founder::Init)?;
+    let held = HeldHome::take(&home, Founder::Init)?.with_bundles();
     let config = daybook_node::create(&held, &layout, Settings::default())?;
-    hand_out(&home, &config)
+    hand_out(&home, &config);
+    Ok(())
 }
 
-/// Writes a new cluster's bundles, and says what to do with them.
-pub fn hand_out(home: &Home, config: &Config) -> anyhow::Result<()> {
+/// Says what to do with a new cluster's bundles.
+pub fn hand_out(home: &Home, config: &Config) {
     say!("created cluster {} in {}\n", config.cluster, home.folder().display());
     let mut rows = vec![["NODE", "ADDRESS", "BUNDLE"].map(String::from).to_vec()];
     for member in &config.roster.node {
-        let bundle = bundle::write(home, member.name, true)?.display().to_string();
+        let bundle = bundle::path(home, member.name).display().to_string();
         rows.push(vec![member.name.to_string(), member.address.to_string(), bundle]);
     }
     say!("{}", crate::table::render(&rows));
@@ -47,5 +48,4 @@ pub fn hand_out(home: &Home, config: &Config) -> anyhow::Result<()> {
     say!("  daybook node --config cluster.toml --name NAME");
     say!("The first election needs every log replica. Then connect with the URL in");
     say!("  {}", home.admin_url_path().display());
-    Ok(())
 }

@@ -16,6 +16,7 @@ mod lead;
 mod local;
 mod member;
 mod node;
+mod output;
 mod receipt;
 mod renew;
 mod restore;
@@ -82,7 +83,7 @@ fn main() -> ExitCode {
         Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),
     };
-    match outcome {
+    match outcome.and_then(|()| output::check_said()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

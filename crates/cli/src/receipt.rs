@@ -1,5 +1,6 @@
 //! `daybook receipt`.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -132,8 +133,10 @@ fn make(args: Make) -> anyhow::Result<()> {
 
     let json = serde_json::to_string_pretty(&receipt)? + "\n";
     match &args.out {
-        Some(path) => Home::write(&std::path::absolute(path)?, json.as_bytes())?,
-        None => std::io::Write::write_all(&mut std::io::stdout(), json.as_bytes())?,
+        Some(path) => {
+            crate::output::to_file(path, |mut file| Ok(file.write_all(json.as_bytes())?))?;
+        }
+        None => crate::output::say_bytes(json.as_bytes()),
     }
     let (rows, position) = (receipt.answer.rows.len(), receipt.position);
     eprintln!(

@@ -65,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     // On separate machines, the others copy the first one's store over the network.
     let replayed = if is_local { layout.projections.len() } else { 1 };
+    let held = if is_local { held } else { held.with_bundles() };
     let home = &held.home;
     let Restored { config, from, tip } =
         restore.run(&held, (&layout, replayed), settings, |position| {
@@ -76,7 +77,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("No history expires until a superuser calls daybook.set_retention again.");
     say!("Keep a copy of the new cluster.toml: a restore of this cluster needs it.");
     if !is_local {
-        return hand_out(home, &config);
+        hand_out(home, &config);
+        return Ok(());
     }
     say!("created cluster {} in {}", config.cluster, home.folder().display());
     say!("Start it with\n  daybook up --dir {}", args.local.dir.display());

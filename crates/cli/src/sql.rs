@@ -1,6 +1,6 @@
 //! `daybook sql`.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 
 use anyhow::{Context, ensure};
 use daybook_client::Rows;
@@ -34,6 +34,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         !daybook_session::has_copy(&sql),
         "`daybook sql` cannot run COPY, so nothing was sent; use `daybook import` or `daybook export`"
     );
+    ensure!(
+        !daybook_session::lacks_commit(&sql),
+        "the script ends inside a transaction, so nothing was sent; end it with COMMIT or ROLLBACK"
+    );
     let (results, position) = block_on(async {
         let client = target.connect().await.context("cannot connect")?;
         let results = match daybook_client::run(&client, &sql).await {
@@ -48,10 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for result in results.iter().filter(|result| !result.columns.is_empty()) {
         let text =
             if args.csv { to_csv(result, !args.raw_text)? } else { to_columns(result).into() };
-        match io::stdout().write_all(&text) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-            written => written?,
-        }
+        crate::output::say_bytes(&text);
     }
     let count = results.last().map_or(0, |result| result.count);
     let position = position.map_or(String::new(), |position| format!(", position {position}"));

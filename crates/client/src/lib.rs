@@ -9,15 +9,18 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
-use tokio_postgres::config::SslMode;
+use rand::seq::SliceRandom;
+use tokio_postgres::config::{LoadBalanceHosts, SslMode};
 pub use tokio_postgres::{self as postgres, Client};
 use tokio_postgres::{Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub mod tls;
 
-/// For each host, unless the URL has a `connect_timeout`.
+/// For each host's TCP connection, unless the URL has a `connect_timeout`.
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// The same, up to the end of the login.
+const LOGIN_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -26,6 +29,8 @@ pub enum ClientError {
     Url(String),
     #[error("cannot read the certificates in {path}: {reason}")]
     Roots { path: String, reason: String },
+    #[error("the server did not finish the login within {0:?}")]
+    Silent(Duration),
     #[error("{}", describe(.0))]
     Postgres(tokio_postgres::Error),
 }
@@ -41,7 +46,7 @@ impl ClientError {
     pub fn code(&self) -> Option<&str> {
         match self {
             Self::Postgres(error) => error.code().map(|code| code.code()),
-            Self::Url(_) | Self::Roots { .. } => None,
+            Self::Url(_) | Self::Roots { .. } | Self::Silent(_) => None,
         }
     }
 }
@@ -63,6 +68,7 @@ fn describe(error: &tokio_postgres::Error) -> String {
 pub struct Target {
     url: String,
     config: Config,
+    login_limit: Duration,
     tls: MakeRustlsConnect,
 }
 
@@ -102,18 +108,20 @@ impl FromStr for Target {
                 );
             }
         });
+        let login_limit = config.get_connect_timeout().copied().unwrap_or(LOGIN_LIMIT);
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_LIMIT);
         }
         let tls = tls::config(roots.as_deref().map(Path::new), mode == "verify-full")?;
-        Ok(Self { url: url.into(), config, tls: MakeRustlsConnect::new(tls) })
+        Ok(Self { url: url.into(), config, login_limit, tls: MakeRustlsConnect::new(tls) })
     }
 }
 
 impl Target {
     /// One target for each host in the URL's list, in order.
     pub fn each_host(&self) -> Result<Vec<Self>, ClientError> {
-        let start = self.url.find('@').or_else(|| Some(self.url.find("://")? + 2));
+        let base = self.url.split_once('?').map_or(&*self.url, |(base, _)| base);
+        let start = base.find('@').or_else(|| Some(base.find("://")? + 2));
         let (login, rest) = self.url.split_at(start.map_or(0, |at| at + 1));
         let (hosts, rest) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
         hosts.split(',').map(|host| format!("{login}{host}{rest}").parse()).collect()
@@ -121,7 +129,27 @@ impl Target {
 
     /// Connects to the first of its hosts that is serving.
     pub async fn connect(&self) -> Result<Client, ClientError> {
-        let (client, connection) = self.config.connect(self.tls.clone()).await?;
+        if self.config.get_hosts().len() <= 1 {
+            return self.log_in().await;
+        }
+        let mut hosts = self.each_host()?;
+        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            hosts.shuffle(&mut rand::rng());
+        }
+        let last = hosts.pop().expect("a split text has a part");
+        for host in hosts {
+            if let Ok(client) = host.log_in().await {
+                return Ok(client);
+            }
+        }
+        last.log_in().await
+    }
+
+    /// `tokio-postgres` limits only the TCP connection, which a frozen process's kernel accepts.
+    async fn log_in(&self) -> Result<Client, ClientError> {
+        let limit = self.login_limit.saturating_mul(self.config.get_hosts().len().max(1) as u32);
+        let connected = tokio::time::timeout(limit, self.config.connect(self.tls.clone())).await;
+        let (client, connection) = connected.map_err(|_| ClientError::Silent(limit))??;
         tokio::spawn(connection);
         Ok(client)
     }

@@ -97,7 +97,7 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn to_text(&self) -> String {
+    pub fn to_text(&self) -> String {
         format!("{PREAMBLE}{}", toml::to_string(self).expect("a configuration encodes"))
     }
 

@@ -4,24 +4,43 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use daybook_cluster::{ClusterError, Home, Peer};
+use daybook_cluster::{ClusterError, Config, Home, Peer};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+
+pub(crate) const FOLDER: &str = "bundles";
 
 /// Writes `bundles/NAME.tar.gz`: the configuration, the authority's certificate, this node's
 /// keys and no other's, and, if `with_data`, its data folder.
 pub fn write(home: &Home, node: Peer, with_data: bool) -> Result<PathBuf, ClusterError> {
-    let path = home.folder().join(format!("bundles/{node}.tar.gz"));
-    Home::write_with(&path, |file| pack(home, node, with_data, file))?;
+    write_of(home, &home.config()?, node, with_data)
+}
+
+/// The same, with a configuration that need not have been saved.
+pub(crate) fn write_of(
+    home: &Home,
+    config: &Config,
+    node: Peer,
+    with_data: bool,
+) -> Result<PathBuf, ClusterError> {
+    let path = path(home, node);
+    Home::write_with(&path, |file| pack(home, &config.to_text(), node, with_data, file))?;
     Ok(path)
 }
 
-fn pack(home: &Home, node: Peer, with_data: bool, file: &mut File) -> io::Result<()> {
+pub fn path(home: &Home, node: Peer) -> PathBuf {
+    home.folder().join(FOLDER).join(format!("{node}.tar.gz"))
+}
+
+fn pack(home: &Home, config: &str, node: Peer, with_data: bool, file: &mut File) -> io::Result<()> {
     let inside = |path: &Path| path.strip_prefix(home.folder()).expect("it is at home").to_owned();
     // A restored node's files may be terabytes, and are compressed already.
     let stored = GzEncoder::new(BufWriter::with_capacity(1 << 20, file), Compression::none());
     let mut archive = tar::Builder::new(stored);
-    archive.append_path_with_name(home.config_path(), "cluster.toml")?;
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(&home.ca_path().metadata()?);
+    header.set_size(config.len() as u64);
+    archive.append_data(&mut header, "cluster.toml", config.as_bytes())?;
     archive.append_path_with_name(home.ca_path(), inside(&home.ca_path()))?;
     for folder in
         [home.keys_folder(node)].into_iter().chain(with_data.then(|| home.data_folder(node)))

@@ -12,7 +12,7 @@ use daybook_disk::{Disk, RealDisk};
 use daybook_format::Body;
 use daybook_log::{Genesis, Sizes};
 
-use crate::{NodeError, folder};
+use crate::{NodeError, bundle, folder};
 
 /// Present from the first write until the cluster is whole. It names the command that left it, and
 /// lists what may be cleared away.
@@ -40,6 +40,7 @@ impl Founder {
 pub struct HeldHome {
     pub home: Home,
     founder: Founder,
+    has_bundles: bool,
     _lock: RealDisk,
 }
 
@@ -55,12 +56,17 @@ impl HeldHome {
             io::ErrorKind::WouldBlock => NodeError::Held(path.into()),
             _ => ClusterError::file("use", path)(cause).into(),
         })?;
-        let held = Self { home: home.clone(), founder, _lock };
+        let held = Self { home: home.clone(), founder, has_bundles: false, _lock };
         // A restore may fail before it has written anything, and `up` is the next command.
         if founder == Founder::Restore && !held.flag().exists() {
             held.set_flag(&[])?;
         }
         Ok(held)
+    }
+
+    /// The new cluster is for separate machines, so it is not whole until each has its bundle.
+    pub fn with_bundles(self) -> Self {
+        Self { has_bundles: true, ..self }
     }
 
     fn flag(&self) -> PathBuf {
@@ -85,7 +91,9 @@ impl HeldHome {
             let (path, command) = (self.home.folder().into(), command.into());
             return Err(NodeError::Unfinished { path, command });
         }
-        for name in remains.lines().filter(|name| *name == "keys" || name.parse::<Peer>().is_ok()) {
+        let is_ours =
+            |name: &&str| ["keys", bundle::FOLDER].contains(name) || name.parse::<Peer>().is_ok();
+        for name in remains.lines().filter(is_ours) {
             let path = self.home.folder().join(name);
             match fs::remove_dir_all(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -101,7 +109,8 @@ impl HeldHome {
         }
         self.clear()?;
         let nodes = layout.nodes().map(|(name, _)| name.to_string());
-        let names: Vec<_> = nodes.chain(["keys".into()]).collect();
+        let bundles = self.has_bundles.then(|| bundle::FOLDER.into());
+        let names: Vec<_> = nodes.chain(["keys".into()]).chain(bundles).collect();
         for path in names.iter().map(|name| self.home.folder().join(name)) {
             if fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some()) {
                 return Err(NodeError::Occupied(path));
@@ -151,6 +160,9 @@ pub fn found<E: From<NodeError> + From<ClusterError>>(
     let (cluster, replicas) = (config.cluster, disks.len());
     write_logs(disks, Genesis { cluster, replicas, body: Body::EMPTY })?;
 
+    for member in config.roster.node.iter().filter(|_| held.has_bundles) {
+        bundle::write_of(home, &config, member.name, true)?;
+    }
     home.save_admin_url(&config)?;
     // In this order, a crash can leave a folder that is refused, but never one that is cleared
     // after it has been used.

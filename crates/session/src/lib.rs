@@ -62,7 +62,7 @@ pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
 pub use pass::Pass;
 pub use position::TrueAt;
-pub use script::has_copy;
+pub use script::{has_copy, lacks_commit};
 pub use session::{Freshness, Moment, Session, Then, TransactionStatus};
 pub use settings::POSITION;
 pub use statement::{Call, Statement};

@@ -85,7 +85,7 @@ pub fn parse(ty: Type, bytes: &[u8]) -> Result<Value> {
 }
 
 /// Reads what [`write`] has saved, which no limit on input may keep from being read.
-pub(crate) fn parse_stored(ty: Type, bytes: &[u8]) -> Result<Value> {
+pub fn parse_stored(ty: Type, bytes: &[u8]) -> Result<Value> {
     match ty {
         Type::Json => Ok(Value::Json(text::utf8(bytes)?.into())),
         Type::Jsonb => {

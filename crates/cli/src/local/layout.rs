@@ -114,7 +114,8 @@ fn move_ports(
 
 fn renew_if_due(home: &Home, authority: &Authority, config: &Config) -> anyhow::Result<()> {
     let soon = SystemTime::now() + Duration::from_secs(RENEW_WITHIN_SECONDS);
-    if !Membership::load(home, Peer::Operator).is_ok_and(|me| me.credentials().expires > soon) {
+    let lasts = |peer| Membership::load(home, peer).is_ok_and(|it| it.credentials().expires > soon);
+    if !config.roster.node.iter().map(|member| member.name).chain([Peer::Operator]).all(lasts) {
         for member in &config.roster.node {
             authority.renew(member, CERTIFICATE_DAYS)?;
         }

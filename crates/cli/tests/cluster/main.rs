@@ -14,6 +14,7 @@ mod logins;
 mod members;
 mod mended;
 mod monitoring;
+mod output;
 mod questions;
 mod read_log;
 mod stored;

@@ -82,8 +82,8 @@ async fn stored_folders_and_receipts_verify() {
 }
 
 #[tokio::test]
-async fn only_a_receipt_from_before_version_four_may_be_of_an_answer_since_corrected() {
-    for (release, may_be) in [("0.3.0", true), ("0.4.0", false)] {
+async fn only_a_receipt_from_before_version_five_may_be_of_an_answer_since_corrected() {
+    for (release, may_be) in [("0.3.0", true), ("0.4.0-early", true), ("0.4.0", false)] {
         let record = Path::new(RECORDS).join(release);
         let cluster = unpack(&record).await;
         let disk = RealDisk::read_only(cluster.dir().join("log1")).unwrap();

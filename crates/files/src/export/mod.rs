@@ -62,13 +62,14 @@ pub enum ExportError {
     SameName(String),
     #[error("column {} holds a value that Parquet's type cannot; cast the column to TEXT", shown(.0))]
     OutOfRange(String),
+    #[error("column {} is a {}, which would be exported as a number; cast it to TEXT or OID", shown(.0), .1)]
+    Unspelt(String, Type),
     #[error(transparent)]
     Server(#[from] ClientError),
     #[error(transparent)]
     Value(#[from] SqlError),
 }
 
-/// A file being written.
 /// A file that is being written.
 pub trait Sink {
     fn row(&mut self, values: &[Value]) -> Result<(), ExportError>;
@@ -92,6 +93,9 @@ pub async fn export(
     if columns.is_empty() {
         return Err(ExportError::NotAQuery);
     }
+    if let Some(column) = columns.iter().find(|column| is_name_of_oid(column.ty)) {
+        return Err(ExportError::Unspelt(column.name.clone(), column.ty));
+    }
     let stream = client.query_raw(&statement, [0; 0]).await.map_err(ClientError::from)?;
     let (mut stream, mut values, mut rows) = (pin!(stream), Vec::new(), 0);
     let mut sink = open(request, &columns, io::BufWriter::with_capacity(1 << 16, out))?;
@@ -99,7 +103,7 @@ pub async fn export(
         values.clear();
         for (place, column) in columns.iter().enumerate() {
             let raw: Option<Raw<'_>> = row.try_get(place).map_err(ClientError::from)?;
-            values.push(raw.map_or(Ok(Value::Null), |raw| binary::parse(column.ty, raw.0))?);
+            values.push(raw.map_or(Ok(Value::Null), |raw| read(column, raw))?);
         }
         sink.row(&values)?;
         rows += 1;
@@ -107,6 +111,18 @@ pub async fn export(
     }
     sink.finish()?;
     Ok(Exported { rows, position: daybook_client::position(&client).await? })
+}
+
+/// As it was sent. The column's length or scale may have changed since it was described, and no
+/// limit on input applies to what is already saved.
+fn read(column: &Column, raw: Raw<'_>) -> Result<Value, SqlError> {
+    binary::parse_stored(column.ty.base(), raw.0)
+}
+
+/// Such a value travels as its number, and only the catalog has its name.
+fn is_name_of_oid(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    matches!(ty, Type::RegClass | Type::RegType | Type::RegNamespace | Type::RegProc)
 }
 
 fn open<'a>(

@@ -130,12 +130,7 @@ fn write_column(
         ColumnWriter::FixedLenByteArrayColumnWriter(writer) => cells.write(writer, |value| {
             let bytes = match value {
                 Value::Uuid(bytes) => *bytes,
-                // Its text has exactly the column's decimal places.
-                _ => spell(column.ty, value, &mut scratch)
-                    .replace('.', "")
-                    .parse::<i128>()
-                    .ok()?
-                    .to_be_bytes(),
+                _ => unscaled(column.ty, spell(column.ty, value, &mut scratch))?.to_be_bytes(),
             };
             Some(bytes.to_vec().into())
         }),
@@ -147,6 +142,16 @@ fn write_column(
             unreachable!("no column is given these types")
         }
     }
+}
+
+/// A number in units of its column's last place, if the column can hold it exactly.
+fn unscaled(ty: Type, number: &str) -> Option<i128> {
+    let Type::Numeric(Some(precision)) = ty else { return None };
+    let (whole, places) = number.split_once('.').unwrap_or((number, ""));
+    let (places, scale) = (places.trim_end_matches('0'), usize::from(precision.scale));
+    let units: i128 = format!("{whole}{places:0<scale$}").parse().ok()?;
+    let fits = units.unsigned_abs() < 10_u128.pow(precision.digits.into());
+    (places.len() <= scale && fits).then_some(units)
 }
 
 struct Cells<'a> {
@@ -167,5 +172,18 @@ impl Cells<'_> {
         let levels: Vec<_> = self.values.iter().map(|value| i16::from(!value.is_null())).collect();
         writer.write_batch(&cells, Some(&levels), None)?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_of_another_scale_keeps_its_value_or_is_refused() {
+        let ty = Type::try_from((Type::NUMERIC.oid(), (4 << 16 | 2) + 4)).unwrap();
+        let units =
+            ["1.25", "-0.5", "7", "1.2500", "99.99", "1.255", "100"].map(|it| unscaled(ty, it));
+        assert_eq!(units, [Some(125), Some(-50), Some(700), Some(125), Some(9999), None, None]);
     }
 }

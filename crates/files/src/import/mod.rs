@@ -60,7 +60,7 @@ pub type Watcher = Arc<dyn Fn(Event) + Send + Sync>;
 /// How much of a file is in its table. It is always the file's first rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Loaded {
-    /// In a dry run, the rows that were checked.
+    /// In a dry run, the rows that were checked, or of a dump only counted.
     pub rows: u64,
     /// Those of `rows` that an earlier run loaded.
     pub earlier_rows: u64,

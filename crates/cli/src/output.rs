@@ -1,0 +1,80 @@
+//! Where a command's output goes. None exits with 0 unless that was kept.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::{fmt, path};
+
+use anyhow::Context;
+
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
+
+static LOST: OnceLock<io::Error> = OnceLock::new();
+
+/// Like `println!`, but a failure does not stop the work. [`check_said`] reports it.
+macro_rules! say {
+    ($($argument:tt)*) => {
+        $crate::output::say_line(format_args!($($argument)*))
+    };
+}
+
+pub(crate) use say;
+
+pub fn say_line(line: fmt::Arguments<'_>) {
+    note(writeln!(io::stdout(), "{line}"));
+}
+
+pub fn say_bytes(bytes: &[u8]) {
+    note(io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()));
+}
+
+/// A reader that has gone away wants no more.
+fn note(written: io::Result<()>) {
+    if let Some(error) = written.err().filter(|it| it.kind() != io::ErrorKind::BrokenPipe) {
+        _ = LOST.set(error);
+    }
+}
+
+pub fn check_said() -> anyhow::Result<()> {
+    match LOST.get() {
+        Some(error) => anyhow::bail!("the work was done, but its output was lost: {error}"),
+        None => Ok(()),
+    }
+}
+
+/// Replaces a file, or the one that a link names, once `fill` has made it whole and it is on the
+/// disk. Only its owner can read it. A device or a pipe is written through.
+pub fn to_file<T>(path: &Path, fill: impl FnOnce(&File) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let failure = || format!("cannot write {}", path.display());
+    let Some(path) = replaceable(path).with_context(failure)? else {
+        return fill(&File::options().append(true).open(path).with_context(failure)?);
+    };
+    let folder = path.with_file_name("");
+    let draft = tempfile::NamedTempFile::with_prefix_in(".daybook-draft-", &folder)
+        .with_context(failure)?;
+    let filled = fill(draft.as_file())?;
+    draft.as_file().sync_all().with_context(failure)?;
+    draft.persist(&path).with_context(failure)?;
+    File::open(folder).and_then(|folder| folder.sync_all()).with_context(failure)?;
+    Ok(filled)
+}
+
+/// The plain file, or the free name, that `path` leads to.
+fn replaceable(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut path = path::absolute(path)?;
+    for _ in 0..MAX_LINKS {
+        let folder = fs::canonicalize(path.with_file_name(""))?;
+        match fs::symlink_metadata(&path) {
+            // A link such as /dev/stdout stands for a file that is open already.
+            Ok(found) if found.is_symlink() && !folder.starts_with("/proc") => {
+                path = folder.join(fs::read_link(&path)?);
+            }
+            Ok(found) => return Ok(found.is_file().then_some(path)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(path)),
+            Err(error) => return Err(error),
+        }
+    }
+    Err(io::Error::other("too many symbolic links"))
+}
