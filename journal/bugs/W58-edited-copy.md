@@ -11,7 +11,7 @@ In a file of four rows or more, any one edit leaves a pair.
 
 **Not taken.** Single rows, which unrelated files share too often.
 
-**What is left.** A copy that is edited at both ends, or sorted anew, is a new file. So is a dump of data alone whose first row is edited after a
+**What is left.** A copy that is edited at both ends is a new file. So is a dump of data alone whose first row is edited after a
 whole load, and an edited copy of a file that 0.3.0 loaded as one part.
 
 **Cost.** Up to two more entries with no rows for each file. A file that really repeats such a pair needs `--again`.

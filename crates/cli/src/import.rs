@@ -53,6 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              written"
         ),
         _ if is_dry_run => say!("checked {rows} rows for {table}; nothing was written"),
+        _ if is_dump && rows == 0 && !is_created && position.is_some() => {
+            say!("this dump was already loaded{at}; nothing was written")
+        }
         new if earlier_rows == 0 => say!("loaded {new} rows into {table}{at}"),
         0 if !is_created => say!(
             "all {rows} rows were already loaded into {table}{at}; nothing was written. To load \

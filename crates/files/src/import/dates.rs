@@ -97,9 +97,11 @@ impl Cursor<'_> {
     fn time(&mut self) -> Option<civil::Time> {
         let mut hour = self.digits(2)?.0;
         let minute = self.eat(":").then(|| self.pair())??;
-        let second = if self.eat(":") { self.pair()? } else { 0 };
+        let has_seconds = self.eat(":");
+        let second = if has_seconds { self.pair()? } else { 0 };
+        // In `14:05.5` the fraction may be of a minute, or the whole may be minutes and seconds.
         let (fraction, count) =
-            if self.eat(".") || self.eat(",") { self.digits(9)? } else { (0, 0) };
+            if has_seconds && (self.eat(".") || self.eat(",")) { self.digits(9)? } else { (0, 0) };
         _ = self.eat(" ") || self.eat("\u{202f}");
         if let Some(half) = ["am", "pm"].iter().position(|half| self.eat(half)) {
             hour = (1..=12).contains(&hour).then_some(hour % 12 + 12 * half as u32)?;

@@ -51,8 +51,14 @@ pub enum ImportError {
     )]
     Gone(String),
     #[error(
-        "this file starts or ends with two rows that another file loaded, from position {0}, so it \
-         may be an edited copy. Delete that file's rows, or leave them out of this one. To load all \
+        "an earlier import loaded this dump, but what line {0} made has since been dropped. To load \
+         the whole dump once more, add --again with a new label"
+    )]
+    Undone(u64),
+    #[error(
+        "this file has the first two rows, the last two or all of those that another file loaded, \
+         from position {0}, so it may be an edited copy. Delete that file's rows, or leave them out \
+         of this one. To load all \
          of this one beside them, add --again with a new label"
     )]
     Edited(u64),
@@ -319,6 +325,7 @@ impl fmt::Display for Stopped {
             ImportError::Differs { .. }
                 | ImportError::Shorter
                 | ImportError::Gone(_)
+                | ImportError::Undone(_)
                 | ImportError::MayBeLoaded { .. }
         );
         if (rows > 0 || is_in_doubt) && !is_refused {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use daybook_value::{Value, binary, key};
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128, xxh3_128_with_seed};
 
 use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
@@ -81,8 +81,9 @@ pub struct Checked {
     pub bytes: String,
     /// Of the first and the last row, in a way that no encoding or quoting changes.
     pub ends: [String; 2],
-    /// Of the first two rows and of the last two, as written. None for a file of one row.
-    pub pairs: Vec<String>,
+    /// Of the first two rows, of the last two, and of all in any order, as written. None for a file
+    /// of one row.
+    pub marks: Vec<String>,
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
     /// For a file of one part, the receipt that a release before 0.4.0 may have given it.
@@ -104,7 +105,9 @@ impl Converter {
         let (mut keys, mut bytes) = (HashMap::new(), Vec::new());
         let (mut first, mut last) = (None, Record::default());
         let (mut first_pair, mut previous) = (None, Record::default());
+        let mut unordered = 0_u128;
         let inspect = |row: &Row<'_>, values: &[Value]| {
+            unordered = unordered.wrapping_add(hash_of(row.record));
             if first.is_some() {
                 first_pair.get_or_insert_with(|| pair(&last, row.record));
             }
@@ -131,7 +134,9 @@ impl Converter {
             checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
-        checked.pairs = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
+        let others = [pair(&previous, &last), format!("{unordered:x}")];
+        checked.marks =
+            first_pair.map_or(Vec::new(), |it| [it].into_iter().chain(others).collect());
         if checked.stamps.len() == 1 {
             checked.former = former::digest(self)?;
         }
@@ -213,6 +218,13 @@ impl Converter {
 fn pair(one: &Record, next: &Record) -> String {
     let fields = [one, next].into_iter().flat_map(|row| row.fields().take(row.extent()));
     digest(fields.map(|field| field.text.as_bytes()))
+}
+
+fn hash_of(row: &Record) -> u128 {
+    let fields = row.fields().take(row.extent());
+    fields.fold(0, |hash, field| {
+        xxh3_128_with_seed(field.text.as_bytes(), (hash ^ hash >> 64) as u64 ^ 1)
+    })
 }
 
 /// A digest of a row's letters and digits in ASCII, or of its text if it has none.

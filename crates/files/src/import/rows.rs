@@ -178,7 +178,12 @@ impl Source {
         }
         let is_name =
             |(field, name): (Field<'_>, &String)| field.text == name && !self.is_literal(field);
-        if names.len() > 1 && record.fields().zip(names).all(is_name) {
+        // Where files were joined, the second keeps its byte order mark.
+        let first = record.field(0);
+        let marked = first.text.strip_prefix('\u{feff}').filter(|_| !first.is_quoted);
+        let starts_file =
+            marked.is_some_and(|text| names.iter().any(|it| it == text.trim_matches('"')));
+        if starts_file || (names.len() > 1 && record.fields().zip(names).all(is_name)) {
             return Err(LineProblem::SecondHeader(line).at(line));
         }
         Ok(())

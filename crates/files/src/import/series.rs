@@ -52,9 +52,9 @@ impl<'a> Names<'a> {
         self.checked.ends.each_ref().map(|row| self.name(&format!("end {row}")))
     }
 
-    /// A copy with a row changed, added or removed has one of these too.
-    fn of_pairs(&self) -> impl Iterator<Item = String> {
-        self.checked.pairs.iter().map(|rows| self.name(&format!("pair {rows}")))
+    /// A copy that is sorted anew, or has a row changed, added or removed, has one of these too.
+    fn of_marks(&self) -> impl Iterator<Item = String> {
+        self.checked.marks.iter().map(|rows| self.name(&format!("pair {rows}")))
     }
 
     fn own(&self) -> String {
@@ -95,10 +95,11 @@ impl<'a> Names<'a> {
     }
 
     async fn refuse_edited_copy(&self, server: &mut Server, root: &str) -> Result<(), ImportError> {
-        for name in self.of_pairs() {
+        for name in self.of_marks() {
             for other in server.notes(&name).await?.iter().filter(|other| *other != root) {
                 if let Some((_, first)) = self.latest(server, other).await?
-                    && server.fate(&first, self.table).await? == RowsFate::Kept
+                    && let RowsFate::Kept | RowsFate::Expired =
+                        server.fate(&first, self.table).await?
                 {
                     return Err(ImportError::Edited(first.position));
                 }
@@ -161,7 +162,7 @@ impl<'a> Names<'a> {
             return Err(ImportError::Rival);
         }
         let ends = self.of_ends().into_iter().filter(|_| self.checked.stamps.len() > 1);
-        for name in ends.chain(self.of_pairs()).chain([self.own()]).filter(|name| name != root) {
+        for name in ends.chain(self.of_marks()).chain([self.own()]).filter(|name| name != root) {
             server.note((&name, root), self.table, reason).await?;
         }
         Ok(())

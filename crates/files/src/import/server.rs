@@ -21,6 +21,8 @@ use super::shape::Shape;
 /// How long to go on trying while the cluster cannot answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(200);
+/// A relation, another object, and a table's primary key.
+const EXISTS: [&str; 3] = ["42P07", "42710", "42P16"];
 const MESSAGE_BYTES: usize = 1 << 20;
 
 pub struct Server {
@@ -49,6 +51,8 @@ pub struct Receipt {
 pub enum RowsFate {
     /// At least one has never been deleted.
     Kept,
+    /// Some row may be one of them, updated, but the history that would tell has expired.
+    Expired,
     /// The table has no rows.
     Empty,
     /// The table has been empty since. Its rows now may be the same ones, put back.
@@ -157,6 +161,7 @@ impl Server {
         let answer = self.ask(&format!("SELECT daybook.request_rows({id}, {table})")).await?;
         Ok(match answer.as_deref() {
             Some("kept") => RowsFate::Kept,
+            Some("expired") => RowsFate::Expired,
             Some("empty") => RowsFate::Empty,
             Some("refilled") => RowsFate::Refilled,
             _ => RowsFate::Unknown,
@@ -244,6 +249,23 @@ impl Server {
             run(client, "ROLLBACK").await.map(drop)
         });
         rehearsed.await.map_err(|cause| refusal(cause, line))
+    }
+
+    /// Whether a statement that makes something is refused because that exists. Nothing is kept.
+    pub async fn is_made(&mut self, statement: &str) -> Result<bool, ClientError> {
+        self.persist(async |client| {
+            run(client, "BEGIN").await?;
+            let tried = client.query_typed(statement, &[]).await.map_err(ClientError::from);
+            run(client, "ROLLBACK").await?;
+            match tried {
+                Err(error) if error.code().is_some_and(|it| EXISTS.contains(&it)) => Ok(true),
+                Err(error) if may_pass(&error) || is(&error, SqlState::INSUFFICIENT_PRIVILEGE) => {
+                    Err(error)
+                }
+                _ => Ok(false),
+            }
+        })
+        .await
     }
 
     /// Whether any of these `INSERT`s, which have no semicolon, would add a row. None does.

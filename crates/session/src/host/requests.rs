@@ -40,8 +40,8 @@ fn find(host: &SessionHost<'_>, id: &Value) -> Result<Option<(Stored, Position)>
 }
 
 /// `kept` if a row that the request inserted has never been deleted, or else `empty` if the table
-/// is, or else `refilled` if it has been since, or else `unknown`. NULL if the request or the table
-/// is missing.
+/// is, or else `refilled` if it has been since, or else `expired` if the horizon hides where some
+/// row came from, or else `unknown`. NULL if the request or the table is missing.
 fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
     let table = args[1].as_str().and_then(|name| catalog.table(name));
@@ -58,8 +58,30 @@ fn rows(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         () if any_life(host, recent, |born, died| born == at && died.is_none())? => "kept",
         () if !any_life(host, whole()?, |_, died| died.is_none())? => "empty",
         () if was_emptied(host, &range, at)? => "refilled",
+        () if hides_origin(host, &range, at)? => "expired",
         () => "unknown",
     }))
+}
+
+/// Whether a row of today was updated after `at`, and the versions before that have expired.
+fn hides_origin(host: &SessionHost<'_>, range: &KeyRange, at: Position) -> Result<bool> {
+    let snapshot = host.view.snapshot();
+    if snapshot.horizon() <= at {
+        return Ok(false);
+    }
+    let (mut versions, mut key, mut is_hidden) = (snapshot.history(range)?, Vec::new(), false);
+    while let Some(version) = versions.next()? {
+        host.check()?;
+        if version.key != key {
+            if is_hidden {
+                break;
+            }
+            version.key.clone_into(&mut key);
+            is_hidden = version.op == Op::Update && version.position > at;
+        }
+        is_hidden &= version.op != Op::Delete;
+    }
+    Ok(is_hidden)
 }
 
 /// Whether the range had no rows at some retained position from `since` on.

@@ -81,16 +81,17 @@ pub(super) async fn import(
     if loader.item(0)?.is_none() {
         return Ok(());
     }
-    let tables = outline.filled.iter().filter(|_| outline.schema.is_empty());
-    let (tables, series) = (tables.map(String::as_str).collect(), loader.digest(1));
+    let (tables, series) = (outline.filled.iter().map(String::as_str).collect(), loader.digest(1));
     let rivals = Rivals { tables, series, label, reason, is_dry_run: options.dry_run };
-    let mut has_sent = false;
+    let (mut has_sent, mut has_begun) = (false, false);
     while loader.item(0)?.is_some() {
         match loader.slot().await? {
             Slot::Taken(receipt) => loader.pass(&receipt).await?,
             Slot::Free(id) => {
                 if loader.is_first {
-                    rivals.check(&mut loader.server).await?;
+                    if outline.schema.is_empty() {
+                        rivals.check(&mut loader.server).await?;
+                    }
                     loader.rehearse().await?;
                 } else if !loader.is_chained && !has_sent {
                     loader.check_rest_is_new().await?;
@@ -98,7 +99,9 @@ pub(super) async fn import(
                 if options.dry_run {
                     break;
                 }
-                if !std::mem::replace(&mut has_sent, true) {
+                has_sent = true;
+                if loader.queue[0].kind != Kind::Schema && !std::mem::replace(&mut has_begun, true)
+                {
                     rivals.begin(&mut loader.server).await?;
                 }
                 let (count, position) = loader.send(&id).await?;
@@ -192,6 +195,9 @@ impl Loader<'_> {
                 self.server.identity(&table).await?.ok_or(ImportError::Gone(table))?;
             }
         }
+        if self.outline.rows == 0 {
+            self.check_objects_are_there().await?;
+        }
         let items = if self.queue[0].kind == Kind::Insert { count } else { 1 };
         let tables: BTreeSet<_> = self.queue.iter().take(items).filter_map(Item::table).collect();
         for table in &tables - &self.checked {
@@ -202,6 +208,16 @@ impl Loader<'_> {
             }
         }
         self.advance(count, receipt.position, true);
+        Ok(())
+    }
+
+    /// A dump with no rows is loaded for as long as each thing that it makes cannot be made again.
+    async fn check_objects_are_there(&mut self) -> Result<(), ImportError> {
+        for item in self.outline.schema.iter().filter(|item| outline::makes_object(&item.text)) {
+            if !self.server.is_made(&item.text).await? {
+                return Err(ImportError::Undone(item.line));
+            }
+        }
         Ok(())
     }
 

@@ -67,6 +67,13 @@ fn added_constraint(statement: &str) -> Option<(&str, &str)> {
     rest.split_once("\n    ADD CONSTRAINT ")
 }
 
+/// Whether it makes something, and fails if that is there.
+pub fn makes_object(statement: &str) -> bool {
+    let opening = statement.lines().next().unwrap_or_default();
+    let may_repeat = opening.starts_with("CREATE OR ") || opening.contains(" IF NOT EXISTS ");
+    (opening.starts_with("CREATE ") && !may_repeat) || added_constraint(statement).is_some()
+}
+
 fn is_index(statement: &str) -> bool {
     let is_key = |(_, it): (_, &str)| it.contains(" PRIMARY KEY (") || it.contains(" UNIQUE (");
     statement.starts_with("CREATE INDEX ")

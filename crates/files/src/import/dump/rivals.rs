@@ -1,5 +1,5 @@
-//! The dumps of data alone that have begun to fill a table. No `CREATE TABLE` fails if a changed
-//! copy of one is loaded, so each table has a note of them.
+//! The dumps that have begun to fill a table. No `CREATE TABLE` fails if a changed copy of their
+//! data alone is loaded, so each table has a note of them.
 
 use super::Mark;
 use crate::import::error::{DumpProblem, ImportError};
@@ -11,7 +11,7 @@ const GONE: &str = "gone";
 
 /// One dump, among the others for its tables.
 pub struct Rivals<'a> {
-    /// None, if the dump has a schema.
+    /// Those that it has rows for.
     pub tables: Vec<&'a str>,
     pub series: String,
     /// Of `--again`. Only a dump with the same one can hold this one back.
@@ -21,15 +21,20 @@ pub struct Rivals<'a> {
 }
 
 impl Rivals<'_> {
-    async fn name_of(&self, server: &mut Server, table: &str) -> Result<String, ImportError> {
-        let id = server.identity(table).await?.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
-        Ok(digest([&id, "dumps"].map(str::as_bytes)))
+    /// `None` if there is no such table.
+    async fn name_of(
+        &self,
+        server: &mut Server,
+        table: &str,
+    ) -> Result<Option<String>, ImportError> {
+        Ok(server.identity(table).await?.map(|id| digest([&id, "dumps"].map(str::as_bytes))))
     }
 
     /// Refuses if one of the tables may have rows of another dump's unfinished load.
     pub async fn check(&self, server: &mut Server) -> Result<(), ImportError> {
         for &table in &self.tables {
             let name = self.name_of(server, table).await?;
+            let name = name.ok_or_else(|| DumpProblem::NoTable(table.into()))?;
             for note in server.notes(&name).await? {
                 let (other, label) = note.split_once(' ').unwrap_or_default();
                 if other == self.series || !server.notes(other).await?.is_empty() {
@@ -46,7 +51,7 @@ impl Rivals<'_> {
                     RowsFate::Empty => true,
                     // They may have been put back, unless `--again` says to go on regardless.
                     RowsFate::Refilled => !is_rival && Mark::read(&last.digest).is_chained,
-                    RowsFate::Kept | RowsFate::Unknown => false,
+                    RowsFate::Kept | RowsFate::Expired | RowsFate::Unknown => false,
                 };
                 if has_gone && !self.is_dry_run {
                     server.note((&verdict, GONE), table, self.reason).await?;
@@ -58,10 +63,10 @@ impl Rivals<'_> {
         Ok(())
     }
 
-    /// It comes before a run's first part.
+    /// It comes before a run's first part after the schema.
     pub async fn begin(&self, server: &mut Server) -> Result<(), ImportError> {
         for &table in &self.tables {
-            let name = self.name_of(server, table).await?;
+            let Some(name) = self.name_of(server, table).await? else { continue };
             let note = format!("{} {}", self.series, self.label);
             server.note((&name, &note), table, self.reason).await?;
         }
@@ -69,8 +74,11 @@ impl Rivals<'_> {
     }
 
     pub async fn finish(&self, server: &mut Server) -> Result<(), ImportError> {
-        if let Some(table) = self.tables.first() {
-            server.note((&self.series, FINISHED), table, self.reason).await?;
+        for &table in &self.tables {
+            if self.name_of(server, table).await?.is_some() {
+                server.note((&self.series, FINISHED), table, self.reason).await?;
+                break;
+            }
         }
         Ok(())
     }
