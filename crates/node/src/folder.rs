@@ -29,6 +29,7 @@ pub fn open(
     let disk = RealDisk::new(path).map_err(failed)?;
     let disk = if node.is_log() { disk } else { disk.waiting_with(step_aside) };
     disk.lock().map_err(failed)?;
+    let disk = Arc::new(disk);
 
     let text = disk.read(LABEL).map_err(failed)?.unwrap_or_default();
     let text = String::from_utf8_lossy(&text);
@@ -41,15 +42,18 @@ pub fn open(
             return Err(NodeError::OtherData { path: path.into(), found: found.into(), wanted });
         }
         found_version = layout.parse().ok().map(ClusterVersion);
+        if !node.is_log() && found_version < Some(ClusterVersion::CORRECTED) {
+            daybook_read_log::adopt_folder(disk.clone());
+        }
     }
     let version = found_version.unwrap_or(ClusterVersion::OLDEST).max(ClusterVersion::OLDEST);
     if version > ClusterVersion::NEWEST {
         return Err(NodeError::NewerData { path: path.into(), version });
     }
     if found_version != Some(version) {
-        label(&disk, (cluster, node), version).map_err(failed)?;
+        label(&*disk, (cluster, node), version).map_err(failed)?;
     }
-    Ok((Arc::new(disk), version))
+    Ok((disk, version))
 }
 
 pub fn label(

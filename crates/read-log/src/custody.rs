@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{CatalogCache, ReadLogMode, spaces};
+use daybook_catalog::{Catalog, CatalogCache, ReadLogMode, spaces};
+use daybook_disk::Disk;
 use daybook_evidence::read_log::{KEY_BYTES, Kind, Name, Packer, Record, put_parameter};
 use daybook_format::{Position, Timestamp};
 use daybook_projection::{Config, Projection, Transaction};
@@ -15,14 +16,16 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, Type, text};
 use daybook_write::write_error;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use zstd::bulk::Compressor;
 
-use crate::keepsake::{Keepsake, numbers};
+use crate::keepsake::{Keepsake, KeepsakeFile, numbers};
 use crate::{Outlive, ReadLog, Start, transact, wall_clock};
 
-/// A copy of a folder is told from the folder itself once it is this old, and a batch has committed.
+/// A copy of a folder is told from the folder itself once it is this old.
 const RENEWAL_GAP: Duration = Duration::from_secs(10);
+/// How soon an idle projection sees that a role has been given a weaker mode.
+const IDLE_GAP: Duration = Duration::from_secs(1);
 /// How far a projection's clock may be from the log's.
 const CLOCK_MARGIN_MICROS: i64 = 1_000_000;
 
@@ -34,7 +37,7 @@ pub(crate) enum Custody {
     Ended,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Claim {
     folder: u64,
     age: u64,
@@ -46,8 +49,6 @@ struct Claim {
 enum Loss {
     Folder,
     Damage,
-    /// Damage in a folder from before there were claims, when `synced` was the default.
-    Unclaimed,
     Power,
     Removal,
 }
@@ -62,7 +63,21 @@ fn key_of(projection: &str) -> Vec<u8> {
     [&spaces::READ_LOG.prefix()[..], &[0xff], projection.as_bytes()].concat()
 }
 
+/// Call before anything else changes a folder that a release before 0.4.0 has used.
+pub fn adopt_folder(disk: Arc<dyn Disk>) {
+    KeepsakeFile::open(disk, true);
+}
+
+/// For the entry that upgrades a log from before there were claims. Any of these projections may
+/// hold records, so whoever finds that its folder is gone must commit a gap.
+pub fn claim_earlier_folders(txn: &mut Transaction, projections: &[String]) -> Result<()> {
+    projections.iter().try_for_each(|name| Claim::EARLIER.write(txn, name))
+}
+
 impl Claim {
+    /// Stands for whatever folder a release before 0.4.0 used.
+    const EARLIER: Self = Self { folder: 0, age: 0, since: Timestamp(0) };
+
     fn read(txn: &Transaction, projection: &str) -> Result<Option<Self>> {
         let Some(found) = txn.get(&key_of(projection))? else { return Ok(None) };
         let invalid = || SqlError::internal("the read log has an invalid claim");
@@ -95,10 +110,14 @@ impl ReadLog {
         let has_lost_batch = self.queue.lock().inherited.iter().any(|file| file.has_lost_batch);
         transact(projection, Start::Fresh, |txn| {
             let own = Claim { folder, age, since: now };
-            let Some(claim) = Claim::read(txn, &self.name)? else {
+            let claim = Claim::read(txn, &self.name)?;
+            let Some(claim) = claim.filter(|claim| *claim != Claim::EARLIER) else {
+                let since = Claim::EARLIER.since;
                 // Files from before 0.4.0 have stale bytes, so they are not expected to be whole.
                 if has_lost_batch {
-                    self.add_gap(txn, &self.name, Loss::Unclaimed, (Timestamp(0), now))?;
+                    self.add_gap(txn, &self.name, Loss::Damage, (since, now))?;
+                } else if claim.is_some() && age == 0 {
+                    self.add_gap(txn, &self.name, Loss::Folder, (since, last_answer(now)))?;
                 }
                 return own.write(txn, &self.name);
             };
@@ -171,10 +190,15 @@ impl ReadLog {
         .await;
     }
 
-    /// Makes the folder older for as long as batches commit.
-    pub(crate) async fn keep_renewing(&self) {
+    /// Makes the folder older for as long as batches commit, or reads may come to rely on it. An
+    /// idle folder must age too, or its copy would pass for it after a read that never committed.
+    pub(crate) async fn keep_renewing(&self, projection: &Projection, catalogs: &CatalogCache) {
         let Some(file) = &self.keepsake else { return };
         let mut commits = self.commits.subscribe();
+        let is_at_risk = || {
+            let today = catalogs.of(&projection.view().latest());
+            self.may_rely_on_folder() && today.is_ok_and(|today| has_role(&today, WEAKER))
+        };
         loop {
             let (file, custody, boot) = (Arc::clone(file), self.custody.subscribe(), self.boot);
             let renew = move || {
@@ -182,20 +206,23 @@ impl ReadLog {
                 file.renew(|| if is_held() { boot } else { file.saved().boot });
             };
             _ = spawn_blocking(renew).await;
-            sleep(RENEWAL_GAP).await;
-            _ = commits.changed().await;
+            if is_at_risk() {
+                self.is_claim_due.notify_one();
+            }
+            sleep(RENEWAL_GAP - IDLE_GAP).await;
+            while timeout(IDLE_GAP, commits.changed()).await.is_err() && !is_at_risk() {}
         }
     }
 
-    /// Brings the claim up to date, in the entry of a batch that began at `since`.
-    pub(crate) fn renew_claim(&self, txn: &mut Transaction, since: Timestamp) -> Result<()> {
-        let Some(file) = &self.keepsake else { return Ok(()) };
+    /// Brings the claim up to date, unless it is. Every record from before `since` has committed.
+    pub(crate) fn renew_claim(&self, txn: &mut Transaction, since: Timestamp) -> Result<bool> {
+        let Some(file) = &self.keepsake else { return Ok(false) };
         let Keepsake { folder, age, .. } = file.saved();
         match Claim::read(txn, &self.name)? {
             Some(claim) if claim.folder == folder && claim.age < age => {
-                Claim { folder, age, since }.write(txn, &self.name)
+                Claim { folder, age, since }.write(txn, &self.name).map(|()| true)
             }
-            _ => Ok(()),
+            _ => Ok(false),
         }
     }
 
@@ -209,11 +236,12 @@ impl ReadLog {
     ) -> Result<()> {
         let (at_risk, cause): (&[_], _) = match loss {
             Loss::Folder => (WEAKER, "its data folder was lost, or replaced by an older one"),
-            Loss::Damage | Loss::Unclaimed => (WEAKER, "a file of records was damaged"),
+            Loss::Damage => (WEAKER, "a file of records was damaged or missing"),
             Loss::Removal => (WEAKER, "it was removed before it had committed its records"),
             Loss::Power => (&[ReadLogMode::Batched], "its machine lost power"),
         };
-        let has_reads = matches!(loss, Loss::Unclaimed) || had_role(txn.snapshot(), at_risk, from)?;
+        // Before there were claims, `synced` was the default.
+        let has_reads = from == Claim::EARLIER.since || had_role(txn.snapshot(), at_risk, from)?;
         let (kind, what) = match (has_reads, loss) {
             (true, _) => (Kind::Gap, "reads"),
             (false, Loss::Power) => return Ok(()),
@@ -254,13 +282,17 @@ impl ReadLog {
 /// The modes whose answers rely on a folder.
 const WEAKER: &[ReadLogMode] = &[ReadLogMode::Batched, ReadLogMode::Synced];
 
+fn has_role(catalog: &Catalog, modes: &[ReadLogMode]) -> bool {
+    catalog.roles().any(|role| modes.contains(&role.read_log_mode()))
+}
+
 /// Whether any role may have had one of these modes since that time.
 fn had_role(today: &Snapshot, modes: &[ReadLogMode], since: Timestamp) -> Result<bool> {
     let (catalogs, horizon) = (CatalogCache::default(), today.horizon());
     let mut position = today.position();
     loop {
         let catalog = catalogs.of(&today.snapshot_at(position)?)?;
-        if catalog.roles().any(|role| modes.contains(&role.read_log_mode())) {
+        if has_role(&catalog, modes) {
             return Ok(true);
         }
         let first = catalog.version().max(horizon);

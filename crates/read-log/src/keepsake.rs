@@ -1,5 +1,7 @@
-//! The file by which a data folder shows that it is the one that the log knows, and no older copy.
+//! The file by which a data folder shows that it is the one that the log knows, and no older copy,
+//! and that it still has all of its files of records.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -10,9 +12,9 @@ const NAME: &str = "read-log-custody";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Keepsake {
-    /// Drawn at random when the file is made.
+    /// Drawn at random when the file is made, and never 0.
     pub folder: u64,
-    /// Rises while the folder is in use.
+    /// Rises while the folder is in use. It starts at 1 if a release before 0.4.0 used the folder.
     pub age: u64,
     /// Names the machine's boot, or is 0 if the folder holds nothing that a power cut could take.
     pub boot: u64,
@@ -22,21 +24,21 @@ pub struct KeepsakeFile {
     disk: Arc<dyn Disk>,
     /// As this process found it.
     pub found: Keepsake,
-    /// Held while the file is written.
-    writing: Mutex<()>,
+    /// The files of records that must exist. Held while this file is written.
+    listed: Mutex<BTreeSet<u64>>,
     saved: Mutex<Keepsake>,
 }
 
 impl KeepsakeFile {
     /// A folder whose file is missing or damaged becomes another folder.
-    pub fn open(disk: Arc<dyn Disk>) -> Self {
+    pub fn open(disk: Arc<dyn Disk>, was_used: bool) -> Self {
         let found = disk.read(NAME).ok().flatten().and_then(|bytes| decode(&bytes));
-        let found = found.unwrap_or_else(|| {
-            let new = Keepsake { folder: rand::random(), age: 0, boot: 0 };
-            _ = write(&*disk, new);
-            new
+        let (found, listed) = found.unwrap_or_else(|| {
+            let new = Keepsake { folder: rand::random::<u64>() | 1, age: was_used.into(), boot: 0 };
+            _ = write(&*disk, new, &BTreeSet::new());
+            (new, BTreeSet::new())
         });
-        Self { disk, found, writing: Mutex::new(()), saved: Mutex::new(found) }
+        Self { disk, found, listed: Mutex::new(listed), saved: Mutex::new(found) }
     }
 
     /// What the file is known to hold. It never waits for the disk.
@@ -44,26 +46,44 @@ impl KeepsakeFile {
         *self.saved.lock()
     }
 
+    /// It may wait for the disk.
+    pub fn listed(&self) -> BTreeSet<u64> {
+        self.listed.lock().clone()
+    }
+
     /// Makes the folder older, and records what `boot` gives. It waits for the disk.
     pub fn renew(&self, boot: impl FnOnce() -> u64) {
-        let _writing = self.writing.lock();
+        let listed = self.listed.lock();
         let last = self.saved();
         let next = Keepsake { age: last.age + 1, boot: boot(), ..last };
-        if write(&*self.disk, next).is_ok() {
+        if write(&*self.disk, next, &listed).is_ok() {
             *self.saved.lock() = next;
         }
     }
+
+    /// A file is listed once its name is durable, and is struck off before it is removed. It waits
+    /// for the disk.
+    pub fn relist(&self, change: impl FnOnce(&mut BTreeSet<u64>)) -> io::Result<()> {
+        let mut listed = self.listed.lock();
+        change(&mut listed);
+        write(&*self.disk, self.saved(), &listed)
+    }
 }
 
-fn write(disk: &dyn Disk, Keepsake { folder, age, boot }: Keepsake) -> io::Result<()> {
-    let body = [folder, age, boot].map(u64::to_be_bytes).concat();
+fn write(disk: &dyn Disk, keepsake: Keepsake, listed: &BTreeSet<u64>) -> io::Result<()> {
+    let Keepsake { folder, age, boot } = keepsake;
+    let numbers = [&folder, &age, &boot].into_iter().chain(listed);
+    let body: Vec<u8> = numbers.flat_map(|number| number.to_be_bytes()).collect();
     disk.replace(NAME, &[&body[..], &crc32fast::hash(&body).to_be_bytes()].concat())
 }
 
-fn decode(bytes: &[u8]) -> Option<Keepsake> {
+fn decode(bytes: &[u8]) -> Option<(Keepsake, BTreeSet<u64>)> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    let [folder, age, boot] = numbers(body)?;
-    (crc32fast::hash(body).to_be_bytes() == *checksum).then_some(Keepsake { folder, age, boot })
+    let (own, listed) = body.split_at_checked(3 * 8)?;
+    let [folder, age, boot] = numbers(own)?;
+    let listed = listed.as_chunks().0.iter().copied().map(u64::from_be_bytes).collect();
+    let is_sound = crc32fast::hash(body).to_be_bytes() == *checksum;
+    is_sound.then_some((Keepsake { folder, age, boot }, listed))
 }
 
 pub fn numbers(bytes: &[u8]) -> Option<[u64; 3]> {

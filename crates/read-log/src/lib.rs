@@ -15,14 +15,15 @@ mod spool;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
+use daybook_catalog::CatalogCache;
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
 use daybook_format::{Label, Position, Timestamp};
 use daybook_lock::Mutex;
-use daybook_projection::{Finish, Projection, Transaction};
+use daybook_projection::{Ack, Finish, Projection, Transaction};
 use daybook_store::Reader;
 use daybook_value::Result;
 use daybook_write::{commit_error, read_error, write_error};
@@ -32,6 +33,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use zstd::bulk::Compressor;
 
 use self::custody::Custody;
+pub use self::custody::{adopt_folder, claim_earlier_folders};
 use self::keepsake::KeepsakeFile;
 pub use self::provisional::Provisional;
 use self::safe::Safe;
@@ -80,8 +82,7 @@ pub struct ReadLog {
     /// With a batch's number, names it for good.
     process: u64,
     queue: Mutex<Queue>,
-    disk: Option<Arc<dyn Disk>>,
-    spool: Option<Spool>,
+    spool: Option<Arc<Spool>>,
     keepsake: Option<Arc<KeepsakeFile>>,
     boot: u64,
     custody: watch::Sender<Custody>,
@@ -95,6 +96,8 @@ pub struct ReadLog {
     awaited: AtomicU64,
     has_records: Notify,
     is_urgent: Notify,
+    /// The log must hear of the folder's age, even with no batch to carry it.
+    is_claim_due: Notify,
 }
 
 #[derive(Default)]
@@ -124,21 +127,30 @@ impl ReadLog {
     /// Without a folder nothing is kept, and only a record that must outlive the disk is waited for.
     pub fn new(name: String, folder: Option<Folder>, limit_bytes: usize) -> Self {
         let disk = folder.as_ref().map(|folder| Arc::clone(&folder.disk));
-        let inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
+        let mut inherited = disk.as_deref().map(sheet::inherited).unwrap_or_default();
+        let open = |disk| Arc::new(KeepsakeFile::open(disk, !inherited.is_empty()));
+        let keepsake = disk.clone().map(open);
+        let mut missing = keepsake.as_ref().map(|file| file.listed()).unwrap_or_default();
+        inherited.iter().flat_map(|file| file.id).for_each(|id| _ = missing.remove(&id));
+        if inherited.iter().all(|file| file.id.is_some()) {
+            inherited.extend(missing.into_iter().map(|id| Inherited::lost(Some(id))));
+        }
         Self {
             name,
             process: rand::random(),
             waiting_bytes: AtomicUsize::new(inherited.iter().map(|file| file.batch.len()).sum()),
             queue: Mutex::new(Queue { inherited, ..Queue::default() }),
-            keepsake: disk.clone().map(|disk| Arc::new(KeepsakeFile::open(disk))),
             boot: folder.as_ref().map_or(0, |folder| folder.boot),
             custody: watch::Sender::new(if disk.is_some() {
                 Custody::Untaken
             } else {
                 Custody::Held
             }),
-            spool: folder.map(|folder| Spool::start(folder.disk, folder.before_sync)),
-            disk,
+            spool: folder.zip(keepsake.clone()).map(|(folder, keepsake)| {
+                Arc::new(Spool::start(folder.disk, keepsake, folder.before_sync))
+            }),
+            keepsake,
+            is_claim_due: Notify::new(),
             limit_bytes,
             committed: Safe::default(),
             commits: watch::Sender::default(),
@@ -254,31 +266,40 @@ impl ReadLog {
     }
 
     /// Commits batches for ever. Run it once.
-    pub async fn deliver(&self, projection: &Projection) {
+    pub async fn deliver(&self, projection: &Projection, catalogs: &CatalogCache) {
         self.take_custody(projection).await;
         self.commit_inherited(projection).await;
-        tokio::join!(self.keep_renewing(), self.commit_batches(projection));
+        tokio::join!(self.keep_renewing(projection, catalogs), self.commit_batches(projection));
     }
 
     async fn commit_inherited(&self, projection: &Projection) {
-        let take = |file: &mut Inherited| (file.name.take(), std::mem::take(&mut file.batch));
+        let take = |file: &mut Inherited| (file.id, std::mem::take(&mut file.batch));
         let files: Vec<_> = self.queue.lock().inherited.iter_mut().map(take).collect();
-        for (name, batch) in files {
+        for (_, batch) in &files {
             if !batch.is_empty() {
-                transact(projection, Start::Applied, |txn| insert(txn, &batch).map(drop)).await;
+                transact(projection, Start::Applied, |txn| insert(txn, batch).map(drop)).await;
             }
             self.waiting_bytes.fetch_sub(batch.len(), Relaxed);
             self.queue.lock().inherited.pop();
             self.commits.send_replace(());
-            if let (Some(disk), Some(name)) = (self.disk.clone(), name) {
-                spawn_blocking(move || disk.remove(&name));
-            }
+        }
+        if let Some(spool) = self.spool.clone() {
+            spawn_blocking(move || spool.discard(files.into_iter().filter_map(|(id, _)| id)));
         }
     }
 
     async fn commit_batches(&self, projection: &Projection) {
         let compressor = Arc::new(Mutex::new(Compressor::new(1).expect("1 is a level of zstd")));
+        let mut claimed_at = Position::ORIGIN;
         loop {
+            if !self.wait_for_batch().await {
+                let now = wall_clock();
+                // No record is older than that, unless one has come meanwhile.
+                if self.queue.lock().batches.is_empty() {
+                    self.commit_with_claim(projection, None, now, &mut claimed_at).await;
+                }
+                continue;
+            }
             let Batch { packer, number: sequence, began, last, .. } = self.next_batch().await;
             let (bytes, process) = (packer.bytes(), self.process);
             let (name, compressor) = (self.name.clone(), Arc::clone(&compressor));
@@ -289,11 +310,7 @@ impl ReadLog {
             let batch = if is_brief { Ok(finish()) } else { spawn_blocking(finish).await };
             // That fails only when the process is ending, and the next one has the copy.
             let Ok(batch) = batch else { return };
-            transact(projection, Start::Applied, |txn| match insert(txn, &batch)? {
-                true => self.renew_claim(txn, began),
-                false => Ok(()),
-            })
-            .await;
+            self.commit_with_claim(projection, Some(&batch), began, &mut claimed_at).await;
             self.waiting_bytes.fetch_sub(bytes, Relaxed);
             self.committed.raise(last);
             self.spool.iter().for_each(|spool| spool.release(sequence, last));
@@ -301,10 +318,37 @@ impl ReadLog {
         }
     }
 
-    async fn next_batch(&self) -> Batch {
+    /// Commits a batch that began at `since`, and the folder's age if that has risen. A claim is not
+    /// renewed before the last has been applied here, since that conflict would wait for the apply.
+    async fn commit_with_claim(
+        &self,
+        projection: &Projection,
+        batch: Option<&[u8]>,
+        since: Timestamp,
+        claimed_at: &mut Position,
+    ) {
+        let (last, has_claimed) = (*claimed_at, AtomicBool::new(false));
+        let committed = transact(projection, Start::Applied, |txn| {
+            let is_new = batch.map_or(Ok(true), |batch| insert(txn, batch))?;
+            let may_claim = is_new && txn.position() >= last;
+            has_claimed.store(may_claim && self.renew_claim(txn, since)?, Relaxed);
+            Ok(())
+        });
+        *claimed_at = committed.await.filter(|_| has_claimed.load(Relaxed)).unwrap_or(last);
+    }
+
+    /// Returns false if a claim is due first.
+    async fn wait_for_batch(&self) -> bool {
         while self.queue.lock().batches.is_empty() {
-            self.has_records.notified().await;
+            tokio::select! {
+                () = self.has_records.notified() => {}
+                () = self.is_claim_due.notified() => return false,
+            }
         }
+        true
+    }
+
+    async fn next_batch(&self) -> Batch {
         let may_linger = || {
             let batches = &self.queue.lock().batches;
             batches.len() == 1 && self.awaited.load(SeqCst) < batches[0].first.0
@@ -339,15 +383,19 @@ enum Start {
     Fresh,
 }
 
-/// Runs `work` until what it writes has committed. It reads no keys but one projection's, so it
-/// conflicts with no other's batches.
+/// Runs `work` until what it writes has committed, and returns where. It reads no keys but one
+/// projection's, so it conflicts with no other's batches.
 async fn transact(
     projection: &Projection,
     start: Start,
     work: impl Fn(&mut Transaction) -> Result<()>,
-) {
-    let attempt = async || -> Result<()> {
+) -> Option<Position> {
+    let attempt = async || -> Result<Option<Position>> {
         let mut attempts = projection.attempts(ATTEMPT_LIMIT);
+        if let Start::Applied = start {
+            // Readers of the past are waiting, and must not wait for this projection to catch up.
+            attempts.set_ack(Ack::OnNotice);
+        }
         loop {
             let txn = match start {
                 Start::Applied => attempts.begin(Position::ORIGIN).await,
@@ -355,16 +403,21 @@ async fn transact(
             };
             let mut txn = txn.map_err(read_error)?;
             work(&mut txn)?;
+            if !txn.has_writes() {
+                return Ok(None);
+            }
             let label = Label { reason: "read log", ..Label::default() };
-            if !txn.has_writes()
-                || attempts.finish(&txn, label).await.map_err(commit_error)? != Finish::RunAgain
-            {
-                return Ok(());
+            match attempts.finish(&txn, label).await.map_err(commit_error)? {
+                Finish::Committed(at) | Finish::Held(at) => return Ok(Some(at)),
+                Finish::RunAgain => {}
             }
         }
     };
-    while let Err(error) = attempt().await {
-        tracing::debug!(%error, "an entry of the read log must be sent again");
+    loop {
+        match attempt().await {
+            Ok(position) => return position,
+            Err(error) => tracing::debug!(%error, "an entry of the read log must be sent again"),
+        }
         sleep(RETRY_PAUSE).await;
     }
 }

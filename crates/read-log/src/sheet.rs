@@ -20,7 +20,7 @@ const USUAL_BYTES: usize = super::BATCH_BYTES + (16 << 10);
 const PAGE_BYTES: usize = 4096;
 
 pub struct Sheet {
-    pub name: String,
+    pub id: u64,
     pub file: Arc<dyn File>,
     end: usize,
     checksum: crc32fast::Hasher,
@@ -30,12 +30,12 @@ impl Sheet {
     /// Fills it with zeros, so that later syncs have no size or blocks to record, and a full
     /// disk does not refuse its chunks.
     pub fn create(disk: &dyn Disk) -> io::Result<Self> {
-        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+        let id = rand::random();
         let (file, mut free) = (disk.create(DRAFT)?, vec![0; USUAL_BYTES]);
         free[..HEADER_BYTES].copy_from_slice(&UNFINISHED);
-        let made = file.write_at(0, &free).and_then(|()| disk.rename(DRAFT, &name));
+        let made = file.write_at(0, &free).and_then(|()| disk.rename(DRAFT, &name_of(id)));
         made.inspect_err(|_| _ = disk.remove(DRAFT))?;
-        Ok(Self { name, file, end: 0, checksum: Default::default() })
+        Ok(Self { id, file, end: 0, checksum: Default::default() })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -62,6 +62,10 @@ impl Sheet {
     }
 }
 
+pub fn name_of(id: u64) -> String {
+    format!("{PREFIX}{id:016x}")
+}
+
 const UNFINISHED: [u8; HEADER_BYTES] = *b"\0\0\0\0more";
 
 fn header(length: usize, checksum: u32) -> [u8; HEADER_BYTES] {
@@ -80,7 +84,7 @@ pub fn voided_by(chunk: &[u8]) -> Option<usize> {
 /// What an earlier process left in one file.
 pub struct Inherited {
     /// `None` if it cannot be read, and so must stay.
-    pub name: Option<String>,
+    pub id: Option<u64>,
     /// As much as can be trusted, which may be nothing.
     pub batch: Vec<u8>,
     pub is_whole: bool,
@@ -88,31 +92,33 @@ pub struct Inherited {
     pub has_lost_batch: bool,
 }
 
-/// Removes the files that are empty.
+impl Inherited {
+    /// Stands for a file that gave nothing.
+    pub fn lost(id: Option<u64>) -> Self {
+        Self { id, batch: Vec::new(), is_whole: false, has_lost_batch: true }
+    }
+}
+
 pub fn inherited(disk: &dyn Disk) -> Vec<Inherited> {
     let unreadable = |error: io::Error| {
         tracing::error!(%error, "records of reads cannot be read");
-        Inherited { name: None, batch: Vec::new(), is_whole: false, has_lost_batch: true }
+        Inherited::lost(None)
     };
     let names = match disk.list() {
         Ok(names) => names.into_iter(),
         Err(error) => return vec![unreadable(error)],
     };
-    let is_sheet = |name: &String| {
-        name.strip_prefix(PREFIX).is_some_and(|rest| u64::from_str_radix(rest, 16).is_ok())
-    };
-    let with_batch = |name: String| match disk.read(&name) {
+    let id_in = |name: String| u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok();
+    let with_batch = |id| match disk.read(&name_of(id)) {
         Ok(None) => None,
-        Ok(Some(file)) => match whole_chunks(&file) {
-            (batch, true) if batch.is_empty() => disk.remove(&name).ok().and(None),
-            (batch, is_whole) => {
-                let has_lost_batch = batch.is_empty() && file.iter().take(4).any(|&byte| byte != 0);
-                Some(Inherited { name: Some(name), batch, is_whole, has_lost_batch })
-            }
-        },
+        Ok(Some(file)) => {
+            let (batch, is_whole) = whole_chunks(&file);
+            let has_lost_batch = batch.is_empty() && file.iter().take(4).any(|&byte| byte != 0);
+            Some(Inherited { id: Some(id), batch, is_whole, has_lost_batch })
+        }
         Err(error) => Some(unreadable(error)),
     };
-    names.filter(is_sheet).filter_map(with_batch).collect()
+    names.filter_map(id_in).filter_map(with_batch).collect()
 }
 
 /// Also says whether they end as a writer leaves them.
@@ -157,7 +163,7 @@ mod tests {
         sheet.append(b"new").unwrap();
         assert_eq!(batches(&disk), [b"new"]);
         assert!(sheet.clear());
-        assert!(batches(&disk).is_empty() && disk.list().unwrap().is_empty());
+        assert_eq!(batches(&disk), [b""]);
     }
 
     #[test]
@@ -167,7 +173,7 @@ mod tests {
         sheet.append(&[b'x'; 2 * PAGE_BYTES]).unwrap();
         assert!(sheet.clear());
         [b"one", b"two"].into_iter().for_each(|chunk| sheet.append(chunk).unwrap());
-        let mut file = disk.read(&sheet.name).unwrap().unwrap();
+        let mut file = disk.read(&name_of(sheet.id)).unwrap().unwrap();
         assert_eq!(whole_chunks(&file), (b"onetwo".into(), true));
         for bit in 0..sheet.end * 8 {
             file[bit / 8] ^= 1 << (bit % 8);

@@ -17,11 +17,12 @@ use daybook_lock::Mutex;
 use tokio::time::timeout;
 
 use super::Outlive;
+use super::keepsake::KeepsakeFile;
 use super::safe::{Safe, Ticket};
-use super::sheet::{Sheet, void_chunk, voided_by};
+use super::sheet::{Sheet, name_of, void_chunk, voided_by};
 
-/// One batch is being filled while another commits.
-const SPARES: usize = 2;
+/// Making or removing a file takes several syncs, so steady use must need neither.
+const SPARES: usize = 4;
 /// A reader whose record is not synced in this time asks for its commit as well. Each such commit
 /// ends a batch and starts another file, so it must be rare on a disk that is merely busy.
 const PATIENCE: Duration = Duration::from_millis(10);
@@ -35,8 +36,9 @@ pub struct Spool {
 
 struct Shared {
     disk: Arc<dyn Disk>,
+    keepsake: Arc<KeepsakeFile>,
     unwritten: Mutex<Unwritten>,
-    /// Only for the two threads. Taken before `unwritten`, and never held during a sync.
+    /// Only for threads that may block. Taken before `unwritten`, and never held during a sync.
     sheets: Mutex<Sheets>,
     written: Safe,
     synced: Safe,
@@ -60,17 +62,21 @@ struct Sheets {
     in_use: BTreeMap<u64, Sheet>,
     spares: Vec<Sheet>,
     unsynced: BTreeMap<u64, Arc<dyn File>>,
-    has_unsynced_names: bool,
+    /// Files that the keepsake does not list yet.
+    unlisted: Vec<u64>,
+    /// Files to strike off its list, and then remove.
+    spent: Vec<u64>,
     /// The last batch that the disk failed to keep. No sync makes anything safe until it commits.
     failed: u64,
 }
 
 impl Spool {
-    pub fn start(disk: Arc<dyn Disk>, before_sync: fn()) -> Self {
+    pub fn start(disk: Arc<dyn Disk>, keepsake: Arc<KeepsakeFile>, before_sync: fn()) -> Self {
         let (unwritten, sheets, written, synced, committed, is_write_due, is_slow) =
             Default::default();
         let shared = Arc::new(Shared {
             disk,
+            keepsake,
             unwritten,
             sheets,
             written,
@@ -80,7 +86,10 @@ impl Spool {
             is_slow,
         });
         let (for_syncer, for_writer) = (Arc::clone(&shared), Arc::clone(&shared));
-        let syncer = spawn("db-read-log", before_sync, move || for_syncer.sync());
+        let syncer = spawn("db-read-log", before_sync, move || {
+            for_syncer.sync();
+            for_syncer.remove_spent();
+        });
         let wake_syncer = syncer.clone();
         let writer = spawn(
             "db-read-write",
@@ -142,6 +151,12 @@ impl Spool {
         is_safe
     }
 
+    /// Removes files of earlier processes. It may wait for the disk.
+    pub fn discard(&self, files: impl Iterator<Item = u64>) {
+        self.shared.sheets.lock().spent.extend(files);
+        _ = self.syncer.try_send(());
+    }
+
     /// This batch, which ends with the record `last`, has committed, and so have all before it.
     pub fn release(&self, batch: u64, last: Ticket) {
         self.shared.committed.store(batch, SeqCst);
@@ -197,18 +212,20 @@ impl Shared {
         let mut sheets = self.sheets.lock();
         let written = self.write(&mut sheets);
         let files = std::mem::take(&mut sheets.unsynced);
-        let has_new_names = std::mem::take(&mut sheets.has_unsynced_names);
+        let unlisted = std::mem::take(&mut sheets.unlisted);
         drop(sheets);
         let mut synced = files.values().try_for_each(|file| file.sync());
-        if has_new_names {
-            synced = synced.and_then(|()| self.disk.sync());
+        if !unlisted.is_empty() {
+            let list = |()| self.keepsake.relist(|listed| listed.extend(unlisted));
+            synced = synced.and_then(|()| self.disk.sync()).and_then(list);
         }
         let mut sheets = self.sheets.lock();
         if let Err(error) = synced {
             // A failed sync is never tried again, so no file of that time is trusted.
             let newest = sheets.in_use.keys().next_back().copied();
             sheets.fail(newest.unwrap_or(self.committed.load(SeqCst)), &error);
-            sheets.spares.drain(..).for_each(|spare| _ = self.disk.remove(&spare.name));
+            let Sheets { spares, spent, .. } = &mut *sheets;
+            spent.extend(spares.drain(..).map(|spare| spare.id));
         } else if self.is_sound(&sheets) {
             drop(sheets);
             self.is_slow.store(started.elapsed() >= PATIENCE, Relaxed);
@@ -216,32 +233,46 @@ impl Shared {
         }
     }
 
-    /// Frees the files of committed batches. Returns whether a failure has passed with them, so that
-    /// a sync may make later records safe.
+    /// One that stays behind is sent again by the next process, and found to have committed.
+    fn remove_spent(&self) {
+        let mut sheets = self.sheets.lock();
+        let spent = std::mem::take(&mut sheets.spent);
+        sheets.unlisted.retain(|id| !spent.contains(id));
+        drop(sheets);
+        if spent.is_empty() {
+            return;
+        }
+        match self.keepsake.relist(|listed| listed.retain(|id| !spent.contains(id))) {
+            Ok(()) => spent.into_iter().for_each(|id| _ = self.disk.remove(&name_of(id))),
+            Err(_) => self.sheets.lock().spent.extend(spent),
+        }
+    }
+
+    /// Frees the files of committed batches. Returns whether there is work for a sync: the list of
+    /// files has changed, or a failure has passed, so that later records may be made safe.
     fn free_committed(&self) -> bool {
-        let (mut sheets, mut spent) = (self.sheets.lock(), Vec::new());
-        let (committed, mut has_failed) = (self.committed.load(SeqCst), false);
+        let mut sheets = self.sheets.lock();
+        let (committed, mut is_sync_due) =
+            (self.committed.load(SeqCst), !sheets.unlisted.is_empty());
         sheets.unsynced.retain(|&batch, _| batch > committed);
         let later = sheets.in_use.split_off(&(committed + 1));
         for (batch, mut sheet) in std::mem::replace(&mut sheets.in_use, later) {
-            has_failed |= batch <= sheets.failed;
-            match batch > sheets.failed && sheets.spares.len() < SPARES && sheet.clear() {
-                true => sheets.spares.push(sheet),
-                false => spent.push(sheet),
+            if batch > sheets.failed && sheets.spares.len() < SPARES && sheet.clear() {
+                sheets.spares.push(sheet);
+            } else {
+                sheets.spent.push(sheet.id);
+                is_sync_due = true;
             }
         }
-        drop(sheets);
-        // One that stays behind is sent again by the next process, and found to have committed.
-        spent.into_iter().for_each(|sheet| _ = self.disk.remove(&sheet.name));
-        has_failed
+        is_sync_due
     }
 }
 
 impl Sheets {
     fn append(&mut self, disk: &dyn Disk, batch: u64, chunk: &[u8]) -> io::Result<()> {
         if !self.in_use.contains_key(&batch) {
-            self.has_unsynced_names |= self.spares.is_empty();
-            let sheet = self.spares.pop().map_or_else(|| Sheet::create(disk), Ok)?;
+            let create = || Sheet::create(disk).inspect(|new| self.unlisted.push(new.id));
+            let sheet = self.spares.pop().map_or_else(create, Ok)?;
             self.in_use.insert(batch, sheet);
         }
         let sheet = self.in_use.get_mut(&batch).expect("it was just put there");

@@ -45,6 +45,8 @@ pub struct Options {
     pub receipt_key: Option<NoteKey>,
     /// What the read log calls this projection.
     pub name: String,
+    /// What it calls all of the cluster's projections.
+    pub projections: Vec<String>,
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
     /// Where the read log keeps what has not committed, in case the process ends or the power
@@ -68,6 +70,7 @@ impl Default for Options {
             request_id_lifetime: Duration::from_secs(30 * 86_400),
             receipt_key: None,
             name: String::new(),
+            projections: Vec::new(),
             read_log_bytes: 64 << 20,
             disk: None,
             before_sync: || {},

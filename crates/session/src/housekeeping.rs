@@ -45,7 +45,7 @@ impl Engine {
                 }
             }
         };
-        let read_log = self.0.read_log.deliver(&self.0.projection);
+        let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
         tokio::join!(read_log, retention, sweeps);
     }
 

@@ -68,6 +68,9 @@ impl Engine {
         if version_at(&txn)? < ClusterVersion::MENDED {
             self.0.writer.mend_catalog(&mut txn)?;
         }
+        if version_at(&txn)? < ClusterVersion::CORRECTED {
+            daybook_read_log::claim_earlier_folders(&mut txn, &self.0.options.projections)?;
+        }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;
         // So that no transaction or plan of the old version is used past this entry.
         let schema = txn.get(key::SCHEMA)?.map(|found| found.value).unwrap_or_default();

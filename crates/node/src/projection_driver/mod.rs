@@ -107,6 +107,7 @@ impl ProjectionHandle {
         let options = daybook_session::Options {
             receipt_key,
             name: membership.me().to_string(),
+            projections: roster.projections().map(|id| Peer::Projection(id).to_string()).collect(),
             disk: Some(disk.clone()),
             before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
             // A boot that cannot be named must not pass for the last one.

@@ -1,8 +1,10 @@
 //! Records that went with a disk leave a gap. A process commits none until it is told to deliver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
+use daybook_format::{Label, Position};
 use daybook_session::{Engine, Options, Session};
 
 use crate::{Cluster, KEY, say};
@@ -69,7 +71,7 @@ async fn ann(engine: &Engine, wait_limit: &str) -> Session {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_kill_makes_no_gap_and_a_lost_or_damaged_folder_does() {
     for mode in ["synced", "batched"] {
-        for fault in ["kill", "lost", "flipped bit", "emptied", "zeroed"] {
+        for fault in ["kill", "lost", "flipped bit", "emptied", "zeroed", "gone"] {
             let (mut scene, disk) = (Scene::new(mode).await, SimDisk::new(0));
             scene.read_on(&disk).await;
             let left = if fault == "lost" { SimDisk::new(0) } else { disk.copy(0) };
@@ -79,6 +81,7 @@ async fn a_kill_makes_no_gap_and_a_lost_or_damaged_folder_does() {
                     "flipped bit" => file.write_at(20, &[bytes[20] ^ 1]).unwrap(),
                     "emptied" => left.replace(&name, &[]).unwrap(),
                     "zeroed" => file.write_at(0, &[0; 4096]).unwrap(),
+                    "gone" => left.remove(&name).unwrap(),
                     _ => {}
                 }
             }
@@ -111,14 +114,56 @@ async fn an_older_copy_of_the_folder_makes_a_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_idle_folder_grows_older_than_its_copy_while_a_role_has_a_weaker_mode() {
+    let (mut scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+    let engine = scene.process(&disk, 1);
+    let old = disk.copy(0);
+    engine.read_log().take_custody(&scene.cluster.running.projection(1)).await;
+    let claimed = scene.admin.locate(None).await.unwrap().position;
+    let housekeeping = tokio::spawn(engine.clone().housekeep());
+    let renewed = async {
+        while scene.admin.locate(None).await.unwrap().position < claimed.next().next() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), renewed).await.unwrap();
+    housekeeping.abort();
+    scene.restart(&old, 1).await;
+    assert_eq!(scene.readers().await, [GAP]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_from_before_claims_makes_a_gap_if_it_is_lost_or_removed() {
+    for (fate, expected) in [("kept", &[][..]), ("lost", &[GAP]), ("removed", &[GAP])] {
+        let (mut scene, disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
+        let projection = scene.cluster.running.projection(0);
+        let mut attempts = projection.attempts(Duration::from_secs(60));
+        let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+        daybook_read_log::claim_earlier_folders(&mut txn, &["proj2".into()]).unwrap();
+        attempts.finish(&txn, Label::default()).await.unwrap();
+        if fate == "kept" {
+            daybook_read_log::adopt_folder(Arc::new(disk.clone()));
+        }
+        match fate {
+            "removed" => {
+                scene.cluster.engines[0].read_log().account_for(&projection, "proj2").await
+            }
+            _ => scene.restart(&disk, 1).await,
+        }
+        assert_eq!(scene.readers().await, expected, "{fate}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_makes_a_gap_for_a_batched_role_and_a_reboot_after_a_stop_does_not() {
     for (is_stopped, expected) in [(true, &[READ][..]), (false, &[READ, GAP])] {
         let (mut scene, disk) = (Scene::new("batched").await, SimDisk::new(0));
         let engine = scene.read_on(&disk).await;
-        let stopped = disk.read("read-log-custody").unwrap();
+        let boot = || disk.read("read-log-custody").unwrap().unwrap()[16..24].to_vec();
+        let stopped = boot();
         let housekeeping = tokio::spawn(engine.clone().housekeep());
         engine.flush_read_log().await;
-        while disk.read("read-log-custody").unwrap() == stopped {
+        while boot() == stopped {
             tokio::task::yield_now().await;
         }
         housekeeping.abort();
