@@ -12,3 +12,6 @@ renewal while that is unapplied, so it waits its turn.
 **Test.** `tests/regressions/scripts/read_log/lagging_projection_refuses_past.py`.
 
 **Cost.** A read with a token may not yet see the record of the read before it. A fresh one does.
+
+**What is left.** The script still fails in some runs. By the code, that is when the feed comes from the leader: the notice then waits behind up to 8 MiB of
+feed on the same connection. It needs a feed window that follows the link's rate.

@@ -1,15 +1,25 @@
 """Each answered read has one true record. Only a synced role's may go, with a lost disk."""
 
+import math
 from collections import defaultdict
 
 from findings import Findings, Rule
 from history import History
-from record import OK, ReadRow
+from record import OK, Operation, ReadRow
 from statements import GAP, SYNCED_ROLES
 
 #: A record has committed this long after its read, if the log is keeping up.
 BATCH_SECONDS = 0.3
 WIPES = {"wipe", "wipe-six"}
+#: How far a projection's clock may be from the recorder's, unless it has been made to jump.
+CLOCK_SECONDS = 0.1
+
+
+def covers(gap: ReadRow, read: Operation, history: History) -> bool:
+    """Whether the read may have been recorded within the gap."""
+    has_jumped = any(m.kind == "jump-clock" and gap.projection in m.nodes for m in history.marks)
+    error = math.inf if has_jumped else CLOCK_SECONDS
+    return gap.began - error <= read.ended and read.began <= gap.ended + error
 
 
 def recorded(history: History, findings: Findings, slack: float) -> None:
@@ -17,7 +27,7 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
     for row in history.reads:
         rows[row.trace].append(row)
     names = {s.address: s.name for samples in history.samples.values() for s in samples if s.name}
-    gaps, excused = {row.projection for row in rows.pop(GAP, [])}, 0
+    gaps, excused = rows.pop(GAP, []), 0
     for read in (o for o in history.operations if o.steps[0].name == "traced"):
         trace, name = str(read.steps[0].params[1]), names.get(read.address, "")
         found = rows.pop(trace, [])
@@ -30,7 +40,8 @@ def recorded(history: History, findings: Findings, slack: float) -> None:
             excused += 1
             # A copy of a folder that is only seconds old cannot be told from the folder.
             if WIPES & history.faults_on(name, read.began, until):
-                findings.expect(Rule.READ_LOG, name in gaps, "lost, and no gap is shown:", read)
+                is_shown = any(covers(gap, read, history) for gap in gaps if gap.projection == name)
+                findings.expect(Rule.READ_LOG, is_shown, "lost, and in no gap:", read, gaps)
             continue
         true = found == [ReadRow(trace, read.role, name, read.position)]
         findings.expect(Rule.READ_LOG, true, "the read log has", found, "for", read)

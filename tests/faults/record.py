@@ -147,6 +147,9 @@ class ReadRow:
     role: str
     projection: str
     position: int
+    #: The ends of a gap: its projection's times, moved to the recorder's monotonic clock.
+    began: float = 0
+    ended: float = 0
 
 
 @dataclass

@@ -152,9 +152,13 @@ def copy_read_log(connection: Connection, last: set[str], out: Writer) -> None:
             break
     for trace, role, projection, position in rows:
         out.write(ReadRow(trace, role, projection, int(position or 0)))
-    gaps = "SELECT DISTINCT projection FROM daybook.readers('accounts', '0') WHERE certainty = $1"
-    for (name,) in cells(connection.ask(gaps, GAP)):
-        out.write(ReadRow(GAP, "", name or "", 0))
+    ends = ", ".join(f"extract(epoch FROM parameters[{n}]::timestamptz)" for n in (1, 2))
+    gaps = f"SELECT DISTINCT projection, {ends} FROM daybook.readers('accounts', '0')"
+    shift = time.monotonic() - time.time()
+    for name, began, ended in cells(connection.ask(f"{gaps} WHERE certainty = $1", GAP)):
+        out.write(
+            ReadRow(GAP, "", name or "", 0, float(began or 0) + shift, float(ended or 0) + shift)
+        )
 
 
 def copy_log(connections: list[Connection], out: Writer) -> None:

@@ -593,7 +593,7 @@ def lose_with_the_disk(record: Record, role: str) -> None:
     row = rows[str(read.steps[0].params[1])]
     record.marks.append(Mark(read.ended, "wipe", [row.projection]))
     record.reads.remove(row)
-    record.reads.append(ReadRow(GAP, "", row.projection, 0))
+    record.reads.append(ReadRow(GAP, "", row.projection, 0, read.began, read.ended))
 
 
 @caught_by(Rule.READ_LOG)
@@ -610,6 +610,20 @@ def default_read_lost_with_the_disk(record: Record) -> None:
 def synced_read_lost_with_no_gap(record: Record) -> None:
     lose_with_the_disk(record, LOOKOUT)
     record.reads[:] = [row for row in record.reads if row.trace != GAP]
+
+
+@caught_by(Rule.READ_LOG)
+def synced_read_lost_before_its_gap(record: Record) -> None:
+    lose_with_the_disk(record, LOOKOUT)
+    gap = record.reads[-1]
+    gap.began, gap.ended = gap.ended + 1, gap.ended + 12
+
+
+@caught_by(Rule.READ_LOG)
+def synced_read_lost_after_its_gap(record: Record) -> None:
+    lose_with_the_disk(record, LOOKOUT)
+    gap = record.reads[-1]
+    gap.began, gap.ended = gap.began - 12, gap.began - 1
 
 
 @caught_by(Rule.READ_LOG)

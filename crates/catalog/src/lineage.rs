@@ -88,6 +88,23 @@ pub fn bearers(reader: &dyn Reader, name: &str) -> Result<Vec<(Space, Range<Posi
     Ok(spans)
 }
 
+/// Every retained definition of every relation, with the positions that have it.
+pub fn all_definitions(reader: &dyn Reader) -> Result<Vec<(Relation, Range<Position>)>> {
+    let mut records = reader.history(&relations_range())?;
+    let (mut spans, mut holder) = (Vec::<(Relation, Range<Position>)>::new(), Vec::new());
+    while let Some(record) = records.next()? {
+        if let Some((_, span)) = spans.last_mut().filter(|_| holder == record.key) {
+            span.end = record.position;
+        }
+        holder.clear();
+        if record.op != Op::Delete {
+            spans.push((decode(record.value)?, record.position..Position::UNCOMMITTED));
+            holder.extend_from_slice(record.key);
+        }
+    }
+    Ok(spans)
+}
+
 impl Table {
     /// The place of the column that has this cell. A column keeps its cell for life.
     pub fn place_of_cell(&self, cell: u16) -> Option<usize> {

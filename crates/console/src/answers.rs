@@ -17,6 +17,7 @@ use serde_json::{Value as Document, json};
 
 use crate::error::Answer;
 use crate::logins::Visitor;
+use crate::refusals::record;
 use crate::{Console, Surroundings};
 
 /// A page shows the first rows, up to either of these.
@@ -44,7 +45,18 @@ impl Question {
         read: impl FnOnce(RowStream, Position) -> Reading,
     ) -> Result<T> {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
-        let mut session = engine.resume(pass, as_of.as_slice()).await?;
+        let mut session = match engine.resume(pass, as_of.as_slice()).await {
+            Ok(session) => session,
+            Err(error) => {
+                return Err(record(
+                    engine,
+                    pass,
+                    error,
+                    ("SET daybook.as_of_position", self.position.as_deref().unwrap_or_default()),
+                )
+                .await);
+            }
+        };
         let arguments: Vec<_> = self.parameters.iter().map(Option::as_deref).collect();
         let result = match session.start_query(&self.sql, &arguments).await {
             Ok(rows) => read(rows, session.position().unwrap_or_default()).await,

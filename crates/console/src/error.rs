@@ -1,8 +1,8 @@
 //! A refusal, as the pages are told it.
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use daybook_value::SqlError;
 use serde_json::json;
 
@@ -58,6 +58,6 @@ impl IntoResponse for Refusal {
         };
         let (plain, message, hint) = (in_plain_words(code), &error.message, &error.hint);
         let body = json!({ "code": code, "plain": plain, "message": message, "hint": hint });
-        (status, Json(body)).into_response()
+        (status, Extension(error), Json(body)).into_response()
     }
 }

@@ -10,6 +10,7 @@ mod logins;
 mod moments;
 mod pages;
 mod receipts;
+mod refusals;
 mod tables;
 mod timeline;
 mod times;
@@ -56,13 +57,16 @@ struct Console<S> {
 /// The console's routes. They refuse or redirect a request that lacks [`Encrypted`].
 pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
     let console = Arc::new(Console { engine, surroundings, logins: Logins::default() });
-    pages::routes()
-        .route("/api/login", post(logins::log_in))
-        .route("/api/logout", post(logins::log_out))
+    let composed = Router::new()
         .route("/api/tables", post(tables::tables))
         .route("/api/moment", post(moments::moment))
         .route("/api/span", post(moments::span))
         .route("/api/timeline", post(timeline::timeline))
+        .route_layer(from_fn_with_state(Arc::clone(&console), refusals::layer));
+    pages::routes()
+        .merge(composed)
+        .route("/api/login", post(logins::log_in))
+        .route("/api/logout", post(logins::log_out))
         .route("/api/query", post(answers::query))
         .route("/api/csv", post(answers::csv))
         .route("/api/health", post(answers::health))

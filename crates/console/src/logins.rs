@@ -133,7 +133,7 @@ async fn judge(engine: &Engine, credentials: Credentials, from: Encrypted) -> Re
     let verifier = login.verifier().clone();
     let fits = tokio::task::spawn_blocking(move || verifier.fits(&password)).await;
     let (login, ()) = login.judge(|| fits.unwrap_or(false).then_some(())).await?;
-    login.into_pass(LIFETIME)
+    login.into_pass(LIFETIME).await
 }
 
 pub async fn log_out<S: Surroundings>(State(console): State<Arc<Console<S>>>, headers: HeaderMap) {

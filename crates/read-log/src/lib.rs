@@ -7,6 +7,7 @@
 
 mod custody;
 mod keepsake;
+mod pace;
 mod provisional;
 mod safe;
 mod sheet;
@@ -21,7 +22,7 @@ use std::time::{Duration, SystemTime};
 use daybook_catalog::CatalogCache;
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, KEY_BYTES, Name, Packer, Record};
-use daybook_format::{Label, Position, Timestamp};
+use daybook_format::{Actor, Label, Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::{Ack, Finish, Projection, Transaction};
 use daybook_store::Reader;
@@ -35,6 +36,8 @@ use zstd::bulk::Compressor;
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
 use self::keepsake::KeepsakeFile;
+pub use self::pace::FREE_BYTES;
+use self::pace::Pace;
 pub use self::provisional::Provisional;
 use self::safe::Safe;
 pub use self::safe::Ticket;
@@ -106,6 +109,7 @@ struct Queue {
     batches: VecDeque<Batch>,
     newest: Ticket,
     batches_made: u64,
+    pace: Pace,
     /// What earlier processes may not have committed.
     inherited: Vec<Inherited>,
 }
@@ -170,12 +174,17 @@ impl ReadLog {
 
     /// Starts to make a record outlive this much. It waits for nothing.
     pub fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
-        let ticket = record.without_passwords(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
+        let ticket = record.fit_to_keep(|it| self.enqueue(&mut self.queue.lock(), it).0.last);
         match outlive {
             Outlive::Disk => self.hurry(ticket),
             _ => self.spool.iter().for_each(|spool| spool.start_saving(outlive)),
         }
         ticket
+    }
+
+    /// When a role's next answer may leave, if its long records have used up its allowance.
+    pub fn turn_of(&self, role: &str) -> Option<Instant> {
+        self.queue.lock().pace.turn_of(role)
     }
 
     /// Whether an answer may leave with its record only in the folder. Ask once that has been added.
@@ -214,6 +223,7 @@ impl ReadLog {
         let added = batch.packer.push(now, record);
         copy(batch.number, added, ticket);
         self.waiting_bytes.fetch_add(added.len(), Relaxed);
+        queue.pace.charge(Actor::decode(record.actor).role, added.len());
         batch.last = ticket;
         queue.newest = ticket;
         (batch, offset)

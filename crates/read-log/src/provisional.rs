@@ -20,7 +20,7 @@ pub struct Provisional<'a> {
 impl ReadLog {
     /// Adds a record to outlive a power cut. It counts only once it is [kept](Provisional::keep).
     pub fn add_provisional(&self, record: &Record<'_>) -> Provisional<'_> {
-        let provisional = record.without_passwords(|record| {
+        let provisional = record.fit_to_keep(|record| {
             let mut queue = self.queue.lock();
             let (batch, offset) = self.enqueue(&mut queue, record);
             batch.provisional.push(offset);

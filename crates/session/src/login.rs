@@ -92,14 +92,24 @@ impl Login {
     pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
         let Some(role) = &self.role else { return Err(self.refuse()) };
         let caller = Arc::clone(&self.seat.0);
-        open(self.seat, role, asked).inspect(|_| caller.witness(Event::Login))
+        caller.witness(Event::Login);
+        open(self.seat, role, asked).inspect_err(|error| caller.witness_ending(error, ""))
+    }
+
+    /// [`Login::accept`], once the login's record is safe. Even a refused setting confirms a password.
+    pub async fn admit(self, asked: &[(String, String)]) -> Result<Session> {
+        let caller = Arc::clone(&self.seat.0);
+        let session = self.accept(asked);
+        caller.wait_for_records().await.and(session)
     }
 
     /// As [`Login::accept`], for a client that will open a session for each request.
-    pub fn into_pass(self, lifetime: Duration) -> Result<Pass> {
+    pub async fn into_pass(self, lifetime: Duration) -> Result<Pass> {
         let Some(role) = &self.role else { return Err(self.refuse()) };
         let caller = &*self.seat.0;
         caller.witness(Event::Login);
+        caller.waits.renew(caller.engine.0.default_settings.wait_limit);
+        caller.wait_for_records().await?;
         Ok(Pass::new(&caller.engine.0, role, caller.peer, lifetime))
     }
 

@@ -33,8 +33,6 @@ pub struct Source {
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
-    /// A write that may take values from other rows than its target's.
-    pub copies_rows: bool,
     /// It sorts or groups by a bare parameter, where a number would have meant a column.
     pub has_parameter_as_key: bool,
     declared: Vec<Option<Type>>,
@@ -171,7 +169,6 @@ impl Source {
             outline: syntax::Outline::of(sql),
             is_write,
             is_shared,
-            copies_rows: is_write && is_shared && syntax::draws_on_tables(sql),
             declared,
             limits,
             plans: RwLock::default(),

@@ -3,31 +3,29 @@
 //! A statement runs without waiting for its record: only its output waits, as `unsent` describes.
 //! A read that must wait for room runs on a thread of its own, and waits there before it starts.
 
+mod repeats;
 mod unsent;
+mod writes;
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
-use daybook_evidence::read_log::{Kind, Record, put_parameter};
+use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter};
 use daybook_format::{Actor, Position};
-use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
+use daybook_read_log::{FREE_BYTES, Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 pub(crate) use self::unsent::Unsent;
+pub(crate) use self::writes::{Matched, is_read};
 use crate::caller::Caller;
 use crate::errors::is_transient;
 use crate::job::{Job, Sight};
 use crate::statement::Action;
-use crate::{Call, syntax};
-
-/// A read with a longer statement and parameters is refused, since it cannot be recorded whole.
-const MAX_READ_BYTES: usize = 32 << 20;
-/// Of a refused statement, and of its parameters, no more than this is kept.
-const MAX_REFUSED_BYTES: usize = 16 << 10;
+use crate::{Call, Session, syntax};
 
 /// An error that says nothing of the data waits no longer than this for its record to be written.
 const MOST_TRANSIENT_WAIT: Duration = Duration::from_millis(100);
@@ -54,11 +52,17 @@ pub(crate) enum Refused {
     Call(Call),
     /// Text that never became a call.
     Text(String),
+    /// A request that is no statement, and what came with it.
+    Request(String, String),
 }
 
 impl Asked<'_> {
     pub fn with_sight(self, sight: &Sight<'_>) -> Self {
         Self { is_of_own_schema: sight.has_own_schema, ..self }
+    }
+
+    fn kind(&self) -> Kind {
+        if self.is_of_own_schema { Kind::UnexplainedRead } else { Kind::Read }
     }
 
     fn parameters(&self, context: &Context) -> Vec<u8> {
@@ -81,6 +85,12 @@ impl Refused {
         let call = match self {
             Self::Call(call) => call,
             Self::Text(sql) => return (sql.into(), Vec::new()),
+            Self::Request(name, given) => {
+                let mut packed = Vec::new();
+                let start = &given[..given.floor_char_boundary(MAX_REFUSED_BYTES)];
+                put_parameter(&mut packed, Some(start.as_bytes()));
+                return (name.into(), packed);
+            }
         };
         match call.action() {
             Action::Planned(source) => {
@@ -110,6 +120,7 @@ impl Caller {
                 tracing::debug!(role, ?peer, "login");
                 let ticket = self.read_log().add(&self.record(Kind::Login), Outlive::PowerCut);
                 self.unsent.note(ticket, Outlive::PowerCut);
+                self.unsent.note_long();
                 &counts.logins
             }
             Event::FailedLogin => {
@@ -149,6 +160,7 @@ impl Caller {
             ..self.record(Kind::Refusal)
         };
         let read_log = self.read_log();
+        self.note_length(&record);
         if is_transient(&error) {
             let ticket = read_log.add(&record, Outlive::Process);
             if !read_log.is_soon_safe(ticket, Outlive::Process).await {
@@ -164,6 +176,16 @@ impl Caller {
         let outlive = outlive_in(self.local_read_log_mode());
         let ticket = read_log.add(&record, outlive);
         self.wait_until_safe(ticket, self.for_answer(outlive)).await.err().unwrap_or(error)
+    }
+
+    /// Records an error that ends the session, or keeps it from starting. Nothing waits for that,
+    /// since a wait may be what has failed.
+    pub fn witness_ending(&self, error: &SqlError, person: &str) {
+        if self.read_log().has(Room::Reserve) {
+            let (actor, sqlstate) = (&self.actor(person), error.code.as_str());
+            let record = Record { actor, sqlstate, ..self.record(Kind::Refusal) };
+            self.read_log().add(&record, Outlive::Process);
+        }
     }
 
     /// Whether [`Job::witness_read`] would have to block.
@@ -194,9 +216,16 @@ impl Caller {
     /// Returns the record's ticket if its answer must wait for it to commit.
     fn add_record(&self, record: &Record<'_>, mode: ReadLogMode) -> Option<Ticket> {
         let ticket = self.read_log().add(record, outlive_in(mode));
+        self.note_length(record);
         let outlive = self.for_answer(outlive_in(mode));
         self.unsent.note(ticket, outlive);
         (outlive == Outlive::Disk).then_some(ticket)
+    }
+
+    fn note_length(&self, record: &Record<'_>) {
+        if record.statement.len() + record.parameters.len() > FREE_BYTES {
+            self.unsent.note_long();
+        }
     }
 
     /// What a record that has just been added must outlive, if its mode asks for `wanted`.
@@ -236,23 +265,22 @@ impl Caller {
     }
 }
 
-impl Job {
-    /// Records a write whose count of rows is leaving with no version in the log to show for it.
-    pub fn witness_count(&self, at: Option<Position>) {
-        let (caller, Action::Planned(source)) = (&*self.caller, self.call.action()) else { return };
-        let mode = caller.local_read_log_mode();
-        if source.copies_rows || !source.is_shared || mode == ReadLogMode::Off {
-            return;
-        }
-        let parameters = &self.call.asking(source).parameters(&self.context());
-        let actor = &caller.actor(&self.settings.person);
-        let read = Record { actor, ..caller.record(Kind::Read) };
-        let record = Record { statement: &source.sql, parameters, position: at, ..read };
-        // One that is too long to record whole keeps its statement.
-        let fits = source.sql.len() + parameters.len() <= MAX_READ_BYTES;
-        caller.add_record(&if fits { record } else { Record { parameters: &[], ..record } }, mode);
+impl Session {
+    /// Call before an error is sent that ends the connection.
+    pub fn witness_ending(&self, error: &SqlError) {
+        self.caller().witness_ending(error, &self.settings().person);
     }
 
+    /// Records an error for a request that is no statement. Returns what the client may be given.
+    pub async fn refuse_request(&mut self, error: SqlError, name: &str, given: &str) -> SqlError {
+        let (refused, context) = (Refused::Request(name.into(), given.into()), self.context());
+        self.caller()
+            .witness_refusal(error, Some(refused), (context, &self.settings().person))
+            .await
+    }
+}
+
+impl Job {
     /// Starts to record a short read that may turn out to be of `at`. `None` if its record needs no
     /// sync, or is not to be made so simply.
     pub fn guess_read(
@@ -265,8 +293,10 @@ impl Job {
         if caller.read_log_mode(today) != ReadLogMode::Synced {
             return None;
         }
-        let add = |record: &Record<'_>| Ok(caller.read_log().add_provisional(record));
-        self.with_record(asked, at, add).ok()
+        Some(self.with_record(asked, (asked.kind(), Some(at)), |record| {
+            caller.note_length(record);
+            caller.read_log().add_provisional(record)
+        }))
     }
 
     /// Makes that the read's record, unless it is too late.
@@ -307,7 +337,7 @@ impl Job {
         if mode == ReadLogMode::Off {
             return Ok(None);
         }
-        self.with_record(asked, at, |record| {
+        self.with_record(asked, (asked.kind(), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
                 Handle::current().block_on(caller.unless_canceled(async {
                     let room = caller.within_wait_limit(read_log.wait_for(Room::Usual)).await;
@@ -321,23 +351,15 @@ impl Job {
     fn with_record<T>(
         &self,
         asked: Asked<'_>,
-        at: Position,
-        add: impl FnOnce(&Record<'_>) -> Result<T>,
-    ) -> Result<T> {
-        let caller = &*self.caller;
-        let parameters = &asked.parameters(&self.context());
-        if asked.sql.len() + parameters.len() > MAX_READ_BYTES {
-            let limit = MAX_READ_BYTES >> 20;
-            return Err(SqlError::limit(format!(
-                "a query and its parameters may take {limit} MiB"
-            )));
-        }
+        (kind, position): (Kind, Option<Position>),
+        add: impl FnOnce(&Record<'_>) -> T,
+    ) -> T {
         add(&Record {
-            actor: &caller.actor(&self.settings.person),
+            actor: &self.caller.actor(&self.settings.person),
             statement: asked.sql,
-            parameters,
-            position: Some(at),
-            ..caller.record(if asked.is_of_own_schema { Kind::UnexplainedRead } else { Kind::Read })
+            parameters: &asked.parameters(&self.context()),
+            position,
+            ..self.caller.record(kind)
         })
     }
 }

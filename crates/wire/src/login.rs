@@ -156,8 +156,7 @@ impl Door {
 
         let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
         let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
-        let mut session = login.accept(&settings)?;
-        session.wait_for_records().await?;
+        let mut session = login.admit(&settings).await?;
         out.authentication(Authentication::Final(&server_final));
         out.authentication(Authentication::Done);
         session.report_parameters(|name, value| out.parameter_status(name, value));

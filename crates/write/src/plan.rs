@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, Privileges, RoleId};
 use daybook_query::{Binder, Bound, Extensions, OutputColumn};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
@@ -130,6 +130,22 @@ impl Plan {
     /// Whether it touches a few keys and waits for nothing. Any other plan may block its thread.
     pub fn is_direct(&self) -> bool {
         matches!(&self.work, Work::Rows(dml) if dml.is_direct())
+    }
+
+    /// Whether its count of rows depends on the rows that its table has.
+    pub fn counts_stored_rows(&self) -> bool {
+        matches!(&self.work, Work::Rows(dml) if dml.counts_stored_rows())
+    }
+
+    /// Checks, by a catalog that may be later than its own, that a role may read all that it does.
+    pub fn check_reads(&self, today: &Catalog, role: RoleId) -> Result<()> {
+        if let Work::Rows(dml) = &self.work
+            && dml.needs_select()
+        {
+            let table = dml.target().table;
+            today.check(role, table.id, &table.name, Privileges::SELECT)?;
+        }
+        self.bound.check(today, role)
     }
 
     /// Checks privileges, then runs the statement. After an error the transaction may hold part

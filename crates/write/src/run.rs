@@ -37,6 +37,7 @@ pub struct Outcome {
     pub rows: Vec<Vec<Value>>,
     /// Another way to come by the only one of `rows`.
     pub late: Option<Box<LateRow>>,
+    pub moved: Moved,
     pub notices: Vec<String>,
     /// The ids of the tables that `TRUNCATE` has emptied.
     pub emptied: Vec<daybook_format::Space>,
@@ -44,6 +45,16 @@ pub struct Outcome {
     pub catalog: Option<Arc<Catalog>>,
     /// For [`Writer::follow_up`], once the transaction has committed.
     pub follow_up: Option<FollowUp>,
+}
+
+/// Whose rows a statement has given other primary keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Moved {
+    #[default]
+    Nothing,
+    Own,
+    /// Those that a foreign key's cascade reached, and perhaps its own.
+    Others,
 }
 
 impl Outcome {

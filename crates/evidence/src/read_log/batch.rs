@@ -29,8 +29,8 @@ pub enum Kind {
     Refusal = 1,
     Login = 2,
     FailedLogin = 3,
-    /// Its text does not say what it read: its transaction had changed the schema, or its strings
-    /// were withheld.
+    /// Its text does not say what it read: its transaction had changed the schema, it moved keys of
+    /// a table that it does not name, or some of it was withheld or cut.
     UnexplainedRead = 4,
     /// One end of a time from which records of answered reads may be missing.
     Gap = 6,
@@ -188,6 +188,11 @@ fn key_at(micros: i64) -> Vec<u8> {
 pub fn keys_during(micros: &RangeInclusive<i64>) -> KeyRange {
     let start = key_at(micros.start().saturating_sub(SPAN_MICROS));
     KeyRange { start, end: key_at(micros.end().saturating_add(1)) }
+}
+
+/// The batches that cannot have a record from this time or later.
+pub fn keys_before(time: Timestamp) -> KeyRange {
+    KeyRange { start: key_at(0), end: key_at(time.0.saturating_sub(SPAN_MICROS)) }
 }
 
 /// A batch in the store.

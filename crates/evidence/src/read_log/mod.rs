@@ -3,9 +3,12 @@
 //! Both tables depend on the store alone, so a receipt may ask them, and a replay gives the same.
 
 mod batch;
+mod excerpt;
+mod kin;
 mod passwords;
 mod reach;
 mod readers;
+mod refusals;
 
 use daybook_catalog::CatalogCache;
 use daybook_format::{Actor, Position, Timestamp};
@@ -13,12 +16,14 @@ use daybook_query::{Bounds, Extensions, Host, HostFunction, NoExtensions, Virtua
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, Type, Value};
 
+use batch::keys_during;
 pub use batch::{
     COMPRESSED_FROM_BYTES, KEY_BYTES, Kind, Name, Packer, Record, Scratch, Stored, VOID,
-    keys_during, put_parameter,
+    keys_before, put_parameter,
 };
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::Sieve;
+pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
 
 /// Above the ids of a session's own tables, and below those of `pg_catalog`.
 const READS: u32 = 1 << 15;
@@ -119,7 +124,7 @@ impl Host for ReadLogRows<'_> {
             return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
         }
         let mut sieve = Sieve::new(self.snapshot, self.catalogs, args)?;
-        self.for_each(bounds, |found| match sieve.judge(&found.record)? {
+        self.for_each(bounds, |found| match sieve.judge(&found.record, found.entry)? {
             Some(certainty) => emit(&found.row(READERS_COLUMNS, certainty.name())?),
             None => Ok(true),
         })
@@ -170,7 +175,7 @@ impl Found<'_> {
         certainty: &str,
     ) -> Result<Vec<Value>> {
         let actor = Actor::decode(record.actor);
-        let text = |text: &str| Value::from((!text.is_empty()).then_some(text));
+        let text = |text: &str| shown((!text.is_empty()).then_some(text));
         let position = |position: Position| Value::Int(position.get() as i64);
         let value = |&(name, _): &(&str, Type)| {
             Ok(match name {
@@ -180,9 +185,7 @@ impl Found<'_> {
                 "person" => text(actor.person),
                 "certainty" => text(certainty),
                 "statement" => text(record.statement),
-                "parameters" => {
-                    Value::Array(record.parameters()?.into_iter().map(Value::from).collect())
-                }
+                "parameters" => Value::Array(record.parameters()?.into_iter().map(shown).collect()),
                 "position" => record.position.map_or(Value::Null, position),
                 "sqlstate" => text(record.sqlstate),
                 "address" => text(record.address),
@@ -193,5 +196,13 @@ impl Found<'_> {
             })
         };
         columns.iter().map(value).collect()
+    }
+}
+
+/// Earlier releases stored zero bytes, at which a client written in C would take the text to end.
+fn shown(text: Option<&str>) -> Value {
+    match text {
+        Some(text) if text.contains('\0') => text.replace('\0', "\\x00").into(),
+        text => text.into(),
     }
 }

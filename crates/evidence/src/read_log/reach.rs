@@ -3,9 +3,11 @@
 //! Every doubt goes toward [`Reach::Any`], so a reader may be listed in vain but is never left out.
 //! It does not bind the statement, which may be a write, or name what only a session knows.
 
+use std::ops::ControlFlow;
+
 use daybook_catalog::{Catalog, Column, Relation};
 use daybook_format::Space;
-use daybook_query::ast::{self, BinaryOperator, Expr};
+use daybook_query::ast::{self, BinaryOperator, Expr, Visit, Visitor};
 use daybook_query::sqlparser::tokenizer::Token;
 use daybook_query::{Parsed, identifier, parse, type_from};
 use daybook_value::Type;
@@ -32,7 +34,7 @@ pub enum Operand {
 /// A table as one catalog has it.
 pub struct Subject<'a> {
     pub catalog: &'a Catalog,
-    /// Its own, and that of any other table that had its name then.
+    /// Its own, and that of any other table that stood for it then.
     pub ids: Vec<Space>,
     /// Empty if it had no such key then.
     pub key: Vec<&'a Column>,
@@ -40,9 +42,17 @@ pub struct Subject<'a> {
 
 impl Subject<'_> {
     pub fn reach(&self, sql: &str) -> Reach {
+        let Ok(Ok([Parsed { statement, .. }])) = parse(sql).map(<[Parsed; 1]>::try_from) else {
+            return Reach::Any;
+        };
+        if statement.visit(&mut Strangers { catalog: self.catalog, own: Vec::new() }).is_break() {
+            return Reach::Any;
+        }
         match self.mentions(sql) {
             Some(0) => Reach::None,
-            Some(1) if !self.key.is_empty() => self.keys_asked(sql).map_or(Reach::Any, Reach::Keys),
+            Some(1) if !self.key.is_empty() => {
+                self.keys_asked(&statement).map_or(Reach::Any, Reach::Keys)
+            }
             _ => Reach::Any,
         }
     }
@@ -63,15 +73,17 @@ impl Subject<'_> {
         self.ids.contains(&relation.id())
     }
 
-    /// For a statement that names the table once: what its own `WHERE` requires of the key.
-    fn keys_asked(&self, sql: &str) -> Option<Vec<Option<Vec<Operand>>>> {
-        let [Parsed { statement, .. }] = <[Parsed; 1]>::try_from(parse(sql).ok()?).ok()?;
-        let (from, condition) = match &statement {
+    /// For a statement that names the table once: what its own `WHERE` requires of the key, and
+    /// what it makes of that key.
+    fn keys_asked(&self, statement: &ast::Statement) -> Option<Vec<Option<Vec<Operand>>>> {
+        let mut assignments = &[][..];
+        let (from, condition) = match statement {
             ast::Statement::Query(query) => {
                 let select = query.body.as_select()?;
                 (&select.from[..], &select.selection)
             }
             ast::Statement::Update(update) => {
+                assignments = &update.assignments;
                 (std::slice::from_ref(&update.table), &update.selection)
             }
             ast::Statement::Delete(ast::Delete {
@@ -86,7 +98,15 @@ impl Subject<'_> {
         });
         let alias = factors.find_map(|factor| self.alias_in(factor))?;
         let tests = conjuncts(condition.as_ref()?);
-        let allowed = |column: &&Column| tests.iter().find_map(|it| operands(it, &alias, column));
+        let allowed = |column: &&Column| {
+            let mut values = tests.iter().find_map(|it| operands(it, &alias, column))?;
+            for ast::Assignment { target, value } in assignments {
+                if names(&target.to_string())?.contains(&column.name) {
+                    values.push(operand(value, column.ty).filter(|_| is_stored_as_given(column))?);
+                }
+            }
+            Some(values)
+        };
         Some(self.key.iter().map(allowed).collect())
     }
 
@@ -101,6 +121,51 @@ impl Subject<'_> {
             Some(alias) => alias.columns.is_empty().then(|| identifier(&alias.name)),
             None => Some(own),
         }
+    }
+}
+
+/// Whether no value is rounded on its way into the column. A longer text is refused, and an integer
+/// that is written with a fraction is not judged.
+fn is_stored_as_given(column: &Column) -> bool {
+    column.ty == column.ty.base() || column.ty.category() == 'S'
+}
+
+/// Stops at a relation that the words of a statement do not account for: one whose name is written
+/// as a string, or is not in the catalog because the statement's transaction had made it.
+struct Strangers<'a> {
+    catalog: &'a Catalog,
+    /// The names that a `WITH` has defined.
+    own: Vec<String>,
+}
+
+impl Visitor for Strangers<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let defined = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.own.extend(defined.map(|it| identifier(&it.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        let ast::TableFactor::Table { name, args, .. } = factor else {
+            return ControlFlow::Continue(());
+        };
+        let parts: Vec<_> = name.0.iter().filter_map(|part| part.as_ident()).collect();
+        let is_in_catalog = |name: &str| self.catalog.relation(name).is_some();
+        let is_known = match (&Vec::from_iter(parts.iter().map(|it| identifier(it)))[..], args) {
+            _ if parts.iter().any(|part| part.quote_style == Some('\'')) => false,
+            ([.., function], Some(_)) if is_versions(function) => {
+                let named = names(&factor.to_string()).unwrap_or_default();
+                named.get(1).is_some_and(|table| is_in_catalog(table))
+            }
+            ([name], None) => {
+                is_in_catalog(name) || self.own.contains(name) || name.starts_with("pg_")
+            }
+            ([.., schema, name], None) => schema != "public" || is_in_catalog(name),
+            _ => true,
+        };
+        if is_known { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     }
 }
 
@@ -134,7 +199,7 @@ fn names(sql: &str) -> Option<Vec<String>> {
 }
 
 /// The name in the first argument of `history()` or `diff()`.
-fn table_in(literal: &str) -> String {
+pub fn table_in(literal: &str) -> String {
     let name = match tokens(literal).unwrap_or_default().as_slice() {
         [name] | [.., Token::Period, name] => name_in(name),
         _ => None,

@@ -9,8 +9,10 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, key, text};
 use foldhash::HashMap;
 
+use super::kin::Kin;
 use super::reach::{Operand, Reach, Subject, is_like};
-use super::{Kind, Record};
+use super::refusals::may_have_shown;
+use super::{Kind, Record, may_quote_rows};
 
 /// Judged statements are forgotten when their texts come to this much.
 const MAX_JUDGED_BYTES: usize = 16 << 20;
@@ -39,6 +41,7 @@ pub struct Sieve<'a> {
     catalogs: &'a CatalogCache,
     table: Arc<Table>,
     key: Vec<KeyPart>,
+    kin: Kin,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
     /// By the catalog's version.
@@ -83,6 +86,7 @@ impl<'a> Sieve<'a> {
         Ok(Self {
             snapshot,
             catalogs,
+            kin: Kin::of(snapshot, table.id)?,
             table,
             key,
             first_known,
@@ -91,12 +95,18 @@ impl<'a> Sieve<'a> {
         })
     }
 
-    /// `None` if this is no read, or one that cannot have seen the record.
-    pub fn judge(&mut self, record: &Record<'_>) -> Result<Option<Certainty>> {
+    /// `None` if it cannot have shown the record. `entry` is the one that holds it.
+    pub fn judge(&mut self, record: &Record<'_>, entry: Position) -> Result<Option<Certainty>> {
         let version = match (record.kind, record.position) {
             (Kind::Read, Some(position)) => self.version_at(position)?,
             (Kind::Read | Kind::UnexplainedRead, _) => None,
             (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
+            (Kind::Refusal, _)
+                if may_quote_rows(record.sqlstate) && !record.statement.is_empty() =>
+            {
+                let is_listed = entry < self.first_known || may_have_shown(record, &self.kin.names);
+                return Ok(is_listed.then_some(Certainty::Possible));
+            }
             _ => return Ok(None),
         };
         // Without the catalog that it was read under, its names could mean anything.
@@ -107,6 +117,7 @@ impl<'a> Sieve<'a> {
         Ok(match &self.eras[&version].judged[record.statement] {
             Reach::None => None,
             Reach::Any => Some(Certainty::Possible),
+            Reach::Keys(_) if record.is_cut() => Some(Certainty::Possible),
             Reach::Keys(allowed) => {
                 let parameters = record.parameters()?;
                 let parts = self.key.iter().zip(allowed);
@@ -144,17 +155,17 @@ impl<'a> Sieve<'a> {
 
     fn judge_statement(&mut self, version: Position, sql: &str) -> Result<()> {
         let catalog = &*self.catalog_at(version)?;
-        let (same, namesake) =
-            (catalog.table_by_id(self.table.id), catalog.table(&self.table.name));
-        let mut ids: Vec<_> = same.iter().chain(&namesake).map(|table| table.id).collect();
-        ids.dedup();
+        let kin = self.kin.tables.iter().filter(|(_, until)| version < **until);
+        let tables: Vec<_> = kin.filter_map(|(&id, _)| catalog.table_by_id(id)).collect();
+        let ids = tables.iter().map(|table| table.id).collect();
         // A table that was replaced by a copy has the same records, under the same names.
         let column_then = |KeyPart { column, .. }: &KeyPart| {
-            let found = match same {
-                Some(table) => &table.columns[table.place_of_cell(column.cell)?],
-                None => &namesake?.columns[namesake?.place(&column.name)?],
+            let [table] = tables[..] else { return None };
+            let place = match table.id == self.table.id {
+                true => table.place_of_cell(column.cell),
+                false => table.place(&column.name),
             };
-            (ids.len() == 1 && is_like(found.ty, column.ty)).then_some(found)
+            Some(&table.columns[place?]).filter(|found| is_like(found.ty, column.ty))
         };
         let key = self.key.iter().map(column_then).collect::<Option<_>>().unwrap_or_default();
         let reach = Subject { catalog, ids, key }.reach(sql);

@@ -10,7 +10,7 @@ mod sessions;
 use std::cell::Cell;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
-use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_during};
+use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::Position;
 use daybook_pgcatalog::{FIRST_ID, PgCatalog, Schema};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
@@ -208,9 +208,8 @@ impl Host for SessionHost<'_> {
         if ReadLogNames::has(id) {
             self.check_may_read_reads(self.today)?;
             let (catalogs, check) = (&self.job.shared().catalogs, &|| self.check());
-            // Later reads, its own among them, come after the transaction.
-            self.view
-                .depend_on(keys_during(&(0..=daybook_format::Timestamp::from(self.job.now).0)));
+            // Later reads, its own among them, come after the transaction. So do their batches.
+            self.view.depend_on(keys_before(self.job.now.into()));
             let rows = ReadLogRows { snapshot: self.view.snapshot(), catalogs, check };
             return rows.rows(id, args, bounds, emit);
         }

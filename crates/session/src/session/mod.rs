@@ -474,7 +474,7 @@ impl Session {
         &self.seat.0.engine.0
     }
 
-    fn settings(&self) -> &Settings {
+    pub(crate) fn settings(&self) -> &Settings {
         &self.scopes.current
     }
 }

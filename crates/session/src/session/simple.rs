@@ -1,8 +1,9 @@
 //! Whole requests in one call, for code in the same process.
 
-use daybook_value::{Result, SqlError};
+use daybook_value::{Result, SqlError, SqlState};
 
 use super::{Freshness, Session, Then};
+use crate::witness::Refused;
 use crate::{Argument, Call, Outcome, Reply};
 
 impl Session {
@@ -25,6 +26,12 @@ impl Session {
         arguments: &[Option<&'a str>],
     ) -> Result<Call> {
         self.forget_cancel();
+        // The protocol cannot carry one, but JSON can.
+        if arguments.iter().flatten().chain([&sql]).any(|text| text.contains('\0')) {
+            self.at_fault = Some(Refused::text(sql));
+            let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+            return Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message));
+        }
         let statement = self.prepare(sql, &[], Freshness::Local).await?;
         let (given, needed) = (arguments.len(), statement.parameters().len());
         if given != needed {

@@ -24,12 +24,6 @@ pub fn is_shareable(sql: &str) -> bool {
     lexer::Lexer::new(sql).next().is_some_and(|first| verbs.iter().any(|verb| first.is(verb)))
 }
 
-/// Whether a write has a query in it, or joins another table. It errs toward yes.
-pub fn draws_on_tables(sql: &str) -> bool {
-    let mut tokens = lexer::Lexer::new(sql).skip(2);
-    tokens.any(|token| ["select", "from", "using", "table"].iter().any(|word| token.is(word)))
-}
-
 /// Anything but one query or change of rows may hold one, however it is misspelt. A stray quote can
 /// make a script look like one statement.
 pub fn may_hold_password(sql: &str) -> bool {

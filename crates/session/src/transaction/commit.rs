@@ -201,8 +201,14 @@ impl Work {
         };
         let committed = self.caller.engine.0.projection.view().at(position);
         let committed = committed.map_err(|error| SqlError::internal(error.to_string()))?;
+        let mut has_changed = false;
         for (column, value) in late.values(&committed)? {
+            has_changed |= table.rows.row(0)[column] != value;
             Arc::make_mut(table).rows.fill_column(column, &value);
+        }
+        if has_changed {
+            // Its record is of a snapshot that lacks these values.
+            self.steps[0].order.job.witness_late(Some(position.previous()), false);
         }
         Ok(())
     }

@@ -395,8 +395,8 @@ impl Work {
         for step in &self.steps[self.seen..] {
             let Ok(effect) = &step.result else { break };
             has_results = true;
-            if effect.rows_matched().is_some_and(|rows| rows == 0 || !is_kept) {
-                step.order.job.witness_count(self.read_position());
+            if let Some(matched) = effect.matched.filter(|it| it.rows == 0 || !is_kept) {
+                step.order.job.witness_count(matched, self.read_position());
             }
         }
         match self.fate {

@@ -92,7 +92,8 @@ impl Work {
         let run = self.fresh_run().await?;
         run.look_up(job)?;
         let Earlier::Repeat(repeat) = &mut run.earlier else { return Ok(None) };
-        let answer = repeat.answer(job, Fingerprint::of(job), (false, true)).transpose()?;
+        let answer = repeat.answer(job, Fingerprint::of(job), (false, true));
+        let answer = answer.map(|answer| job.witness_repeat(repeat, answer)).transpose()?;
         Ok(answer.map(|effect| effect.outcome))
     }
 

@@ -21,6 +21,7 @@ use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
 use crate::syntax::Command;
+use crate::witness::{self, Matched};
 use crate::{CopyEncoder, Notice, Outcome, Rows, Tag};
 
 const MAX_SAVEPOINTS: usize = 100_000;
@@ -40,6 +41,7 @@ pub struct Effect {
     pub binding: Option<Box<Binding>>,
     /// It is a query such as drivers send unasked.
     pub is_drivers: bool,
+    pub matched: Option<Matched>,
 }
 
 impl From<Outcome> for Effect {
@@ -51,13 +53,6 @@ impl From<Outcome> for Effect {
 impl Effect {
     pub fn of_stream(digest: Prefix) -> Self {
         Self { streamed: Some(digest), ..Self::default() }
-    }
-
-    /// The count of an UPDATE or DELETE that shows nothing else of its rows.
-    pub fn rows_matched(&self) -> Option<u64> {
-        let tag =
-            self.outcome.tag.as_ref().filter(|t| matches!(&*t.command, "UPDATE" | "DELETE"))?;
-        tag.count.filter(|_| !self.shows_rows())
     }
 
     pub fn shows_rows(&self) -> bool {
@@ -186,7 +181,7 @@ impl Attempt {
             } else if let Earlier::Repeat(repeat) = &mut self.earlier {
                 let standing = (self.is_again, !self.savepoints.is_empty());
                 if let Some(answer) = repeat.answer(&order.job, fingerprint, standing) {
-                    return answer.map(Some);
+                    return order.job.witness_repeat(repeat, answer).map(Some);
                 }
                 if !self.admit_unrecorded(order, pace)? {
                     return Ok(None);
@@ -204,7 +199,7 @@ impl Attempt {
                             return Ok(None);
                         };
                         let shows_rows = plan.columns().len() > plan.stamps().len();
-                        if (shows_rows || source.copies_rows) && source.is_shared {
+                        if witness::is_read(plan) {
                             let today = self.sight().today;
                             if pace == Pace::Brief && job.caller.must_wait_to_read(today) {
                                 return Ok(None);
@@ -338,8 +333,11 @@ impl Attempt {
         if order.is_in_block && !plan.stamps().is_empty() {
             return Err(stamp_too_early());
         }
+        let standing = (self.position(), self.sight().has_own_schema);
         let done =
-            job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run))?;
+            job.write(Target { pace, ..self.target(order) }, arguments, |run| plan.execute(run));
+        let matched = job.witness_write((plan, done.as_ref()), standing);
+        let done = done?;
         let (catalogs, reads_past) = ((&*self.committed, &*self.catalog), order.past.is_some());
         let binding = (!order.is_alone)
             .then(|| Box::new(Binding::of_write(plan, &done, catalogs, reads_past)));
@@ -363,6 +361,7 @@ impl Attempt {
             streamed: None,
             binding,
             is_drivers: false,
+            matched,
         })
     }
 

@@ -185,7 +185,7 @@ impl Work {
         if self.run.as_ref().is_some_and(|run| run.txn.has_speculated()) {
             let showing =
                 self.steps.iter().filter(|step| step.result.as_ref().is_ok_and(Effect::shows_rows));
-            showing.for_each(|step| step.order.job.witness_count(Some(committed.previous())));
+            showing.for_each(|step| step.order.job.witness_late(Some(committed.previous()), false));
         }
     }
 }

@@ -5,13 +5,13 @@
 //! So a result waits for its record's commit before it is released, while its statement can still fail.
 
 use std::pin::pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use daybook_read_log::{Outlive, Ticket};
 use daybook_value::Result;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::not_recorded;
 use crate::caller::Caller;
@@ -31,6 +31,8 @@ pub(crate) struct Unsent {
     to_commit: AtomicU64,
     /// For results that an error may still replace.
     unreleased: AtomicU64,
+    /// The output must wait for its role's turn, as after a long record.
+    is_paced: AtomicBool,
 }
 
 impl Unsent {
@@ -41,6 +43,10 @@ impl Unsent {
             Outlive::Disk => &self.unreleased,
         };
         last.fetch_max(ticket.0, Relaxed);
+    }
+
+    pub(super) fn note_long(&self) {
+        self.is_paced.store(true, Relaxed);
     }
 
     /// For the results of a commit, which no error can take back. They wait with the output.
@@ -73,6 +79,33 @@ impl Caller {
         Ok(())
     }
 
+    /// The statement that these records are of has ended, so the limit that is left is the next one's.
+    pub async fn wait_for_records(&self) -> Result<()> {
+        let (unsent, left) = (&self.unsent, self.waits.left());
+        unsent.release_unsaved();
+        let waits = [
+            (&unsent.to_commit, Outlive::Disk),
+            (&unsent.to_sync, Outlive::PowerCut),
+            (&unsent.to_write, Outlive::Process),
+        ];
+        for (ticket, outlive) in waits.map(|(last, outlive)| (last.swap(0, Relaxed), outlive)) {
+            if ticket != 0 {
+                Box::pin(self.wait_until_safe(Ticket(ticket), outlive)).await?;
+            }
+        }
+        self.waits.set_left(left);
+        if unsent.is_paced.swap(false, Relaxed)
+            && let Some(turn) = self.read_log().turn_of(&self.name)
+        {
+            let turn = async {
+                sleep_until(turn).await;
+                Ok(())
+            };
+            _ = Box::pin(self.unless_canceled(turn)).await;
+        }
+        Ok(())
+    }
+
     pub(super) async fn wait_until_safe(&self, ticket: Ticket, outlive: Outlive) -> Result<()> {
         if self.read_log().is_soon_safe(ticket, outlive).await {
             return Ok(());
@@ -92,19 +125,8 @@ impl Session {
     /// Returns once this session's records are as safe as its role's mode asks. No output may leave
     /// before. After an error, none that was waiting may leave at all.
     pub async fn wait_for_records(&self) -> Result<()> {
-        let (caller, unsent) = (self.caller(), &self.caller().unsent);
-        unsent.release_unsaved();
-        let waits = [
-            (&unsent.to_commit, Outlive::Disk),
-            (&unsent.to_sync, Outlive::PowerCut),
-            (&unsent.to_write, Outlive::Process),
-        ];
-        for (ticket, outlive) in waits.map(|(last, outlive)| (last.swap(0, Relaxed), outlive)) {
-            if ticket != 0 {
-                let safe = Box::pin(caller.wait_until_safe(Ticket(ticket), outlive)).await;
-                safe.map_err(|error| self.qualify(error, Replaces::Output))?;
-            }
-        }
+        let safe = self.caller().wait_for_records().await;
+        safe.map_err(|error| self.qualify(error, Replaces::Output))?;
         self.note_told(Replaces::Output);
         Ok(())
     }

@@ -21,6 +21,7 @@ mod reruns;
 mod retries;
 mod schema_errors;
 mod shared_threads;
+mod shown;
 mod stalled_disk;
 mod stories;
 mod tokens;

@@ -138,6 +138,7 @@ impl Connection {
                     let error = self.session.qualify(error, replaces);
                     self.held.discard(&mut self.out);
                     let error = self.wait_for_records().await.err().unwrap_or(error);
+                    self.session.witness_ending(&error);
                     // The connection ends whether or not the client hears why.
                     let said = self.out.error(Severity::Fatal, &error).send(&mut self.stream);
                     unless_terminated(&self.interrupter, said).await;

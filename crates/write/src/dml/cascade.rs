@@ -73,6 +73,17 @@ impl<'c> Cascades<'c> {
         }
     }
 
+    /// Whether any row is to get another primary key.
+    pub fn moves_keys(&self) -> bool {
+        self.fates.iter().any(|(&id, fates)| {
+            let key = self.catalog.table_by_id(id).and_then(|table| table.primary_key());
+            let is_of_key = |place| key.is_some_and(|(_, _, places)| places.contains(place));
+            fates.values().any(|fate| {
+                matches!(fate, Fate::Changed(values) if values.iter().any(|it| is_of_key(&it.0)))
+            })
+        })
+    }
+
     /// `RESTRICT` goes first, so that no cascade of the same step can take away what it protects.
     fn follow(&mut self, run: &Execution<'_>, wave: Wave) -> Result<()> {
         let mut steps = Vec::new();

@@ -21,7 +21,7 @@ pub(super) struct Insert {
     source: Source,
     pub layout: Layout,
     slots: TableSlots,
-    on_conflict: Option<OnConflict>,
+    pub on_conflict: Option<OnConflict>,
 }
 
 enum Source {

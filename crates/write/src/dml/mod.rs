@@ -109,6 +109,14 @@ impl Dml {
         Target { table: &self.rules.table, given }
     }
 
+    pub fn counts_stored_rows(&self) -> bool {
+        !matches!(&self.verb, Verb::Insert(insert) if insert.on_conflict.is_none())
+    }
+
+    pub fn needs_select(&self) -> bool {
+        self.privileges.contains(Privileges::SELECT)
+    }
+
     pub fn is_direct(&self) -> bool {
         self.is_direct
     }
@@ -123,9 +131,9 @@ impl Dml {
             Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
         }?;
         staging.write(run)?;
-        let late = staging.late.take();
+        let (late, moved) = (staging.late.take(), staging.moved);
         let (count, rows) = staging.into_results();
-        Ok(Outcome { count: Some(count), rows, late, ..Outcome::of(command) })
+        Ok(Outcome { count: Some(count), rows, late, moved, ..Outcome::of(command) })
     }
 }
 

@@ -23,7 +23,7 @@ use super::rules::{Rules, with_key};
 use crate::errors::{too_large, write_error};
 use crate::identity::OwnCounters;
 use crate::limits::{self, MAX_KEY_BYTES, MAX_ROW_BYTES};
-use crate::{Execution, keys};
+use crate::{Execution, Moved, keys};
 
 /// Most keys and cells fit, so that a key or a row is allocated once.
 pub(super) const KEY_CAPACITY: usize = 48;
@@ -47,6 +47,7 @@ pub(super) struct Staging<'s> {
     returned: Vec<Vec<Value>>,
     returned_bytes: usize,
     pub late: Option<Box<LateRow>>,
+    pub moved: Moved,
 }
 
 struct Staged {
@@ -85,6 +86,7 @@ impl<'s> Staging<'s> {
             returned: Vec::new(),
             returned_bytes: 0,
             late: None,
+            moved: Moved::Nothing,
         }
     }
 
@@ -116,6 +118,7 @@ impl<'s> Staging<'s> {
             return self.replace(key.to_vec(), old, new, self.image(new)?, None);
         }
         self.references.note(self.rules, Some(old), Some(new));
+        self.moved = Moved::Own;
         self.remove(key, old)?;
         let (new_key, image) = (self.key(new), self.image(new)?);
         self.note_own(key, Some((&new_key, &image)));
@@ -135,6 +138,10 @@ impl<'s> Staging<'s> {
     ) -> Result<()> {
         self.references.note(self.rules, Some(old), Some(new));
         for index in self.table().indexes.iter().filter(|index| differ(&index.columns, old, new)) {
+            if self.table().primary_key().is_some_and(|(_, _, places)| *places == index.columns[..])
+            {
+                self.moved = Moved::Own;
+            }
             self.remove_entry(index, old, &key)?;
             self.add_entry(index, new, &key)?;
         }
@@ -242,6 +249,9 @@ impl<'s> Staging<'s> {
         }
         let own_rows = self.own_rows.take().unwrap_or_default();
         let cascades = Cascades::plan(run, self.catalog, self.rules, &self.references, own_rows)?;
+        if cascades.moves_keys() {
+            self.moved = Moved::Others;
+        }
         let own = self.write_own(run)?;
         let followed = cascades.write(run)?;
         foreign::test(run, self.catalog, (self.rules, own), followed)

@@ -1,0 +1,41 @@
+//! Which refusals may have shown a record. An error can quote any row that its statement met.
+
+use std::collections::BTreeSet;
+
+use daybook_query::sqlparser::tokenizer::Token;
+
+use super::reach::table_in;
+use super::{CUT, Record};
+use crate::words::{name_in, tokens};
+
+/// Of a refused statement, and of its parameters, no more than this is kept.
+pub const MAX_REFUSED_BYTES: usize = 16 << 10;
+
+/// False for the errors that are about a try, a session, or a statement's text or privileges.
+pub fn may_quote_rows(sqlstate: &str) -> bool {
+    const OF_TRIES: &[&str] = &["08", "40", "53", "54", "55", "57", "58", "XX", "YD"];
+    const OF_SESSIONS: &[&str] = &["0A", "25", "26", "28", "2B", "34", "3B"];
+    // A cast to `regclass` quotes a value as a name that is missing or malformed.
+    const OF_NAMES: &[&str] = &["42P01", "42602", "42704"];
+    match sqlstate.get(..2) {
+        Some("42") => OF_NAMES.contains(&sqlstate),
+        Some(class) => !OF_TRIES.contains(&class) && !OF_SESSIONS.contains(&class),
+        None => false,
+    }
+}
+
+/// Whether a refusal may have quoted a row that one of these names leads to.
+pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
+    let sql = refusal.statement;
+    let Some(tokens) = tokens(sql) else { return true };
+    let is_about_schema = tokens.first().and_then(name_in).is_some_and(|verb| {
+        matches!(&*verb, "create" | "alter" | "drop" | "grant" | "revoke" | "set")
+    });
+    let name = |token: &Token| match token {
+        Token::SingleQuotedString(text) => Some(table_in(text)),
+        word => name_in(word),
+    };
+    sql.len() + char::MAX_LEN_UTF8 > MAX_REFUSED_BYTES
+        || (sql.ends_with(CUT) && !is_about_schema)
+        || tokens.iter().filter_map(name).any(|name| names.contains(&name))
+}

@@ -1,0 +1,76 @@
+//! The records of writes. One is a read too, unless its committed versions show all that it learned.
+
+use daybook_catalog::ReadLogMode;
+use daybook_evidence::read_log::{Kind, may_quote_rows};
+use daybook_format::Position;
+use daybook_value::SqlError;
+use daybook_write::{Moved, Outcome, Plan};
+
+use super::{Asked, fit_to_record};
+use crate::job::Job;
+use crate::statement::Action;
+
+/// A count of stored rows that has no record yet. It needs one if no version will stand behind it.
+#[derive(Clone, Copy)]
+pub struct Matched {
+    pub rows: u64,
+    is_of_own_schema: bool,
+}
+
+/// Whether a write shows rows, or takes values from others than its target's.
+pub fn is_read(plan: &Plan) -> bool {
+    let bound = plan.bound();
+    plan.columns().len() > plan.stamps().len()
+        || !bound.relations.is_empty()
+        || !bound.virtual_tables.is_empty()
+}
+
+impl Job {
+    /// Call when a write has run, in a transaction that `is_of_own_schema` or not.
+    pub fn witness_write(
+        &self,
+        (plan, done): (&Plan, Result<&Outcome, &SqlError>),
+        (at, is_of_own_schema): (Position, bool),
+    ) -> Option<Matched> {
+        let Action::Planned(source) = self.call.action() else { return None };
+        let is_recorded = is_read(plan);
+        match done {
+            // The transaction can go on to read those rows under other keys.
+            Ok(done) if done.moved == Moved::Others => self.witness_late(Some(at), true),
+            Ok(done) if done.moved == Moved::Own && !is_recorded => {
+                self.witness_late(Some(at), is_of_own_schema);
+            }
+            Ok(done) if plan.counts_stored_rows() && !is_recorded => {
+                return done.count.map(|rows| Matched { rows, is_of_own_schema });
+            }
+            // Its refusal is enough, if that will say which tables it used.
+            Err(error) if !is_recorded && may_quote_rows(error.code.as_str()) => {
+                let is_of_rows = matches!(&error.code.as_str()[..2], "22" | "23");
+                let is_unclear = is_of_own_schema || fit_to_record(&source.sql) != *source.sql;
+                if is_unclear && (source.is_shared || is_of_rows && is_of_own_schema) {
+                    self.witness_late(Some(at), is_of_own_schema);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn witness_count(&self, matched: Matched, at: Option<Position>) {
+        self.witness_late(at, matched.is_of_own_schema);
+    }
+
+    /// Records a read by a statement that has already run, so that it cannot wait for room.
+    pub fn witness_late(&self, at: Option<Position>, is_unexplained: bool) {
+        let (caller, Action::Planned(source)) = (&*self.caller, self.call.action()) else { return };
+        let mode = caller.local_read_log_mode();
+        if mode != ReadLogMode::Off {
+            // A change of the schema may be one of a role, and so hold a password.
+            let sql =
+                if source.is_shared { (&*source.sql).into() } else { fit_to_record(&source.sql) };
+            let kind = if is_unexplained { Kind::UnexplainedRead } else { Kind::Read };
+            let asked = Asked { sql: &sql, ..self.call.asking(source) };
+            self.with_record(asked, (kind, at), |record| caller.add_record(record, mode));
+        }
+    }
+}
