@@ -78,11 +78,50 @@ async fn messages_of_any_size_arrive_in_order_under_the_senders_name() {
     let messages = [0, 1, 70_000, 70_000, 2, 5 << 20, 1 << 20, 3].map(|length| "x".repeat(length));
     messages.iter().for_each(|message| projection.send(LOG, Lane::Main, message));
     for sent in messages {
-        let Event::Message { from, message } = next(&mut events).await else { panic!() };
+        let (from, message) = loop {
+            match next(&mut events).await {
+                Event::Message { from, message } => break (from, message),
+                event => assert!(matches!(event, Event::Arriving { .. }), "{event:?}"),
+            }
+        };
         assert!(from == PROJECTION && frame::decode::<String>(&message).unwrap() == sent);
     }
     let bytes = log.traffic().received_bytes.load(std::sync::atomic::Ordering::Relaxed);
     assert!(bytes > (6 << 20) + 140_000);
+}
+
+#[tokio::test]
+async fn long_work_is_announced_by_short_notices_that_are_renewed() {
+    let pair = Pair::new().await;
+    let (projection, mut replies) = Network::start(pair.load(PROJECTION));
+    let (_log, mut events) = pair.serve(&pair.load(LOG)).await;
+    assert_eq!(next(&mut replies).await, Event::Connected(LOG));
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+    projection.announce_silence(Duration::from_secs(600));
+    for _ in 0..3 {
+        assert_eq!(next(&mut events).await, Event::Busy(PROJECTION, Duration::from_millis(500)));
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_is_slow_to_arrive_is_reported_meanwhile() {
+    let pair = Pair::new().await;
+    let (log, projection) = (pair.load(LOG), pair.load(PROJECTION));
+    let (dialled, accepted) =
+        tokio::join!(handshake::dial(&projection, LOG, Lane::Main), pair.accept(&log));
+    let (network, mut events) = Network::start(log);
+    tokio::spawn(async move { network.serve(accepted.unwrap()).await });
+    let mut stream = dialled.unwrap().stream;
+    tokio::spawn(async move {
+        stream.write_all(&100_000_u32.to_le_bytes()).await.unwrap();
+        while stream.write_all(&[0]).await.is_ok() && stream.flush().await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    assert_eq!(next(&mut events).await, Event::Connected(PROJECTION));
+    let arriving = Event::Arriving { from: PROJECTION, lane: Lane::Main, bytes: 100_000 };
+    assert_eq!(next(&mut events).await, arriving);
+    assert_eq!(next(&mut events).await, arriving);
 }
 
 #[tokio::test]

@@ -139,6 +139,11 @@ impl EntryFetch {
         self.fetch.pass_over(source);
     }
 
+    /// As [`Fetch::round_trip`].
+    pub fn round_trip(&self) -> Duration {
+        self.fetch.round_trip()
+    }
+
     /// As [`Fetch::stop`].
     pub fn stop(&mut self) {
         self.fetch.stop();

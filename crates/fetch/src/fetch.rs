@@ -86,6 +86,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         }
     }
 
+    /// The last one measured, or zero.
+    pub fn round_trip(&self) -> Duration {
+        self.budget.round_trip()
+    }
+
     /// Keeps a stream flowing, and starts one for `want()` if there is none. Call it after each
     /// piece and at each tick, and then send [`Fetch::pulls`].
     pub fn advance(

@@ -25,7 +25,8 @@ pub enum ToLog {
     /// To any replica: send the committed entries after `after`, from now on. The same `feed`
     /// again reports progress, which reopens the window of bytes in flight and keeps the feed
     /// alive; another `feed` starts again from `after`. Sent at least every 100 ms.
-    Follow { feed: u64, after: Position },
+    /// `round_trip` is that of its last fetch, which says how near fetching can bring it.
+    Follow { feed: u64, after: Position, round_trip: Duration },
     /// Ends a feed. One that hears no `Follow` for a second ends by itself.
     Unfollow { feed: u64 },
     /// To any replica: part of a fetch of old entries.
@@ -51,6 +52,8 @@ pub enum ToLog {
     /// To every replica at once. Only the leader's copy has footprints. A leader that has nothing
     /// to report yet also takes it as an `AskCommit`.
     Poll { ask: u64, footprints: Vec<Footprint> },
+    /// To a follower that answers, and to the leader of `term`, which has long been out of reach.
+    Stranded { term: Term },
 }
 
 /// A proposal is bulk if its body has this many bytes.

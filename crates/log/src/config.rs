@@ -107,7 +107,8 @@ pub struct Sizes {
     pub follower_window_bytes: usize,
     /// Entries sent on one feed that the projection has not yet reported.
     pub feed_window_bytes: usize,
-    /// With more committed entries than this to be sent, a receiver fetches them instead.
+    /// With more committed entries than this to be sent, beyond those of its last few round trips,
+    /// a receiver fetches them instead.
     pub near_bytes: usize,
     /// Recent entries kept in memory.
     pub cache_bytes: usize,

@@ -29,6 +29,8 @@ pub enum Input {
     /// A hint that this peer has begun on a large entry, and may be silent for up to this long.
     /// It holds until the peer is next heard, or disconnects.
     PeerBusy(LogId, Duration),
+    /// A hint that more has come of that peer's next message, which has this many bytes.
+    PeerSending(LogId, usize),
     /// This replica's own thread has been at such work, and has not been listening.
     WasBusy,
     /// The result of a job that this same replica value handed out.
@@ -69,16 +71,14 @@ pub enum Effect {
 }
 
 impl Effect {
-    /// About how many bytes sending it, or the entry that it is a piece of, copies.
+    /// About how many bytes sending it, or the entry that it is a piece of, copies. The bulk lane
+    /// is left out, since it holds up nothing that a peer waits for.
     pub fn work_bytes(&self) -> usize {
         match self {
             Self::SendPeer { message, .. } => message.work_bytes(),
-            Self::SendClient {
-                message:
-                    FromLog::Feed { stretch, .. }
-                    | FromLog::Answer { answer: Answer::Entries(stretch), .. },
-                ..
-            } => stretch.entries.len_bytes(),
+            Self::SendClient { message: FromLog::Feed { stretch, .. }, .. } => {
+                stretch.entries.len_bytes()
+            }
             _ => 0,
         }
     }

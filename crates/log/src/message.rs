@@ -91,6 +91,9 @@ pub struct Ping {
     pub is_ready: bool,
     /// How many replicas it knows to count and be ready, itself among them, and no peer that leads.
     pub ready_followers: usize,
+    /// How many projections reach it, and not its leader.
+    pub stranded: usize,
+    /// `None` if it hears no quorum, or should not lead.
     pub quorum_round_trip: Option<Duration>,
 }
 

@@ -37,8 +37,8 @@ impl Running {
         let mut me = marker.resume(&storage, vote, Incarnation(rng.random()))?;
         me.confirmed |= planted("plain-raft");
         let latencies = Latencies::new(&config);
-        let (clock, out) = Default::default();
-        let mut core = Core { config, rng, now, storage, me, latencies, clock, out };
+        let (clock, reach, out) = Default::default();
+        let mut core = Core { config, rng, now, storage, me, latencies, clock, reach, out };
         let raft = Raft::new(&mut core);
         Ok(Self { core, raft, feeds: Feeds::default(), loans, marker, disk_answers: 0 })
     }
@@ -61,6 +61,7 @@ impl Running {
             Input::Client { from, message } => self.serve_client(from, message),
             Input::PeerDisconnected(peer) => self.raft.disconnected(core, peer),
             Input::PeerBusy(peer, limit) => self.raft.allow_for_peer(core, peer, limit),
+            Input::PeerSending(peer, bytes) => self.raft.hear_bytes(core, peer, bytes),
             Input::WasBusy => {
                 self.raft.allow_for_own_work(core);
                 self.feeds.allow_silence(core.now.time);
@@ -101,10 +102,14 @@ impl Running {
 
     fn serve_client(&mut self, client: ClientId, message: ToLog) {
         let core = &mut self.core;
+        if let ToLog::AskCommit { .. } = message {
+            core.reach.hear_ask(core.now.time, client);
+        }
         match (message, &mut self.raft.leader) {
-            (ToLog::Follow { feed, after }, _) => {
-                self.feeds.follow(core.now.time, client, feed, after)
+            (ToLog::Follow { feed, after, round_trip }, _) => {
+                self.feeds.follow(core.now.time, client, feed, after, round_trip)
             }
+            (ToLog::Stranded { term }, _) => core.reach.hear_stranded(core.now.time, client, term),
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
             (ToLog::Pull(mut pull), _) => {
                 // An unconfirmed replica says that it has nothing, which is quicker than silence.

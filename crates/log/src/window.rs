@@ -1,11 +1,18 @@
 //! Flow control for one live stream of entries, from memory to a follower or a projection.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use daybook_format::protocol::Stretch;
 use daybook_format::{Position, Tip};
 
 use crate::core::Core;
+
+/// A fetch ends this many round trips behind at most: to hear a commit point, to fetch up to it, and
+/// to report that.
+const ROUND_TRIPS_BEHIND: u32 = 4;
+/// A longer round trip is a queue, which a live stream would only lengthen.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Default)]
 pub struct Window {
@@ -43,11 +50,13 @@ impl Window {
 
     /// Whether the receiver is too far behind for this stream, and must fetch what it lacks.
     /// A burst of commits does not make it so while there is room to send them.
-    pub fn is_far(&mut self, core: &Core, room_bytes: usize) -> bool {
+    pub fn is_far(&mut self, core: &Core, room_bytes: usize, round_trip: Duration) -> bool {
         let (tail, commit) = (&core.storage.tail, core.storage.commit());
         let is_near = || {
             let behind_bytes = tail.bytes_after(self.sent).saturating_sub(tail.bytes_after(commit));
-            behind_bytes <= core.config.sizes.near_bytes
+            let trail = round_trip.min(LONGEST_ROUND_TRIP) * ROUND_TRIPS_BEHIND;
+            let trail_bytes = core.storage.write_rate.bytes_per_second as f64 * trail.as_secs_f64();
+            behind_bytes <= core.config.sizes.near_bytes + trail_bytes as usize
         };
         let keeps_up = self.is_live && self.flight_bytes < room_bytes;
         self.is_live = self.sent >= commit || (self.sent >= tail.base() && (keeps_up || is_near()));

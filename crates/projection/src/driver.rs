@@ -27,13 +27,27 @@ pub enum Input {
         attempt: u64,
         stretch: Stretch,
     },
+    /// There is a connection to this replica, until it is said to have broken. Only a hint.
+    LogConnected(LogId),
+    /// More has come of a long answer from this replica. Only a hint.
+    AnswerArriving(LogId),
     /// The connection to this replica broke, so messages may have been lost. Only a hint.
     LogDisconnected(LogId),
     /// This replica has begun on a large entry, and may be silent for up to this long. A hint too.
     LogBusy(LogId, Duration),
 }
 
+/// A longer message from the log is one large entry, which any other replica would send whole too.
+const ONE_ENTRY_BYTES: usize = 1200 << 10;
+
 impl Input {
+    /// The hint to give, if any, when more has come of a message of `bytes` that is taking a while.
+    pub fn arriving(from: LogId, is_bulk: bool, bytes: usize) -> Option<Self> {
+        let hint =
+            if is_bulk { Self::AnswerArriving(from) } else { Self::LogBusy(from, Duration::ZERO) };
+        (bytes >= ONE_ENTRY_BYTES).then_some(hint)
+    }
+
     /// The bytes of entries that it brings. `None` if it never waits for a stretch that another
     /// thread is applying.
     pub fn feed_bytes(&self) -> Option<usize> {
@@ -42,8 +56,10 @@ impl Input {
                 Some(stretch.entries.len_bytes())
             }
             Self::FromLog(_, FromLog::Answer { .. } | FromLog::Far { .. }) => Some(0),
-            Self::FromLog(..) => None,
-            Self::Tick | Self::LogDisconnected(_) | Self::LogBusy(..) => Some(0),
+            Self::FromLog(..) | Self::AnswerArriving(_) => None,
+            Self::Tick | Self::LogConnected(_) | Self::LogDisconnected(_) | Self::LogBusy(..) => {
+                Some(0)
+            }
         }
     }
 }
@@ -115,6 +131,8 @@ impl Projection {
                 applied.unwrap_or_else(|failure| self.fail(failure));
             }
             Input::LogBusy(log, limit) => shared.feed.lock().source.allow_silence(log, now + limit),
+            Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),
+            Input::AnswerArriving(log) => shared.desk.lock().contacts().hear_bytes(now, log),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);
                 shared.desk.lock().disconnected(log);
@@ -178,7 +196,7 @@ impl Projection {
                 let inputs = self.unpack(Input::FromLog(from, message), effects);
                 inputs.into_iter().for_each(|input| self.handle(input, effects));
             }
-            FromLog::NotLeader(leader) => shared.desk.lock().heard_of(leader),
+            FromLog::NotLeader(leader) => shared.desk.lock().redirected(now, from, leader),
             FromLog::LinkEnded { link } => shared.desk.lock().link().ended(link),
             FromLog::Refused { link, refusals } => shared.desk.lock().refused(now, link, refusals),
             FromLog::Committed { link, commits, times } => {
@@ -191,6 +209,7 @@ impl Projection {
             FromLog::Commit { ask, commit, clock, leader } => {
                 let mut desk = shared.desk.lock();
                 desk.heard_of(leader);
+                desk.contacts().hear_leader(now);
                 desk.commit_point(now, ask, commit, clock);
             }
             FromLog::Polled { ask, standing } => {

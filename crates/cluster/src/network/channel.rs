@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use daybook_format::ClusterVersion;
@@ -32,6 +32,11 @@ const BEAT: Duration = Duration::from_millis(300);
 /// TCP's own retries back off for minutes, so after this many silent beats a new connection is
 /// the quicker way to notice that the network has healed.
 const SILENT_BEATS: u32 = 5;
+/// The most silence that one notice of work excuses. Each beat renews it, so a process that
+/// freezes is not waited for.
+const NOTICE: Duration = Duration::from_millis(500);
+/// How often the driver is told that a message is still arriving.
+const PROGRESS: Duration = Duration::from_millis(20);
 
 /// The first byte of a frame.
 #[derive(Clone, Copy)]
@@ -135,6 +140,8 @@ impl Channel<'_> {
 
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
         let (mut frames, mut turn_bytes) = (Splitter::default(), 0);
+        // When the unfinished frame began, or was last reported.
+        let mut reported = None;
         loop {
             turn_bytes += frames.fill(&mut reader).await?;
             if turn_bytes >= TURN_BYTES {
@@ -147,6 +154,7 @@ impl Channel<'_> {
             }
             self.heard.store(true, Relaxed);
             while let Some(mut message) = frames.next()? {
+                reported = None;
                 self.shared.traffic.received_bytes.fetch_add(message.len() as u64, Relaxed);
                 match message.try_get_u8() {
                     Err(_empty) => {}
@@ -159,7 +167,7 @@ impl Channel<'_> {
                         self.shared.note_work(limit);
                         self.grace.store(limit.div_duration_f64(BEAT).ceil() as u32, Relaxed);
                         if self.lane == Lane::Main {
-                            self.deliver(Event::Busy(self.peer, limit)).await?;
+                            self.deliver(Event::Busy(self.peer, limit.min(NOTICE))).await?;
                         }
                     }
                     Ok(_) => {
@@ -167,6 +175,12 @@ impl Channel<'_> {
                         self.deliver(Event::Message { from: self.peer, message }).await?;
                     }
                 }
+            }
+            if let Some(bytes) = frames.next_length()
+                && reported.get_or_insert_with(Instant::now).elapsed() >= PROGRESS
+            {
+                self.deliver(Event::Arriving { from: self.peer, lane: self.lane, bytes }).await?;
+                reported = Some(Instant::now());
             }
         }
     }
@@ -225,10 +239,15 @@ impl Channel<'_> {
 
     /// Takes and returns the count of silent beats.
     fn beat(&self, silent: u32) -> io::Result<u32> {
-        if !self.wrote.swap(false, Relaxed)
+        let until = *self.shared.working_until.lock();
+        let work_left = until.and_then(|until| until.checked_duration_since(Instant::now()));
+        if (!self.wrote.swap(false, Relaxed) || work_left.is_some())
             && let Some(mut queue) = self.outbox.queue.try_lock()
         {
-            queue.extend_from_slice(&frame::EMPTY);
+            match work_left {
+                Some(left) => frame::put(&mut queue, &(Kind::Busy as u8, left)),
+                None => queue.extend_from_slice(&frame::EMPTY),
+            }
             self.outbox.filled.notify_one();
         }
         if self.heard.swap(false, Relaxed) || self.stalled.load(Relaxed) {

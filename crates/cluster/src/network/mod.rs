@@ -51,8 +51,10 @@ pub enum Lane {
 pub enum Event {
     /// `from` is proven by its certificate. [`crate::frame::decode`] reads the message.
     Message { from: Peer, message: Bytes },
-    /// The peer has begun on a large entry, and its next message may take up to this long.
+    /// The peer is at work on a large entry, and its next sign of life may take up to this long.
     Busy(Peer, Duration),
+    /// More has come of a message of this many bytes, which is taking a while.
+    Arriving { from: Peer, lane: Lane, bytes: usize },
     /// The main lane has opened.
     Connected(Peer),
     /// The main lane has closed or fallen silent, or nothing listens at the peer's address.
@@ -92,6 +94,8 @@ struct Shared {
     is_loopback: bool,
     /// When the last work that any node announced should be over.
     busy_until: Mutex<Option<Instant>>,
+    /// The same for this node's own. Until then each connection renews the notice.
+    working_until: Mutex<Option<Instant>>,
 }
 
 impl Shared {
@@ -111,7 +115,7 @@ impl Network {
     /// Starts dialling, on the current runtime. The caller listens, and calls [`Self::serve`].
     pub fn start(membership: Arc<Membership>) -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE);
-        let (open, versions, refusals, traffic, busy_until) = Default::default();
+        let (open, versions, refusals, traffic, busy_until, working_until) = Default::default();
         let is_loopback = membership.roster().node.iter().all(|it| it.address.is_loopback());
         let shared = Shared {
             membership,
@@ -122,6 +126,7 @@ impl Network {
             traffic,
             is_loopback,
             busy_until,
+            working_until,
         };
         let network = Self(Arc::new(shared));
         tokio::spawn(network.clone().follow_roster());
@@ -158,6 +163,9 @@ impl Network {
     /// Tells every peer that this node's next message may take up to `limit`.
     pub fn announce_silence(&self, limit: Duration) {
         self.0.note_work(limit);
+        let mut until = self.0.working_until.lock();
+        *until = (*until).max(Some(Instant::now() + limit));
+        drop(until);
         self.0.announce_silence(limit);
     }
 

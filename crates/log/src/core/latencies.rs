@@ -4,6 +4,7 @@
 //! and read by the core, and queue behind appends. So a round trip includes whatever would delay
 //! an entry: distance, a full link, or a process that does not get to run.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use daybook_format::{Incarnation, LogId, Term, Time};
@@ -17,6 +18,10 @@ use crate::{Config, MAX_REPLICAS, TICK, Timing};
 
 /// No two sites on Earth are further apart. A longer round trip is a queue, and will pass.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(300);
+/// The longest round trip that waits are stretched for.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// How long a leader that had to give way is thought a poor choice, however well it is placed.
+const STAND_BACK: Duration = Duration::from_secs(600);
 /// After a sign of a very large entry, gaps and round trips say nothing about a peer for this long.
 const LARGE_ENTRY_GRACE: Duration = Duration::from_secs(1);
 
@@ -49,6 +54,7 @@ pub struct Latencies {
     leader_gaps: Peak,
     ping_due: Time,
     large_entry_until: Time,
+    stands_back_until: Time,
     summary: Summary,
 }
 
@@ -59,6 +65,8 @@ pub struct Summary {
     pub quorum_round_trip: Option<Duration>,
     /// The same with nothing in the way.
     pub quorum_distance: Duration,
+    /// What an answer from a quorum took when one was last heard, which may be every replica.
+    answer_time: Duration,
     /// The least `quorum_round_trip` of any follower that could lead, this one included.
     pub best_round_trip: Option<Duration>,
     /// The longest silence that a healthy leader has been seen to keep, or its like.
@@ -79,6 +87,7 @@ impl Latencies {
             leader_gaps: Peak::default(),
             ping_due: Time::default(),
             large_entry_until: Time::default(),
+            stands_back_until: Time::default(),
             summary: Summary::default(),
         }
     }
@@ -120,7 +129,7 @@ impl Latencies {
 
     /// Ample time for a quorum to answer one message.
     pub fn exchange(&self) -> Duration {
-        self.timing.heartbeat + self.summary.quorum_distance
+        self.timing.heartbeat + self.summary.quorum_distance.max(self.summary.answer_time)
     }
 
     /// Whether a quorum is clearly further from this replica than from some other.
@@ -129,6 +138,15 @@ impl Latencies {
         quorum_round_trip
             .zip(best_round_trip)
             .is_some_and(|(own, best)| is_clearly_slower(own, best))
+    }
+
+    /// Otherwise the followers could find the next leader slow beside this one, and bring it back.
+    pub fn stand_back(&mut self, now: Time) {
+        self.stands_back_until = now + STAND_BACK;
+    }
+
+    pub fn stands_back(&self, now: Time) -> bool {
+        now < self.stands_back_until
     }
 
     pub fn expect_large_entry(&mut self, now: Time) {
@@ -187,12 +205,16 @@ impl Latencies {
         others + usize::from(core.counts(core.member()) && core.storage.is_ready(core.now.time))
     }
 
-    /// A peer that `follows` and could commit as leader, when this one cannot.
+    /// A peer that `follows` and could commit as leader, when this one cannot, or serves fewer
+    /// projections than reach only that peer. The next leader serves more, so the lead does not come back.
     pub fn better_leader(core: &Core, follows: impl Fn(LogId) -> bool) -> Option<LogId> {
         let now = core.now.time;
         let is_fit = |it: &&Heard| follows(it.member.id) && Self::could_commit(core, it.member.id);
-        let best = Self::ready(core).find(is_fit)?;
-        let is_better = Self::with_own(core, Self::ready(core).count()) < core.config.majority();
+        let best = Self::ready(core)
+            .filter(is_fit)
+            .max_by_key(|it| (it.ping.stranded, it.ping.quorum_round_trip.map(Reverse)))?;
+        let is_better = Self::with_own(core, Self::ready(core).count()) < core.config.majority()
+            || best.ping.stranded > core.reach.served(now, core.term());
         (is_better && !core.latencies.carries_large_entry(now)).then_some(best.member.id)
     }
 
@@ -269,10 +291,29 @@ impl Latencies {
                 stalled: core.storage.is_stalled(),
                 is_ready: core.storage.is_ready(now),
                 ready_followers,
-                quorum_round_trip: core.latencies.summary.quorum_round_trip,
+                stranded: core.reach.stranded(now, core.term()),
+                quorum_round_trip: core
+                    .latencies
+                    .summary
+                    .quorum_round_trip
+                    .filter(|_| !core.latencies.stands_back(now)),
             };
             core.say(peer, Says::Ping(ping));
         }
+    }
+
+    /// The round trip within which the live peers make a quorum with this replica.
+    fn answer_time(core: &Core) -> Option<Duration> {
+        let this = &core.latencies;
+        let timed = |it: &Heard| {
+            let level = this.latencies[it.member.id.index()].round_trips.level(Duration::ZERO)?;
+            Some((level.min(LONGEST_ROUND_TRIP), it.member))
+        };
+        let peers = this.live(core.now.time).filter_map(timed);
+        let all: SmallVec<[_; MAX_REPLICAS]> =
+            peers.chain([(Duration::ZERO, core.member())]).collect();
+        let within = |time| all.iter().filter(move |it| it.0 <= time).map(|it| it.1);
+        all.iter().map(|it| it.0).filter(|&time| core.is_quorum(within(time))).min()
     }
 
     fn summarize(core: &Core, leads: bool) -> Summary {
@@ -283,13 +324,17 @@ impl Latencies {
         let quorum_round_trip =
             of_quorum(fit().filter_map(|it| this.round_trip(now, it.member.id)).collect());
         let distances = this.latencies.iter().filter_map(|latency| latency.distance).collect();
-        let could_lead = !leads && core.counts(core.member()) && !core.storage.is_stalled();
+        let could_lead = !leads
+            && !this.stands_back(now)
+            && core.counts(core.member())
+            && !core.storage.is_stalled();
         let others = fit().filter(|it| !it.ping.leads).map(|it| it.ping.quorum_round_trip);
         // One peer's gaps may be its own fault. What two show, the leader may show next.
         let gaps = this.latencies.iter().map(|latency| latency.gaps.get(now)).collect();
         let shared_gap = ranked(gaps, this.latencies.len() - 1).unwrap_or_default();
         Summary {
             quorum_round_trip,
+            answer_time: Self::answer_time(core).unwrap_or(this.summary.answer_time),
             quorum_distance: of_quorum(distances).unwrap_or_default(),
             best_round_trip: others.chain(could_lead.then_some(quorum_round_trip)).flatten().min(),
             usual_gap: this.leader_gaps.get(now).max(shared_gap),

@@ -2,6 +2,7 @@
 
 mod clock;
 mod latencies;
+mod reach;
 mod samples;
 
 use daybook_format::probe::planted;
@@ -25,6 +26,7 @@ pub struct Core {
     pub me: HardState,
     pub latencies: Latencies,
     pub clock: clock::Clock,
+    pub reach: reach::Reach,
     pub out: Outbox,
 }
 

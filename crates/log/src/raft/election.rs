@@ -96,6 +96,12 @@ impl Election {
         }
     }
 
+    /// Takes part of a message. Those behind it will come late through no fault of the leader's.
+    pub fn hear_bytes(&mut self, core: &mut Core, leader: LogId) {
+        self.liveness = None;
+        self.hear_leader(core, leader, core.now.time);
+    }
+
     /// Counts the leader's silence from `at`.
     pub fn hear_leader(&mut self, core: &mut Core, leader: LogId, at: Time) {
         let timeout = core.latencies.election_timeout(core.now.time, leader);
@@ -279,7 +285,8 @@ impl Election {
             if self.heard.take().is_some() {
                 self.cause = Cause::Silence;
             }
-            self.deadline = core.now.time + core.config.timing.election;
+            let length = core.config.timing.election.max(core.latencies.exchange() * 2);
+            self.deadline = core.now.time + length;
             self.end_pre_vote(core);
             (self.pre_vote, self.has_deferred) =
                 (Some(Tally::new(Some(core.rng.random()), core.now.time)), false);
@@ -418,7 +425,9 @@ fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, grant
 fn stagger(core: &Core, leader: LogId) -> Duration {
     let replicas = core.config.replicas;
     let mut place = (core.config.id.index() + replicas - leader.index() - 1) % replicas;
-    if !core.me.confirmed || core.storage.is_stalled() || core.latencies.is_poorly_placed() {
+    let is_ill_placed =
+        core.latencies.is_poorly_placed() || core.latencies.stands_back(core.now.time);
+    if !core.me.confirmed || core.storage.is_stalled() || is_ill_placed {
         place += replicas;
     }
     (core.config.timing.ping / 4 + core.latencies.summary().quorum_distance / 2) * place as u32

@@ -17,6 +17,8 @@ pub struct Follower {
     /// because what lies beyond may be an old leader's.
     matched: Position,
     leader_commit: Position,
+    /// A commit point that the leader has named, and that is being fetched.
+    goal: Option<Tip>,
     round: u64,
     /// The pieces so far of the batch that ends at this tip.
     pieces: Option<(Tip, Vec<u8>)>,
@@ -44,6 +46,7 @@ impl Follower {
             |far: &Far| far.to == Some(core.me.incarnation) || !is_blank_under_leader(core);
         let far = append.far.filter(may_fetch);
         core.storage.catch_up.aim(far.map(|far| (append.before, far)));
+        self.match_fetched(core, far.map(|_| append.before));
         let attempt = append.attempt;
         self.attempt = self.attempt.max(attempt);
         if append.after.position > self.matched
@@ -55,6 +58,22 @@ impl Follower {
         }
         core.storage.commit_to(self.leader_commit.min(self.matched));
         Ok(())
+    }
+
+    /// Under load the log never holds the leader's latest commit point, so an earlier one is kept
+    /// to compare with.
+    fn match_fetched(&mut self, core: &Core, latest: Option<Tip>) {
+        let storage = &core.storage;
+        if let Some(goal) = self.goal.take_if(|goal| goal.position <= storage.commit())
+            && storage.tail.tip_at(goal.position) == Some(goal)
+        {
+            self.matched = self.matched.max(goal.position);
+        }
+        self.goal = self.goal.or(latest);
+    }
+
+    pub fn owe_ack(&mut self) {
+        self.owes_ack = true;
     }
 
     /// Takes an append's entries, or says from where the leader should send instead.

@@ -55,8 +55,8 @@ impl Handover {
         self.request = Some(Request { heir, needs, expires });
     }
 
-    /// A leader that cannot commit, or date entries, gives way to a replica that can.
-    pub fn review(&mut self, core: &Core, live: impl Iterator<Item = Report> + Clone) {
+    /// A leader that cannot commit, be reached or date entries gives way to a replica that can.
+    pub fn review(&mut self, core: &mut Core, live: impl Iterator<Item = Report> + Clone) {
         if core.now.time < self.review_at {
             return;
         }
@@ -64,6 +64,10 @@ impl Handover {
         let follows = |id| live.clone().any(|it| it.member.id == id);
         let (now, better) = (core.now.time, Latencies::better_leader(core, follows));
         let has_lasted = self.outdone.reaches(core.config.timing.election, now, better.is_some());
+        if has_lasted {
+            reached("log-leader-outdone");
+            core.latencies.stand_back(now);
+        }
         if self.request.is_none()
             && now >= self.resting_until
             && let Some(heir) =

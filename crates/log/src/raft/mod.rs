@@ -264,6 +264,18 @@ impl Raft {
         }
     }
 
+    /// A message may take any time to cross a slow link, and all else waits behind it. Its bytes
+    /// show that the leader lives, and an acknowledgement shows the leader that it is heard.
+    pub fn hear_bytes(&mut self, core: &mut Core, peer: LogId, message_bytes: usize) {
+        if self.election.leader() == Some(peer) {
+            if message_bytes >= core.config.sizes.message_bytes / 4 {
+                core.latencies.expect_large_entry(core.now.time);
+            }
+            self.election.hear_bytes(core, peer);
+            self.follower.owe_ack();
+        }
+    }
+
     /// The others get a whole timeout to be heard, since they may have the same work to do.
     pub fn allow_for_own_work(&mut self, core: &mut Core) {
         core.latencies.expect_large_entry(core.now.time);

@@ -122,7 +122,8 @@ impl Progress {
         }
         let is_stalled = self.report.is_some_and(|report| report.stalled);
         let room_bytes = if is_stalled { 0 } else { core.config.sizes.follower_window_bytes };
-        if self.send_pieces(core, notice) && self.window.is_far(core, room_bytes) {
+        let round_trip = core.latencies.round_trip(core.now.time, self.id).unwrap_or_default();
+        if self.send_pieces(core, notice) && self.window.is_far(core, room_bytes, round_trip) {
             return self.send_goal(core, notice);
         }
         while self.send_pieces(core, notice)

@@ -21,6 +21,7 @@ pub struct Feeds(BTreeMap<ClientId, Feed>);
 struct Feed {
     id: Option<u64>,
     window: Window,
+    round_trip: Duration,
     heard_at: Time,
     /// When to speak even with nothing to send.
     due: Time,
@@ -34,14 +35,21 @@ impl Feeds {
         self.0.len()
     }
 
-    pub fn follow(&mut self, now: Time, client: ClientId, id: u64, after: Position) {
+    pub fn follow(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        id: u64,
+        after: Position,
+        round_trip: Duration,
+    ) {
         let feed = self.0.entry(client).or_default();
         if feed.id.replace(id) != Some(id) {
             feed.window.restart(after);
             feed.due = now;
         }
         feed.window.acknowledge(after);
-        feed.heard_at = now;
+        (feed.heard_at, feed.round_trip) = (now, round_trip);
     }
 
     /// Reports may be waiting unread. A feed that ended now would send its entries again.
@@ -70,7 +78,7 @@ impl Feed {
         let commit =
             if planted("feed-before-commit") { storage.last() } else { storage.commit_tip() };
         let room_bytes = core.config.sizes.feed_window_bytes;
-        let is_far = self.window.is_far(core, room_bytes);
+        let is_far = self.window.is_far(core, room_bytes, self.round_trip);
         // A stalled follower is sent nothing new, so it should not look like a live source.
         let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);
         let is_due = |feed: &Self, core: &Core| {

@@ -290,7 +290,11 @@ fn a_mark_is_appended_only_for_a_time_that_has_passed_unrecorded() {
 #[test]
 fn a_feed_stops_at_its_window_and_queries_reach_sealed_entries() {
     let (cluster, script) = &mut start(Sizes::tiny());
-    let follow = ToLog::Follow { feed: 1, after: cluster.history.tip().position };
+    let follow = ToLog::Follow {
+        feed: 1,
+        after: cluster.history.tip().position,
+        round_trip: Default::default(),
+    };
     let (mut fed_bytes, mut is_far) = (0, false);
     for key in 0..200u8 {
         cluster.send(script.leader, follow.clone());

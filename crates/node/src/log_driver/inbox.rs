@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
-use daybook_cluster::{Event, Peer, frame};
+use daybook_cluster::{Event, Lane, Peer, frame};
 use daybook_format::Position;
 use daybook_format::protocol::{Answer, Query, ToLog};
 use daybook_lock::Mutex;
@@ -108,6 +108,9 @@ fn decode(event: Event) -> Option<Input> {
             (sender, frame::decode(&message).map(|message| Input::Client { from, message }))
         }
         Event::Busy(Peer::Log(peer), limit) => return Some(Input::PeerBusy(peer, limit)),
+        Event::Arriving { from: Peer::Log(peer), lane: Lane::Main, bytes } => {
+            return Some(Input::PeerSending(peer, bytes));
+        }
         Event::Disconnected(Peer::Log(peer)) => return Some(Input::PeerDisconnected(peer)),
         _ => return None,
     };

@@ -339,6 +339,10 @@ impl ProjectionDriver {
                 None
             }
             Event::Busy(Peer::Log(log), limit) => Some(Input::LogBusy(log, limit)),
+            Event::Arriving { from: Peer::Log(log), lane, bytes } => {
+                Input::arriving(log, lane == Lane::Bulk, bytes)
+            }
+            Event::Connected(Peer::Log(log)) => Some(Input::LogConnected(log)),
             Event::Disconnected(Peer::Log(log)) => Some(Input::LogDisconnected(log)),
             _ => None,
         }

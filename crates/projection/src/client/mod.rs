@@ -1,5 +1,6 @@
 //! The clients' side of a projection: reads at a position, and transactions.
 
+mod ask_log;
 mod attempts;
 mod early_read;
 mod evidence;

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::protocol::{Answer, Query};
-use daybook_format::{LogId, Position, Timestamp};
+use daybook_format::{Position, Timestamp};
 use daybook_store::{Snapshot, View};
 
 use super::waits::Waits;
@@ -48,25 +47,6 @@ impl Projection {
     /// release or several wrong clocks dated may be later.
     pub async fn agreed_time(&self, wait_limit: Duration) -> Result<Option<Timestamp>, ReadError> {
         Ok(Waits::new(self, wait_limit).commit_point(None).await?.clock)
-    }
-
-    /// Puts a question about committed entries to the log replicas, until one answers it.
-    /// The answer is never [`Answer::Unavailable`].
-    pub async fn ask_log(&self, query: Query, wait_limit: Duration) -> Result<Answer, ReadError> {
-        let mut waits = Waits::new(self, wait_limit);
-        let (logs, first) = (self.0.config.logs, self.0.gauges.lock().source);
-        let mut patience = waits.patience();
-        loop {
-            for log in (0..logs).map(|step| LogId((first.0 + step) % logs)) {
-                match waits.reply(patience, |desk, by| desk.query(log, query.clone(), by)).await {
-                    Some(Answer::Unavailable) => {}
-                    Some(answer) => return Ok(answer),
-                    None => patience *= 2,
-                }
-                waits.go_on(Awaited::LogAnswer)?;
-            }
-            waits.try_applied(Position::UNCOMMITTED, crate::TICK).await;
-        }
     }
 
     /// Returns once every projection has applied `position`, which has committed, or can no

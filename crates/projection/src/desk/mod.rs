@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod commit_points;
+mod contacts;
 mod groups;
 mod link;
 mod roll_call;
@@ -22,6 +23,7 @@ use crate::{Config, Effect, Failure, State};
 use backpressure::Backpressure;
 pub(crate) use commit_points::CommitPoint;
 use commit_points::{Ask, CommitPoints};
+use contacts::{Contacts, OUT_OF_REACH};
 use groups::Groups;
 pub(crate) use groups::{Call, Loser, MAX_RUNNING, Permit, Proposed, Seat, Uncommitted};
 use link::Link;
@@ -46,6 +48,7 @@ pub(crate) struct Desk {
     /// The leader of the highest term heard to have one.
     leadership: Leadership,
     commit_points: CommitPoints,
+    contacts: Contacts,
     round_trip: RoundTrip,
     link: Link,
     backpressure: Backpressure,
@@ -77,6 +80,7 @@ impl Desk {
             view,
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
+            contacts: Contacts::default(),
             round_trip: RoundTrip::default(),
             link: Link::new(config.process),
             backpressure: Backpressure::default(),
@@ -266,11 +270,30 @@ impl Desk {
         }
     }
 
+    /// Takes a follower's word on who leads, and tells it if that leader is out of reach. The
+    /// leader is told too, since it may hear the asks whose answers are lost.
+    pub fn redirected(&mut self, now: Time, follower: LogId, leadership: Leadership) {
+        self.heard_of(leadership);
+        if let Some(leader) = leadership.leader.filter(|_| leadership == self.leadership)
+            && self.commit_points.silence(now) >= OUT_OF_REACH
+            && self.contacts.has_lost(now, leader)
+        {
+            reached("leader-out-of-reach");
+            let complaint = |to| Effect::ToLog(to, ToLog::Stranded { term: leadership.term });
+            self.outbox.extend([leader, follower].map(complaint));
+        }
+    }
+
+    pub fn contacts(&mut self) -> &mut Contacts {
+        &mut self.contacts
+    }
+
     pub fn heard_commit(&mut self, commit: Position) {
         self.commit = self.commit.max(commit);
     }
 
     pub fn disconnected(&mut self, log: LogId) {
+        self.contacts.set_connected(log, false);
         if self.leader() == Some(log) {
             self.link.abandon();
         }

@@ -1,6 +1,7 @@
 //! Fetching entries while the feed's source finds this projection too far behind to feed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use daybook_fetch::{Block, Demand, EntryFetch, Found};
 use daybook_format::protocol::ToLog;
@@ -54,6 +55,10 @@ impl CatchUp {
     /// The end of what has been applied, or is about to be.
     pub fn fetched(&self) -> Position {
         self.unapplied.back().copied().unwrap_or(self.applied)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.fetch.round_trip()
     }
 
     pub fn aim(&mut self, goal: Option<Goal>) {

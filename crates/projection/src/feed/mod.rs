@@ -120,8 +120,9 @@ impl Feed {
         let mut catch_up = self.catch_up.lock();
         catch_up.note_applied(self.store(shared).view().tip().position);
         // The feed's first entries will be applied after those that have been fetched.
-        let after = catch_up.fetched();
-        effects.push(Effect::ToLog(self.source.current(), ToLog::Follow { feed, after }));
+        let (after, round_trip) = (catch_up.fetched(), catch_up.round_trip());
+        effects
+            .push(Effect::ToLog(self.source.current(), ToLog::Follow { feed, after, round_trip }));
         (self.reported_at, self.unreported_bytes) = (now, 0);
     }
 

@@ -14,7 +14,8 @@ impl Story<'_> {
     /// Returns whether the command is one of these.
     pub(super) fn run_client(&mut self, command: &Command<'_>) -> bool {
         match command.name {
-            "write" | "attach" | "delete" | "read" | "slow-queries" | "advance-horizon" => {
+            "write" | "attach" | "delete" | "read" | "read-entry" | "slow-queries"
+            | "advance-horizon" => {
                 self.request(command);
             }
             "outcomes" => {
@@ -97,6 +98,10 @@ impl Story<'_> {
             "read" => {
                 let at = self.read_at(command);
                 return self.world.read(index, at, Question::Row(row), Pace::Random);
+            }
+            "read-entry" => {
+                let position = self.position(command.required("at"));
+                return self.world.read_log(index, position.previous(), position);
             }
             "slow-queries" => {
                 let pause = command.duration("pause").unwrap_or(Duration::from_secs(1));

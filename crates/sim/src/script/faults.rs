@@ -51,7 +51,11 @@ impl Story<'_> {
             }
             "elections" => {
                 let before = std::mem::replace(&mut self.term, self.world.term());
-                self.print(format!("elections: {}", self.term.0 - before.0));
+                let count = self.term.0 - before.0;
+                self.print(match command.number("at_most") {
+                    Some(most) if count <= most => format!("elections: at most {most}"),
+                    _ => format!("elections: {count}"),
+                });
             }
             "lead" => assert!(self.world.move_lead(self.node(command.target())), "nobody leads"),
             "heal" => self.world.mend_network(),

@@ -93,12 +93,18 @@ impl World {
         receipt
     }
 
-    /// Fetches raw entries through a projection, as `daybook.log` does.
     pub(super) fn read_entries(&mut self, index: usize) {
-        let (checker, limit) = (self.checker.clone(), self.profile.wait_limit);
-        let after = Position::ORIGIN
-            .plus(self.rng.random_range(0..=checker.borrow().commit().since(Position::ORIGIN)));
+        let count = self.checker.borrow().commit().since(Position::ORIGIN);
+        let after = Position::ORIGIN.plus(self.rng.random_range(0..=count));
         let last = after.plus(self.rng.random_range(1..40));
+        self.read_log(index, after, last);
+    }
+
+    /// Fetches raw entries through a projection, as `daybook.log` does.
+    pub fn read_log(&mut self, index: usize, after: Position, last: Position) -> Receipt {
+        let (checker, limit) = (self.checker.clone(), self.profile.wait_limit);
+        let receipt = Receipt::default();
+        let own = receipt.clone();
         self.spawn(index, |projection, around| async move {
             let stopwatch = around.stopwatch();
             let answer = projection.ask_log(Query::Entries { after, last }, limit).await;
@@ -115,8 +121,9 @@ impl World {
                 Ok(other) => panic!("asked for entries, and got {other:?}"),
                 Err(refusal) => Outcome::refused(&projection, &refusal, checker),
             };
-            Receipt::default().settle(outcome, checker);
+            own.settle(outcome, checker);
         });
+        receipt
     }
 }
 

@@ -184,6 +184,10 @@ impl World {
                 self.machine(from).heard_until = self.machine(from).heard_until.max(arrival);
                 let event = Event::Work { node: to, life: None, work: Box::new(work()) };
                 self.schedule(arrival.since(self.now), event);
+                for (early, hint) in self.network.progress((from, to), &work()) {
+                    let event = Event::Work { node: to, life: None, work: Box::new(hint) };
+                    self.schedule(arrival.since(self.now).saturating_sub(early), event);
+                }
             }
         }
     }

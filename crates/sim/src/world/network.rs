@@ -13,6 +13,9 @@ use super::port::{Lane, Port};
 use super::{Node, Work};
 use crate::profile::{Profile, up_to};
 
+/// How often a transport reports a message that is still arriving.
+const PROGRESS: Duration = Duration::from_millis(20);
+
 /// A sender and a receiver.
 pub type Route = (Node, Node);
 
@@ -101,6 +104,27 @@ impl Network {
         let site = |(Node::Log(index) | Node::Projection(index))| index % 3;
         let tenths = [[0, 2, 4], [2, 0, 5], [4, 5, 0]][site(from)][site(to)];
         self.site_round_trip * tenths / 10
+    }
+
+    /// What the transport tells the receiver of a message that is slow to arrive, each with how
+    /// long before its end.
+    pub fn progress(&self, route: Route, work: &Work) -> Vec<(Duration, Work)> {
+        let ports = [self.uplinks.get(&route.0), self.downlinks.get(&route.1)];
+        let rates = ports.into_iter().flatten().filter_map(|port| port.bytes_per_second);
+        let Some(rate) = rates.min() else { return Vec::new() };
+        let (lane, bytes) = on_the_wire(work);
+        let hint = || match work {
+            Work::Log(Input::Peer { from, .. }) if lane == Lane::Live => {
+                Some(Work::Log(Input::PeerSending(*from, bytes)))
+            }
+            Work::Projection(ToProjection(from, _)) => {
+                daybook_projection::Input::arriving(*from, lane == Lane::Bulk, bytes)
+                    .map(Work::Projection)
+            }
+            _ => None,
+        };
+        let hints = (bytes as f64 / rate as f64 / PROGRESS.as_secs_f64()) as u32;
+        (1..hints).filter_map(|count| Some((PROGRESS * count, hint()?))).collect()
     }
 
     /// The times at which a message sent now arrives: usually one.

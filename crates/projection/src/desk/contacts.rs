@@ -1,0 +1,45 @@
+//! Signs that a log replica can be reached, though what was asked of it has not come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use daybook_format::{LogId, Time};
+
+/// A leader that has answered nothing for this long, and has no connection, is out of reach.
+pub const OUT_OF_REACH: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Contacts {
+    connected: BTreeSet<LogId>,
+    /// When a leader last answered an ask, however late.
+    leader_heard_at: Time,
+    /// When part of a long answer last came from each replica.
+    bytes_heard_at: BTreeMap<LogId, Time>,
+}
+
+impl Contacts {
+    pub fn set_connected(&mut self, log: LogId, is_connected: bool) {
+        if is_connected {
+            self.connected.insert(log);
+        } else {
+            self.connected.remove(&log);
+        }
+    }
+
+    pub fn hear_leader(&mut self, now: Time) {
+        self.leader_heard_at = now;
+    }
+
+    /// With a connection, the asks may only be waiting behind a large proposal.
+    pub fn has_lost(&self, now: Time, leader: LogId) -> bool {
+        !self.connected.contains(&leader) && now.since(self.leader_heard_at) >= OUT_OF_REACH
+    }
+
+    pub fn hear_bytes(&mut self, now: Time, log: LogId) {
+        self.bytes_heard_at.insert(log, now);
+    }
+
+    pub fn has_been_answering(&self, log: LogId, since: Time) -> bool {
+        self.bytes_heard_at.get(&log).is_some_and(|&at| at >= since)
+    }
+}
