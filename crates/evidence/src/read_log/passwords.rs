@@ -99,7 +99,14 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
     let uses = |words: &[&str]| words.iter().any(|word| has(sql, word));
     let formats = uses(&["format"]);
     let joins = formats || uses(&["||", "concat", "replace", "string_agg", "array_to_string"]);
-    let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"]) || joins && uses(&["'''"]);
+    let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"])
+        || joins && uses(&["'''"])
+        || formats && sql.contains("%L");
+    // The pieces may part a role's statement anywhere between its words.
+    let has_word = |words: &[&str]| {
+        let mut all = texts().flat_map(|text| text.split(|it| !is_in_name(it)));
+        all.any(|it| words.iter().any(|word| it.eq_ignore_ascii_case(word)))
+    };
     let goes_on = |rest: &str| {
         let near = &rest[..rest.floor_char_boundary(ROLE_BYTES)];
         let mut words = after_word(near.split('\'').next().unwrap_or(near));
@@ -109,6 +116,7 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
                 || after_word(near).any(starts_string_after_gap))
     };
     texts().flat_map(after_word).any(|rest| starts_string(rest) || formats && starts_slot(rest))
+        || quotes && has_word(&["create", "alter"]) && has_word(&["role", "user"])
         || texts().flat_map(around_role).any(|(_, rest)| quotes || goes_on(rest))
         || texts().any(|text| around_role(text).next().is_some() && opens_string_at_word(text))
 }
@@ -210,10 +218,20 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
     });
     let curly = after_word(sql).find(|rest| rest.starts_with(['‘', '“']));
     let curly = curly.map(|rest| sql.len() - rest.len());
-    match options.chain(stray).chain(string).chain(curly).min() {
+    match options.chain(stray).chain(string).chain(curly).chain(foreign_password(sql)).min() {
         Some(end) if &sql[end..] != CUT => format!("{}{CUT}", sql[..end].trim_end()).into(),
         _ => sql.into(),
     }
+}
+
+/// Where a password may start in a text that is meant for a shell or another database, outside
+/// its strings: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
+fn foreign_password(sql: &str) -> Option<usize> {
+    let places = ["://", "pgpassword", "identified by"].into_iter().flat_map(|it| around(sql, it));
+    let is_outside = |before: &str| before.matches('\'').count().is_multiple_of(2);
+    let is_blank = |rest: &str| rest.trim_start_matches([' ', '=']).starts_with(BLANK);
+    let open = places.filter(|(before, rest)| is_outside(before) && !is_blank(rest));
+    open.map(|(_, rest)| sql.len() - rest.len()).min()
 }
 
 /// Where the first one starts that has not been blanked.

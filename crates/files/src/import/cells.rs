@@ -10,6 +10,8 @@ use super::numbers;
 use super::options::{Dates, Decimal, Options};
 use crate::Column;
 
+const NOT_AN_INTERVAL: ValueProblem = ValueProblem::Not("an interval");
+
 /// How one of a file's columns is read.
 #[derive(Debug)]
 pub struct Reading {
@@ -120,16 +122,29 @@ impl Reading {
         if is_iso_duration(field) {
             return Ok(as_sql(Type::Interval, &field.replace(',', "."))?);
         }
+        // SQL passes over other marks, and would read `<5 days` as five.
+        if !field.chars().all(|c| c.is_alphanumeric() || c.is_whitespace() || "+-:.,@".contains(c))
+        {
+            return Err(NOT_AN_INTERVAL);
+        }
         plain.clear();
         while let Some((before, run, after)) = next_run(field) {
+            // SQL reads `7-10 days` as years and months, and `1.02:03:04` as a fraction of a day.
+            let is_range = before == "-"
+                && !plain.is_empty()
+                && after.trim_start().starts_with(char::is_alphabetic);
+            if is_range || run.split_once(':').is_some_and(|(hours, _)| hours.contains(['.', ',']))
+            {
+                return Err(NOT_AN_INTERVAL);
+            }
             plain.push_str(before);
             if run.contains(':') {
                 plain.push_str(&run.replace(',', "."));
             } else if run.contains(['.', ',']) {
-                let number = numbers::Spelling::of(run).ok_or(ValueProblem::Not("an interval"))?;
+                let number = numbers::Spelling::of(run).ok_or(NOT_AN_INTERVAL)?;
                 self.write_number(number, run, plain)?;
             } else if plain.ends_with(',') {
-                return Err(ValueProblem::Not("an interval"));
+                return Err(NOT_AN_INTERVAL);
             } else {
                 plain.push_str(run);
             }

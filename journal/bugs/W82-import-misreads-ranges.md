@@ -1,0 +1,13 @@
+# W82: `import` saved `7-10 days` as seven years and ten months
+
+**Found by** the `operator3` tester, a model.
+
+**How it showed.** It exited with 0. It also read `<5 days` as five, and .NET's `1.02:03:04` as 1 day 03:32:48.
+
+**Cause.** An interval was handed to SQL's reader, which takes these as PostgreSQL's does.
+
+**Fix.** `import` refuses a mark that SQL passes over, a unit after `N-M`, and a point in a time's hours.
+
+**Cost.** None.
+
+**Tests.** The script `import_misreads_ranges`.
