@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ReadLogMode, spaces};
 use daybook_disk::Disk;
-use daybook_evidence::read_log::{KEY_BYTES, Kind, Name, Packer, Record, put_parameter};
+use daybook_evidence::read_log::{Kind, Name};
 use daybook_format::{Position, Timestamp};
 use daybook_projection::{Config, Projection, Transaction};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, SqlError, Type, text};
+use daybook_value::{Result, SqlError};
 use daybook_write::write_error;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use zstd::bulk::Compressor;
 
+use crate::gap::{self, add_gaps_of_restores};
 use crate::keepsake::{Keepsake, KeepsakeFile, numbers};
 use crate::{Outlive, ReadLog, Start, transact, wall_clock};
 
@@ -109,6 +109,7 @@ impl ReadLog {
         let is_damaged = self.queue.lock().inherited.iter().any(|file| !file.is_whole);
         let has_lost_batch = self.queue.lock().inherited.iter().any(|file| file.has_lost_batch);
         transact(projection, Start::Fresh, |txn| {
+            add_gaps_of_restores(txn, now)?;
             let own = Claim { folder, age, since: now };
             let claim = Claim::read(txn, &self.name)?;
             let Some(claim) = claim.filter(|claim| *claim != Claim::EARLIER) else {
@@ -226,7 +227,6 @@ impl ReadLog {
         }
     }
 
-    /// A gap has a record at each end, so that a search by time from either side meets it.
     fn add_gap(
         &self,
         txn: &mut Transaction,
@@ -249,33 +249,11 @@ impl ReadLog {
         };
         let statement = &format!("records of {what} may be missing: {cause}");
         tracing::warn!(projection, "{statement}");
-        let mut parameters = Vec::new();
-        for time in [from, until] {
-            let time = text::to_string(Type::TIMESTAMPTZ, &time.into(), &Context::default());
-            put_parameter(&mut parameters, Some(time.as_bytes()));
-        }
-        let (actor, address, sqlstate, parameters) = ("", "", "", &parameters);
-        let record = Record {
-            kind,
-            actor,
-            address,
-            session: 0,
-            statement,
-            parameters,
-            position: None,
-            sqlstate,
-        };
-        for time in [from, until] {
-            let mut packer = Packer::new(time);
-            packer.push(time, &record);
-            // The same on every try, and unlike that of any other gap or batch.
-            let process = self.process ^ u64::from(crc32fast::hash(projection.as_bytes()));
-            let name = Name { projection, process, sequence: 0 };
-            let mut key = packer.finish(name, &mut Compressor::default());
-            let value = key.split_off(KEY_BYTES);
-            txn.put(key, value).map_err(write_error)?;
-        }
-        Ok(())
+        // The same on every try, and unlike that of any other gap or batch.
+        let process = self.process ^ u64::from(crc32fast::hash(projection.as_bytes()));
+        let name = Name { projection, process, sequence: 0 };
+        let ends = gap::ends(name, (kind, statement), (from, until));
+        ends.into_iter().try_for_each(|(key, value)| txn.put(key, value).map_err(write_error))
     }
 }
 

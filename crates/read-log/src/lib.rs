@@ -6,6 +6,7 @@
 //! Where that copy is lost, `custody` commits a gap in its place.
 
 mod custody;
+mod gap;
 mod keepsake;
 mod pace;
 mod provisional;

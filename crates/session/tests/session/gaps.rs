@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
-use daybook_format::{Label, Position};
+use daybook_format::{Body, Label, Position};
 use daybook_session::{Engine, Options, Session};
 
 use crate::{Cluster, KEY, say};
@@ -151,6 +151,23 @@ async fn a_folder_from_before_claims_makes_a_gap_if_it_is_lost_or_removed() {
             _ => scene.restart(&disk, 1).await,
         }
         assert_eq!(scene.readers().await, expected, "{fate}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_makes_one_gap_whatever_the_modes() {
+    let (mut scene, disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
+    let mut attempts = scene.cluster.running.projection(0).attempts(Duration::from_secs(60));
+    let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+    let restore = daybook_catalog::genesis_after(Position::new(1), "restored");
+    for write in Body::decode(&restore).unwrap().writes() {
+        txn.insert(write.key.to_vec(), write.value.to_vec()).unwrap();
+    }
+    attempts.finish(&txn, Label::default()).await.unwrap();
+    for _ in 0..2 {
+        scene.restart(&disk, 1).await;
+        let gaps = "SELECT role, certainty FROM daybook.readers('rx', '1')";
+        assert_eq!(say(&mut scene.admin, gaps).await, [GAP, GAP]);
     }
 }
 
