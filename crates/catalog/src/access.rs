@@ -27,6 +27,9 @@ pub struct Role {
     /// Never changes, because entries name their actor by it.
     pub name: String,
     pub login: bool,
+    /// How many times it has lost `LOGIN`. Each time ends its sessions and passes for good.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub lockouts: u64,
     pub superuser: bool,
     /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
     /// out of date: see [`Role::with_current_password`].
@@ -37,6 +40,10 @@ pub struct Role {
     pub settings: BTreeMap<String, String>,
 }
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 impl Role {
     /// A role with no login and no powers.
     pub fn new(id: RoleId, name: String) -> Self {
@@ -44,6 +51,7 @@ impl Role {
             id,
             name,
             login: false,
+            lockouts: 0,
             superuser: false,
             sealed_verifier: None,
             member_of: BTreeSet::new(),

@@ -14,6 +14,7 @@ mod lineage;
 mod password;
 mod record;
 mod rows;
+mod saslprep;
 mod secret;
 mod sequence;
 pub mod spaces;
@@ -28,6 +29,7 @@ pub use genesis::{genesis, genesis_after, is_key_of_genesis};
 pub use lineage::{Lineage, all_definitions, bearers, defined_by, namesakes};
 pub use record::{CATALOG_VERSION, Change};
 pub use rows::encode_key;
+pub use saslprep::is_portable_password;
 pub use secret::{ClusterKey, Verifier};
 pub use sequence::{Identity, Sequence};
 pub use table::{

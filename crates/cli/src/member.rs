@@ -52,7 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Action::Add { address } => block_on(async {
             let change = Change::begin(home).await?;
             let name = Peer::Projection(change.config.roster.next_projection());
-            change.admit(name, address).await
+            change.admit(name, address, Needs::NoMajority).await
         })?,
         Action::Remove { name } => {
             block_on(async { Change::begin(home).await?.remove(name).await })?
@@ -63,7 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             if name.is_log() && !disk_is_lost {
                 change.require_majority_without(name)?;
             }
-            change.admit(name, address).await
+            let needs = if disk_is_lost { Needs::NoMajority } else { Needs::Majority };
+            change.admit(name, address, needs).await
         })?,
     }
     Ok(())
@@ -79,6 +80,28 @@ fn list(config: &Config) {
     });
     let rows: Vec<_> = [heading].into_iter().chain(rows).collect();
     say!("{}generation {}", crate::table::render(&rows), config.roster.generation);
+}
+
+/// Whether a change fails unless a majority of the log replicas saves it. Without those, nothing
+/// keeps a revoked key from the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Needs {
+    Majority,
+    NoMajority,
+}
+
+type Outcomes = Vec<(Peer, Result<(), ControlError>)>;
+
+fn require_one_list(outcomes: &Outcomes) -> anyhow::Result<()> {
+    for (name, outcome) in outcomes {
+        if let Err(ControlError::OtherRoster(generation)) = outcome {
+            bail!(
+                "{name} has another list of members, of generation {generation}, so this change is \
+                 not in force; copy its cluster.toml here, and make the change again"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// One change to the roster.
@@ -108,7 +131,19 @@ impl Change {
             bail!("{} has a newer list of members; copy its cluster.toml here first", node.name);
         }
         let authority = Authority::open(&home, config.cluster)?;
-        Ok(Self { home, config, authority, operator, survey, _lock })
+        let change = Self { home, config, authority, operator, survey, _lock };
+        // Another copy of this folder may have given the same generation to another list.
+        let running = change.survey.nodes.iter().filter(|node| node.process.is_some());
+        require_one_list(&change.tell_all(running.map(|node| node.name)).await)?;
+        Ok(change)
+    }
+
+    async fn tell(&self, node: Peer) -> Result<(), ControlError> {
+        Control::connect(&self.operator, node).await?.adopt(self.config.roster.clone()).await
+    }
+
+    async fn tell_all(&self, nodes: impl Iterator<Item = Peer>) -> Outcomes {
+        join_all(nodes.map(async |node| (node, self.tell(node).await))).await
     }
 
     fn require_majority_without(&self, name: Peer) -> anyhow::Result<()> {
@@ -127,7 +162,7 @@ impl Change {
         Ok(())
     }
 
-    async fn admit(mut self, name: Peer, address: Address) -> anyhow::Result<()> {
+    async fn admit(mut self, name: Peer, address: Address, needs: Needs) -> anyhow::Result<()> {
         // Checked before any key is overwritten.
         let mut layout = self.config.clone();
         layout.roster.retire(name);
@@ -138,7 +173,7 @@ impl Change {
 
         let is_replaced = self.config.roster.member(name).is_some();
         self.config.roster.admit(self.authority.enrol(name, address.clone())?);
-        if !self.publish(name).await? && is_replaced && !name.is_log() {
+        if !self.publish(name, needs).await? && is_replaced && !name.is_log() {
             say!(
                 "Its old data folder may hold records of reads. Copy the read-log-* files from it"
             );
@@ -157,10 +192,19 @@ impl Change {
     }
 
     async fn remove(mut self, name: Peer) -> anyhow::Result<()> {
-        self.config.member(name)?;
+        let roster = &self.config.roster;
+        let is_repeat =
+            roster.member(name).is_none() && roster.retired.iter().any(|it| it.name == name);
+        if !is_repeat {
+            self.config.member(name)?;
+        }
         ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
         self.config.roster.retire(name);
-        if self.publish(name).await? {
+        let has_left = match is_repeat {
+            true => self.spread(name, Needs::Majority).await.map(|()| false)?,
+            false => self.publish(name, Needs::Majority).await?,
+        };
+        if has_left {
             say!("{name} is removed and its key revoked. Its data folder can be deleted.");
         } else {
             say!("{name} is removed and its key revoked. Keep its data folder: it may hold");
@@ -171,12 +215,9 @@ impl Change {
 
     /// `changed` hears first, so that it can finish its work while its old key still opens doors.
     /// Returns whether it confirmed that its folder holds nothing that the log lacks.
-    async fn publish(&mut self, changed: Peer) -> anyhow::Result<bool> {
+    async fn publish(&mut self, changed: Peer, needs: Needs) -> anyhow::Result<bool> {
         self.config.check()?;
         self.authority.seal(&mut self.config.roster)?;
-        let tell = async |node: Peer| -> Result<(), ControlError> {
-            Control::connect(&self.operator, node).await?.adopt(self.config.roster.clone()).await
-        };
         let mut has_left = false;
         if self.survey.node(changed).is_some_and(|node| node.process.is_some()) {
             let roster = self.config.roster.clone();
@@ -185,27 +226,36 @@ impl Change {
             let left = left.await.inspect_err(|error| say!("{changed} did not finish ({error})"));
             has_left = left.is_ok();
             // Its key is revoked whether or not it obeys.
-            _ = tell(changed).await;
+            _ = self.tell(changed).await;
         }
         self.home.save_config(&self.config)?;
         self.home.save_admin_url(&self.config)?;
-        let nodes =
-            || self.survey.nodes.iter().map(|node| node.name).filter(|&name| name != changed);
-        let outcomes = join_all(nodes().map(tell)).await;
-        let told = outcomes.iter().flatten().count();
-        say!(
-            "generation {}: told {told} of {} nodes",
-            self.config.roster.generation,
-            outcomes.len()
-        );
-        for (name, outcome) in nodes().zip(outcomes) {
+        self.spread(changed, needs).await.map(|()| has_left)
+    }
+
+    /// Sends the saved list to every node but `changed`.
+    async fn spread(&self, changed: Peer, needs: Needs) -> anyhow::Result<()> {
+        let nodes = self.survey.nodes.iter().map(|node| node.name).filter(|&name| name != changed);
+        let outcomes = self.tell_all(nodes).await;
+        let told = || outcomes.iter().filter(|(_, outcome)| outcome.is_ok());
+        let generation = self.config.roster.generation;
+        say!("generation {generation}: told {} of {} nodes", told().count(), outcomes.len());
+        for (name, outcome) in &outcomes {
             if let Err(error) = outcome {
                 say!("  {name} was not told ({error})");
             }
         }
-        if told == 0 {
+        require_one_list(&outcomes)?;
+        let logs = self.config.roster.logs().count();
+        let saved = told().filter(|(name, _)| name.is_log()).count();
+        ensure!(
+            needs == Needs::NoMajority || saved > logs / 2,
+            "only {saved} of {logs} log replicas have saved the new list, so the old key of \
+             {changed} may still work; run this command again once a majority of them answers"
+        );
+        if told().count() == 0 {
             say!("Copy cluster.toml to at least one of them, and it will tell the others.");
         }
-        Ok(has_left)
+        Ok(())
     }
 }

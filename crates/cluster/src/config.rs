@@ -37,7 +37,7 @@ pub struct Config {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How long a projection that has lost the log goes on answering about the past.
-    /// Must be the same on every node.
+    /// More than the default counts as the default, which is how long the others wait for it.
     pub stale_after_ms: u64,
     /// What a projection's store may keep in memory: recent versions, filters and indexes.
     pub store_memory_mib: usize,

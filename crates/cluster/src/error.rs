@@ -31,6 +31,11 @@ pub enum ClusterError {
     #[error("the list of members is not signed by this cluster's operator")]
     Unsigned,
 
+    #[error(
+        "it has another list of members, of generation {0}, which this one does not follow from"
+    )]
+    OtherRoster(u64),
+
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }

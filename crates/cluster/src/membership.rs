@@ -110,24 +110,38 @@ impl Membership {
             && roster.member(self.me).map(|member| &member.tls_key) != key.as_ref()
     }
 
-    /// Takes up a roster from the network if it is newer, and saves it. It takes effect even
-    /// if saving fails, because a full disk must not keep a revoked key alive.
+    /// Refuses a roster that [`Self::adopt`] would.
+    pub fn check_roster(&self, roster: &Roster) -> Result<(), ClusterError> {
+        let today = self.roster();
+        if today.follows(roster) {
+            Ok(())
+        } else if !roster.is_sealed_by(self.cluster(), self.config.operator_key) {
+            Err(ClusterError::Unsigned)
+        } else if roster.generation <= today.generation || roster.revives_from(&today) {
+            Err(ClusterError::OtherRoster(today.generation))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes up a roster from the network if it is newer. Success means that it, or one made from
+    /// it, is in force and saved. It takes effect even if saving fails, because a full disk must
+    /// not keep a revoked key alive.
     pub fn adopt(&self, roster: Roster) -> Result<(), ClusterError> {
         let _changing = self.changing.lock();
-        if roster.generation <= self.roster().generation {
-            return Ok(());
-        }
-        if !roster.is_sealed_by(self.cluster(), self.config.operator_key) {
-            return Err(ClusterError::Unsigned);
-        }
+        self.check_roster(&roster)?;
+        let today = self.roster();
+        let is_newer = roster.generation > today.generation;
+        let newest = if is_newer { &roster } else { &*today };
         // Saved first: a node that the roster dismisses exits as soon as it is published.
-        let saving = self.home.config().and_then(|saved| {
-            if saved.roster.generation >= roster.generation {
-                return Ok(());
-            }
-            self.home.save_config(&Config { roster: roster.clone(), ..saved })
+        let saving = self.home.config().and_then(|saved| match saved.roster.generation {
+            _ if saved.roster.follows(newest) => Ok(()),
+            other if other >= newest.generation => Err(ClusterError::OtherRoster(other)),
+            _ => self.home.save_config(&Config { roster: newest.clone(), ..saved }),
         });
-        self.publish(roster);
+        if is_newer {
+            self.publish(roster);
+        }
         saving
     }
 

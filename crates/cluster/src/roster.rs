@@ -1,7 +1,8 @@
 //! The list of a cluster's members.
 //!
 //! A node trusts the roster in its own `cluster.toml`. It takes another from the network only
-//! if the operator signed it and its generation is higher, so any node can pass one on.
+//! if the operator signed it, its generation is higher and it brings back no revoked key. So any
+//! node can pass one on.
 
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,24 @@ impl Roster {
             Peer::Projection(id) => Some(id),
             _ => None,
         })
+    }
+
+    pub fn retired_projections(&self) -> usize {
+        self.retired.iter().filter(|member| !member.name.is_log()).count()
+    }
+
+    /// Whether it has a member whose key `other` has revoked.
+    pub(crate) fn revives_from(&self, other: &Self) -> bool {
+        self.node.iter().any(|member| other.retired.iter().any(|it| it.tls_key == member.tls_key))
+    }
+
+    /// Whether it is `earlier`, or could have been made from it.
+    pub(crate) fn follows(&self, earlier: &Self) -> bool {
+        let is_known = |member| self.node.contains(member) || self.retired.contains(member);
+        self == earlier
+            || self.generation > earlier.generation
+                && earlier.node.iter().all(is_known)
+                && earlier.retired.iter().all(|member| self.retired.contains(member))
     }
 
     /// A name that no projection has had.

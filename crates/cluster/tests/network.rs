@@ -165,6 +165,23 @@ async fn a_projections_key_is_not_a_log_replicas() {
 }
 
 #[tokio::test]
+async fn a_rival_list_is_refused_and_so_is_a_later_one_that_brings_back_a_revoked_key() {
+    let pair = Pair::new().await;
+    let (log, authority) =
+        (pair.load(LOG), Authority::open(&pair.home, pair.config.cluster).unwrap());
+    let (mut removal, mut rival) = (pair.config.roster.clone(), pair.config.roster.clone());
+    removal.admit(authority.enrol(PROJECTION, "elsewhere.invalid:1".parse().unwrap()).unwrap());
+    authority.seal(&mut removal).unwrap();
+    log.adopt(removal.clone()).unwrap();
+    for _generation in [2, 3] {
+        authority.seal(&mut rival).unwrap();
+        assert!(matches!(log.adopt(rival.clone()), Err(ClusterError::OtherRoster(2))));
+    }
+    log.adopt(removal.clone()).unwrap();
+    assert_eq!((&*log.roster(), &pair.home.config().unwrap().roster), (&removal, &removal));
+}
+
+#[tokio::test]
 async fn only_the_operator_can_revoke_a_key_and_that_ends_its_connections() {
     let pair = Pair::new().await;
     let (log, old) = (pair.load(LOG), pair.load(PROJECTION));

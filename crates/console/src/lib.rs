@@ -9,6 +9,7 @@ mod error;
 mod logins;
 mod moments;
 mod pages;
+mod places;
 mod receipts;
 mod refusals;
 mod tables;
@@ -19,11 +20,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
 use daybook_session::Engine;
 
 use self::logins::Logins;
+pub use self::places::{Place, Places};
 pub use self::receipts::cosign;
 
 /// The server puts this extension on every request that came over TLS.
@@ -65,7 +68,10 @@ pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
         .route_layer(from_fn_with_state(Arc::clone(&console), refusals::layer));
     pages::routes()
         .merge(composed)
-        .route("/api/login", post(logins::log_in))
+        .route(
+            "/api/login",
+            post(logins::log_in).layer(DefaultBodyLimit::max(logins::MAX_BODY_BYTES)),
+        )
         .route("/api/logout", post(logins::log_out))
         .route("/api/query", post(answers::query))
         .route("/api/csv", post(answers::csv))

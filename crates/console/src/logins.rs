@@ -17,10 +17,9 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
 
 use crate::error::{Answer, Refusal};
-use crate::{Console, Encrypted, Surroundings};
+use crate::{Console, Encrypted, Places, Surroundings};
 
 const LIFETIME: Duration = Duration::from_secs(12 * 3600);
 const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
@@ -28,7 +27,10 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 const MAX_LOGINS_PER_ROLE: usize = 100;
 /// Attempts that are waiting to be judged.
 const MAX_ATTEMPTS: usize = 256;
+const MAX_ATTEMPTS_PER_ADDRESS: usize = 32;
 const MAX_CREDENTIAL_BYTES: usize = 10_000;
+/// JSON may spell one byte with six.
+pub const MAX_BODY_BYTES: usize = 7 * MAX_CREDENTIAL_BYTES;
 
 /// Tokens are looked up by their hash, so the time that a lookup takes says nothing of them.
 type TokenHash = [u8; 32];
@@ -41,12 +43,15 @@ struct Visit {
 
 pub struct Logins {
     visits: Mutex<HashMap<TokenHash, Visit>>,
-    attempts: Semaphore,
+    attempts: Places,
 }
 
 impl Default for Logins {
     fn default() -> Self {
-        Self { visits: Mutex::default(), attempts: Semaphore::new(MAX_ATTEMPTS) }
+        Self {
+            visits: Mutex::default(),
+            attempts: Places::new(MAX_ATTEMPTS, MAX_ATTEMPTS_PER_ADDRESS),
+        }
     }
 }
 
@@ -111,9 +116,9 @@ pub async fn log_in<S: Surroundings>(
     Extension(from): Extension<Encrypted>,
     Json(credentials): Json<Credentials>,
 ) -> Answer<Json<Value>> {
-    // A task of its own, so that hanging up does not cut short the pause after a wrong password.
+    // A task of its own, so that hanging up does not free its place before it has been judged.
     let attempt = tokio::spawn(async move {
-        let _place = console.logins.attempts.try_acquire().map_err(|_| {
+        let _place = console.logins.attempts.take(from.peer.ip()).ok_or_else(|| {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, "too many logins at once; try again")
         })?;
         let role = credentials.role.clone();

@@ -34,6 +34,8 @@ enum Outcome {
     Nothing,
     Answer(Answer),
     Commit(Position),
+    /// The roster was refused for the one of this generation.
+    OtherRoster(u64),
 }
 
 /// An error is the node's reason, in words.
@@ -47,6 +49,8 @@ pub enum ControlError {
     Lost(#[from] io::Error),
     #[error("it refused: {0}")]
     Refused(String),
+    #[error("it has another list of members, of generation {0}")]
+    OtherRoster(u64),
 }
 
 /// The operator's connection to one node. After any error but a refusal, make a new one.
@@ -94,7 +98,10 @@ impl Control {
     async fn ask(&mut self, request: Request) -> Result<Outcome, ControlError> {
         let sending = timeout(SILENCE_LIMIT, frame::send(&mut self.0, &request));
         sending.await.map_err(io::Error::from)??;
-        receive_reply(&mut self.0).await?.map_err(ControlError::Refused)
+        match receive_reply(&mut self.0).await?.map_err(ControlError::Refused)? {
+            Outcome::OtherRoster(generation) => Err(ControlError::OtherRoster(generation)),
+            outcome => Ok(outcome),
+        }
     }
 }
 
@@ -116,6 +123,12 @@ async fn receive_reply(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Repl
 pub(crate) async fn serve(node: &Node, mut stream: Stream) {
     while let Ok(request) = frame::receive(&mut stream, MAX_FRAME_BYTES).await {
         let reply: Reply = match request {
+            // Before this node gives anything up for it.
+            Request::Adopt(roster) | Request::Leave(roster)
+                if let Err(refusal) = node.membership.check_roster(&roster) =>
+            {
+                reply_to(Err(refusal))
+            }
             Request::Adopt(roster) => adopt(node, roster).await,
             Request::Leave(roster) => {
                 // The reply goes first, since the roster ends this process.
@@ -167,10 +180,15 @@ async fn change(
 ) -> Reply {
     let membership = Arc::clone(&node.membership);
     let outcome = tokio::task::spawn_blocking(move || change(&membership)).await;
-    outcome
-        .map_err(|error| error.to_string())?
-        .map(|()| Outcome::Nothing)
-        .map_err(|error| error.to_string())
+    reply_to(outcome.map_err(|error| error.to_string())?)
+}
+
+fn reply_to(change: Result<(), ClusterError>) -> Reply {
+    match change {
+        Ok(()) => Ok(Outcome::Nothing),
+        Err(ClusterError::OtherRoster(generation)) => Ok(Outcome::OtherRoster(generation)),
+        Err(error) => Err(error.to_string()),
+    }
 }
 
 #[cfg(test)]

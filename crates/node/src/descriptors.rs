@@ -15,6 +15,8 @@ const OWN: usize = 96;
 const OWN_PER_CORE: usize = 2 * 4;
 /// Accepted connections that are not sessions: nodes, the console, cancel requests and refusals.
 const SPARE_SOCKETS: usize = 128;
+/// Anyone may open these, and each may hold a request's head in memory.
+const MOST_HTTP_SOCKETS: usize = 1024;
 
 /// A peer that has vanished is noticed after a minute of silence and six unanswered probes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
@@ -25,6 +27,7 @@ const KEEPALIVE_PROBES: u32 = 6;
 pub(crate) struct Descriptors {
     pub store_files: usize,
     pub sessions: usize,
+    pub http: usize,
     sockets: usize,
 }
 
@@ -35,7 +38,9 @@ impl Descriptors {
         let store_files = daybook_store::Options::default().max_open_files.min(limit / 4);
         let own = (OWN + OWN_PER_CORE * cores).min(limit / 2);
         let sockets = limit - store_files - own;
-        Self { store_files, sessions: sockets - SPARE_SOCKETS.min(sockets / 2), sockets }
+        let spare = SPARE_SOCKETS.min(sockets / 2);
+        let http = (spare / 2).max(MOST_HTTP_SOCKETS.min(sockets / 16));
+        Self { store_files, sessions: sockets - spare, http, sockets }
     }
 }
 

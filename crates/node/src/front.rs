@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use daybook_cluster::handshake::{self, HandshakeError};
 use daybook_cluster::{Address, Lane, Peer};
+use daybook_console::Places;
 use daybook_lock::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use crate::descriptors::{Acceptor, Slot};
+use crate::descriptors::{Acceptor, Descriptors, Slot};
 use crate::node::Role;
 use crate::{Node, control, cosign, http};
 
@@ -68,12 +69,15 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 struct Front {
     node: Arc<Node>,
     routes: Router,
+    http_places: Places,
     last_refusal: Mutex<Option<Instant>>,
 }
 
 pub(crate) async fn serve(listener: TcpListener, node: Arc<Node>) {
     let routes = http::routes(node.clone());
-    let front = Arc::new(Front { node, routes, last_refusal: Mutex::new(None) });
+    let most = Descriptors::of_process().http;
+    let http_places = Places::new(most, most / 2);
+    let front = Arc::new(Front { node, routes, http_places, last_refusal: Mutex::new(None) });
     let acceptor = Acceptor::new(listener);
     loop {
         match acceptor.accept().await {
@@ -93,9 +97,13 @@ impl Front {
         // Boxed, so that each connection is not as large as all of these.
         match protocol {
             Protocol::Member => Box::pin(self.member(socket, from)).await,
-            Protocol::Http => Box::pin(http::plain(socket, self.routes.clone())).await,
-            Protocol::Https => {
-                Box::pin(http::secure(socket, &self.node, self.routes.clone())).await
+            Protocol::Http | Protocol::Https => {
+                let Some(_place) = self.http_places.take(from.ip()) else { return };
+                http::limit_stalls(&socket);
+                match protocol {
+                    Protocol::Http => Box::pin(http::plain(socket, self.routes.clone())).await,
+                    _ => Box::pin(http::secure(socket, &self.node, self.routes.clone())).await,
+                }
             }
             Protocol::Sql => {
                 if let Role::Projection(projection) = &self.node.role {

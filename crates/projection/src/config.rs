@@ -19,6 +19,8 @@ pub struct Config {
     /// How long after asking for a commit point, and applying it, local reads may go on.
     /// The same on every projection.
     pub freshness: Duration,
+    /// Shortens this projection's own answering, and not its waits for the others.
+    pub own_freshness: Duration,
     pub feed_from: FeedFrom,
     /// Progress is reported to the source after this many bytes. Keep it well below the
     /// log's feed window.
@@ -40,6 +42,7 @@ impl Config {
             peers,
             process,
             freshness: Self::FRESHNESS,
+            own_freshness: Duration::MAX,
             feed_from: FeedFrom::Followers,
             report_bytes: 256 << 10,
             copy_trial: Duration::from_millis(300),

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
 use daybook_catalog::RoleId;
@@ -18,6 +18,8 @@ use tokio::sync::Notify;
 
 use crate::activity::Activity;
 use crate::holdings::SessionHoldings;
+use crate::lockout::Admission;
+use crate::permit::Readable;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
 
@@ -32,6 +34,10 @@ pub(crate) struct Caller {
     pub engine: Engine,
     pub role: RoleId,
     pub name: String,
+    /// Set once its password has been proved.
+    pub admission: OnceLock<Admission>,
+    /// As of its last query of a table that shows other tables' rows.
+    pub readable: Mutex<Option<Arc<Readable>>>,
     /// `None` within the process.
     pub peer: Option<SocketAddr>,
     /// The peer's host as text, or empty.
@@ -178,6 +184,8 @@ impl Engine {
                     engine: self.clone(),
                     role,
                     name: name.to_owned(),
+                    admission: OnceLock::new(),
+                    readable: Mutex::default(),
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },

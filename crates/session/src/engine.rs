@@ -17,11 +17,11 @@ use ring::hmac;
 use crate::caller::Callers;
 use crate::counts::Counts;
 use crate::holdings::Holdings;
-use crate::login::Turnstiles;
 use crate::plans::Sources;
 use crate::settings::Settings;
 use crate::threads::Threads;
 use crate::transaction::Budget;
+use crate::turnstile::Turnstiles;
 use crate::{CancelKey, Stats};
 
 #[derive(Clone, Debug)]

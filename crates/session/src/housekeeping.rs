@@ -46,7 +46,7 @@ impl Engine {
             }
         };
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
-        tokio::join!(read_log, retention, sweeps);
+        tokio::join!(read_log, retention, sweeps, self.end_locked_out_sessions());
     }
 
     /// Deletes the records of request ids that have expired, and counts them.

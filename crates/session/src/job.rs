@@ -9,7 +9,7 @@ use daybook_pgcatalog::Names;
 use daybook_projection::Transaction;
 use daybook_query::{Env, Sink};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Context, Result, SqlError, SqlState, Timestamp, Value};
+use daybook_value::{Context, Result, Timestamp, Value};
 use daybook_write::{Drawn, Execution};
 use tokio::time::Instant;
 
@@ -202,7 +202,8 @@ impl Job {
         if pace == Pace::Brief && (is_long() || self.caller.must_wait_to_read(sight.today)) {
             return Ok(false);
         }
-        check_role(&self.caller, sight.today)?;
+        self.caller.check_role(sight.today)?;
+        plan.needs.note(&self.caller, sight.today);
         plan.bound.check(sight.today, self.caller.role)?;
         if plan.explain.is_some() {
             plan.bound.check_explain(sight.today, self.caller.role)?;
@@ -251,7 +252,7 @@ impl Job {
         params: &[Value],
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
-        check_role(&self.caller, target.catalog)?;
+        self.caller.check_role(target.catalog)?;
         let budget = &Budget::new(self, target.pace);
         let Some(past) = target.past else {
             return self.write_with(budget, target, params, None, work);
@@ -315,13 +316,4 @@ pub struct Target<'a> {
     pub past: Option<&'a Past>,
     /// Only a plan that waits for nothing may be brief: a write cannot be declined halfway.
     pub pace: Pace,
-}
-
-/// A session outlives nothing that its login rested on.
-fn check_role(caller: &Caller, today: &Catalog) -> Result<()> {
-    if today.role(caller.role).is_some_and(|role| role.login) {
-        return Ok(());
-    }
-    let message = format!("role \"{}\" has been dropped, or may no longer log in", caller.name);
-    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
 }

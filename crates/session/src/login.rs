@@ -1,6 +1,5 @@
 //! Opening a session. The password is proved by the caller, against a verifier from here.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use daybook_read_log::Room;
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
-use tokio::sync::Mutex;
 
 use crate::caller::Seat;
 use crate::engine::Shared;
@@ -22,25 +20,6 @@ use crate::{Engine, Pass, Session};
 /// How long a login waits to see the newest roles. After that it goes by those it has, if they are
 /// as fresh as a read of the past needs.
 const FRESH_ROLES_WAIT: Duration = Duration::from_millis(500);
-/// How long a wrong password holds up every attempt from its address for its role.
-const FAILURE_PAUSE: Duration = Duration::from_millis(500);
-const TURNSTILES: usize = 4096;
-
-/// A proof is judged while holding the lock that its address and role hash to, so guessing on
-/// many connections at once is no faster than guessing on one.
-pub(crate) struct Turnstiles {
-    locks: Vec<Mutex<()>>,
-    hasher: RandomState,
-}
-
-impl Default for Turnstiles {
-    fn default() -> Self {
-        Self {
-            locks: (0..TURNSTILES).map(|_| Mutex::new(())).collect(),
-            hasher: RandomState::new(),
-        }
-    }
-}
 
 /// A client that has named a role. Nothing about it tells whether the role exists.
 pub struct Login {
@@ -116,18 +95,16 @@ impl Login {
     /// Runs `proof` in its turn, and refuses after a pause if it gives `None`.
     pub async fn judge<T>(self, proof: impl FnOnce() -> Option<T>) -> Result<(Self, T)> {
         let engine = self.seat.0.engine.clone();
-        let Turnstiles { locks, hasher } = &engine.0.turnstiles;
-        let hash = hasher.hash_one((&self.seat.0.address, self.role()));
-        let _turn = locks[hash as usize % locks.len()].lock().await;
+        let turn = engine.0.turnstiles.enter(&self.seat.0.address, self.role()).await?;
         // The exchange went at the client's pace, and the password may have changed during it.
         let today = role_in(&engine.0, &roles_in_force(&engine.0).await?, self.role())?;
-        let secret = |role: &Role| (role.id, role.login, role.sealed_verifier.clone());
+        let secret = |role: &Role| (role.id, role.lockouts, role.sealed_verifier.clone());
         let is_current = |role: &Role| today.as_ref().map(secret) == Some(secret(role));
         match proof().filter(|_| self.role.as_ref().is_none_or(is_current)) {
             Some(proved) => Ok((self, proved)),
             None => {
                 let refusal = self.refuse();
-                tokio::time::sleep(FAILURE_PAUSE).await;
+                tokio::time::sleep_until(turn.fail()).await;
                 Err(refusal)
             }
         }
@@ -142,6 +119,7 @@ impl Login {
 }
 
 pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Result<Session> {
+    seat.0.admit(role);
     let mut settings = seat.0.engine.0.default_settings.clone();
     settings.fix("session_authorization", &role.name);
     settings.fix("is_superuser", if role.superuser { "on" } else { "off" });

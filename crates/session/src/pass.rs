@@ -15,8 +15,8 @@ use crate::engine::Shared;
 use crate::login::{check_serving, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 
-/// Opens sessions on any projection of the cluster, until it expires or the role's password
-/// changes. It is as secret as that password. A projection's files are enough to make one, so take
+/// Opens sessions on any projection of the cluster, until it expires, or the role's password
+/// changes or it loses `LOGIN`. It is as secret as that password. A projection's files are enough to make one, so take
 /// none from the network but from a present member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
@@ -33,7 +33,7 @@ struct Claim {
 
 impl Claim {
     fn signed_bytes(&self, role: &Role) -> Vec<u8> {
-        let signed = ("pass", self, role.id, role.login, &role.sealed_verifier);
+        let signed = ("pass", self, role.id, role.lockouts, &role.sealed_verifier);
         postcard::to_stdvec(&signed).expect("a claim always encodes")
     }
 }

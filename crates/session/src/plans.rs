@@ -14,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::host::WatchedNames;
+use crate::permit::Needs;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
 /// About what a byte of SQL takes once it is a tree and a plan.
@@ -82,6 +83,7 @@ pub enum Plan {
 pub struct ReadPlan {
     pub query: daybook_query::Plan,
     pub bound: Bound,
+    pub needs: Arc<Needs>,
     pub explain: Option<Explain>,
     /// Whether it, or a view beneath it, may ask what time it is.
     pub uses_clock: bool,
@@ -101,7 +103,8 @@ impl ReadPlan {
 
     pub fn outcome(&self, layout: Layout, rows: Rows) -> Outcome {
         let count = self.explain.is_none().then_some(rows.len() as u64);
-        Outcome::with_rows(Tag::new(self.command(), count), layout, rows)
+        let outcome = Outcome::with_rows(Tag::new(self.command(), count), layout, rows);
+        Outcome { needs: Some(Arc::clone(&self.needs)), ..outcome }
     }
 }
 
@@ -266,9 +269,15 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            let uses_system = names.is_used.get();
-            plan =
-                Plan::Read(Box::new(ReadPlan { query, bound, explain, uses_clock, uses_system }));
+            let (uses_system, needs) = (names.is_used.get(), Needs::new(&bound, catalog));
+            plan = Plan::Read(Box::new(ReadPlan {
+                query,
+                bound,
+                needs,
+                explain,
+                uses_clock,
+                uses_system,
+            }));
         }
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());

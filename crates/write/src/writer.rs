@@ -115,19 +115,24 @@ impl Writer {
         Self { check_setting, ..self }
     }
 
+    /// The part of [`Writer::follow_up`] that only waits, and so needs no thread.
+    pub async fn await_everywhere(&self, work: &mut FollowUp, position: Position) {
+        if std::mem::take(&mut work.everywhere) {
+            self.projection.await_everywhere(position).await;
+        }
+    }
+
     /// Finishes a statement whose transaction committed at `position`, and returns the position
     /// of its last entry. Building an index reads the whole table on the polling thread.
     pub async fn follow_up(
         &self,
-        work: FollowUp,
+        mut work: FollowUp,
         position: Position,
         label: &Label<'_>,
         wait_limit: Duration,
         cancel: &AtomicBool,
     ) -> Result<Position, Stopped> {
-        if work.everywhere {
-            self.projection.await_everywhere(position).await;
-        }
+        self.await_everywhere(&mut work, position).await;
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };

@@ -315,7 +315,8 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
         (
             having(&|p| p.generation < generation),
             "The list of members is out of date on",
-            "It spreads by itself. If this lasts, copy this cluster.toml over theirs.",
+            "It spreads from any node that has it. If none does, run the last `daybook member` \
+             command again, or copy this cluster.toml over theirs.",
         ),
         (
             having(&|p| p.generation > generation),

@@ -92,11 +92,15 @@ impl ProjectionHandle {
         let store = open_store(disk.clone(), settings, &health).map_err(NodeError::Store)?;
         let logs = roster.logs().count() as u8;
         let config = Config {
-            freshness: Duration::from_millis(settings.stale_after_ms),
+            own_freshness: Duration::from_millis(settings.stale_after_ms),
             ..Config::new(id, logs, roster.projections().collect(), rand::random())
         };
         let waker = Arc::new(Waker::default());
         let projection = Projection::new(config, store, waker.clone());
+        // It cannot tell how long ago that was.
+        if roster.retired_projections() > 0 {
+            projection.note_revoked_peer();
+        }
 
         let comparison =
             Comparison::start(&projection, disk.clone(), network, settings.compare_percent);

@@ -188,17 +188,22 @@ fn talk_to_peers(
 ) {
     let mut effects = Vec::new();
     let mut next_tick = Instant::now();
+    let mut retired = 0;
     rosters.mark_changed();
     loop {
-        if rosters.has_changed().unwrap_or(false) {
-            let members = rosters.borrow_and_update().projections().collect();
-            projection.step_peers(PeerInput::Members(members), &mut effects);
-        }
         let wait = next_tick.checked_duration_since(Instant::now());
         let input = wait.and_then(|wait| inputs.recv_timeout(wait).ok()).unwrap_or_else(|| {
             next_tick = Instant::now() + TICK;
             PeerInput::Tick
         });
+        // Before the input, which may come from a peer's successor.
+        if rosters.has_changed().unwrap_or(false) {
+            let roster = rosters.borrow_and_update().clone();
+            if std::mem::replace(&mut retired, roster.retired_projections()) != retired {
+                projection.note_revoked_peer();
+            }
+            projection.step_peers(PeerInput::Members(roster.projections().collect()), &mut effects);
+        }
         projection.step_peers(input, &mut effects);
         super::send(network, &mut effects);
     }

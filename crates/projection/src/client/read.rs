@@ -57,6 +57,14 @@ impl Projection {
         let mut waits = Waits::new(self, longest);
         waits.reply(longest, |desk, by| desk.roll_call().wait(position, by)).await;
     }
+
+    /// Another projection's key has been revoked, perhaps just now. No roll call can reach that
+    /// process, and it may go on answering for as long as one that has lost the log.
+    pub fn note_revoked_peer(&self) {
+        // The leader may hear of it a little later than this projection.
+        let silent_from = self.0.host.now() + self.0.config.freshness.mul_f64(1.1);
+        self.0.desk.lock().roll_call().hold_until(silent_from);
+    }
 }
 
 /// A view with an entry later than `time`. Until then, more entries could still fall before it.

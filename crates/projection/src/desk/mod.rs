@@ -74,7 +74,7 @@ impl Desk {
             roll_call,
             repairing: false,
             logs: config.logs,
-            freshness: config.freshness,
+            freshness: config.freshness.min(config.own_freshness),
             state: State::Recovering,
             commit: view.tip().position,
             view,

@@ -14,29 +14,30 @@ const ASK_EVERY: Duration = Duration::from_millis(5);
 pub(crate) struct RollCall {
     /// The highest position that each peer has been serving. It never serves a lower one again.
     applied: BTreeMap<ProjectionId, Position>,
-    /// The other members. While anyone waits, `applied` also keeps those that were removed,
-    /// because they may still be answering.
-    peers: Vec<ProjectionId>,
+    /// Until then, a process that is no longer a member may be answering.
+    held_until: Option<Time>,
     waiters: Vec<(Position, Waiter<()>)>,
     asked: Time,
 }
 
 impl RollCall {
     pub fn set_members(&mut self, own: ProjectionId, members: &[ProjectionId]) {
-        self.peers = members.iter().copied().filter(|&peer| peer != own).collect();
-        for &peer in &self.peers {
+        self.applied.retain(|peer, _| members.contains(peer));
+        for &peer in members.iter().filter(|&&peer| peer != own) {
             self.applied.entry(peer).or_default();
         }
     }
 
+    /// Call it before such a process leaves the members, or another takes its name.
+    pub fn hold_until(&mut self, time: Time) {
+        self.held_until = self.held_until.max(Some(time));
+    }
+
     pub fn members(&self) -> Vec<ProjectionId> {
-        self.peers.clone()
+        self.applied.keys().copied().collect()
     }
 
     pub fn wait(&mut self, position: Position, deadline: Time) -> Reply<()> {
-        if self.waiters.is_empty() {
-            self.applied.retain(|peer, _| self.peers.contains(peer));
-        }
         let (waiter, reply) = Waiter::until(deadline);
         self.waiters.push((position, waiter));
         self.release();
@@ -49,6 +50,9 @@ impl RollCall {
     }
 
     fn release(&mut self) {
+        if self.held_until.is_some() {
+            return;
+        }
         let least = self.applied.values().min();
         let done = |(position, _): &mut (Position, _)| least.is_none_or(|least| least >= position);
         self.waiters.extract_if(.., done).for_each(|(_, waiter)| waiter.answer(()));
@@ -65,6 +69,8 @@ impl RollCall {
 
     pub fn expire(&mut self, now: Time) {
         self.waiters.retain(|(_, waiter)| waiter.is_waiting(now));
+        self.held_until.take_if(|until| *until <= now);
+        self.release();
     }
 }
 
@@ -96,14 +102,19 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_removed_during_a_wait_holds_up_only_that_wait() {
-        let (mut call, position) = (call_of(&[0, 1]), Position::new(9));
-        let mut during = call.wait(position, Time(10));
-        set(&mut call, &[0]);
-        call.expire(Time(9));
-        assert_eq!(during.try_recv(), Ok(None));
-        call.expire(Time(10));
-        assert_eq!(call.wait(position.next(), Time(20)).try_recv(), Ok(Some(())));
-        assert_eq!(call.members(), []);
+    fn a_removed_or_replaced_peer_holds_up_every_wait_until_it_must_be_silent() {
+        for members in [&[0][..], &[0, 1]] {
+            let (mut call, position) = (call_of(&[0, 1]), Position::new(9));
+            let during = call.wait(position, Time(u64::MAX));
+            call.hold_until(Time(10));
+            set(&mut call, members);
+            call.heard(ProjectionId(1), position);
+            let mut replies = [during, call.wait(position, Time(u64::MAX))];
+            call.expire(Time(9));
+            assert!(replies.iter_mut().all(|reply| reply.try_recv() == Ok(None)));
+            call.expire(Time(10));
+            assert!(replies.iter_mut().all(|reply| reply.try_recv() == Ok(Some(()))));
+            assert_eq!(call.wait(position, Time(20)).try_recv(), Ok(Some(())));
+        }
     }
 }

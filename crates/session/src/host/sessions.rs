@@ -32,7 +32,11 @@ pub(super) const ACTIVITY: SessionTable = SessionTable {
     rows: |host, _, _, emit| {
         let rows = host.job.activity.get_or_init(|| {
             let callers = host.job.shared().callers.all();
-            callers.iter().filter(|it| governs(host, it)).map(|it| row(it).into()).collect()
+            callers
+                .iter()
+                .filter(|it| it.is_admitted() && governs(host, it))
+                .map(|it| row(it).into())
+                .collect()
         });
         for row in rows.iter() {
             if !emit(row)? {

@@ -108,6 +108,7 @@ impl Session {
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
         let rows = &mut self.cursors.get_mut(name).ok_or_else(|| no_cursor(name))?.rows;
+        rows.pause();
         if is_move {
             let mut moved = 0;
             while moved < count && rows.next().await?.is_some() {

@@ -229,6 +229,9 @@ impl Session {
         self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(&call);
         self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
+        if !call.is_query() || call.locks_rows() {
+            self.caller().check_role_now()?;
+        }
         self.refuse_rest_of_batch(&call)?;
         if self.may_be_retry(&call) {
             Box::pin(self.refuse_retry(&call)).await?;

@@ -188,9 +188,9 @@ impl Session {
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
             }),
         };
-        Ok(match stream::start(&job, source, &layout, plan.command()).await? {
+        Ok(match stream::start(&job, source, &layout, plan).await? {
             Start::Whole(rows) => Reply::Done(plan.outcome(layout, rows)),
-            Start::Long(rows, _) => Reply::Streaming(Box::new(rows)),
+            Start::Long(rows, _) => Reply::Streaming(rows),
         })
     }
 }

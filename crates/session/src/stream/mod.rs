@@ -18,6 +18,8 @@ pub use self::producer::Source;
 use crate::caller::Caller;
 use crate::holdings::Claim;
 use crate::job::Job;
+use crate::permit::{Needs, Permit};
+use crate::plans::ReadPlan;
 use crate::threads::Lane;
 use crate::{Layout, Outcome, Rows, Tag, TrueAt, errors};
 
@@ -64,7 +66,7 @@ impl Drop for Parcel {
 
 pub(crate) enum Start {
     Whole(Rows),
-    Long(RowStream, Seen),
+    Long(Box<RowStream>, Seen),
 }
 
 /// Runs a query on a thread of its own, and waits for its first batch.
@@ -72,7 +74,7 @@ pub(crate) async fn start(
     job: &Job,
     source: Source,
     layout: &Layout,
-    command: &'static str,
+    plan: &ReadPlan,
 ) -> Result<Start> {
     let permit = job.caller.thread_in_time(Lane::Queries).await?;
     let ((channel, receiver), is_packed) = (mpsc::channel(1), source.is_packed);
@@ -84,14 +86,24 @@ pub(crate) async fn start(
     if is_last && !is_packed {
         return Ok(Start::Whole(mem::take(&mut rows.rows)));
     }
-    let (layout, tag, seen) = (layout.clone(), Tag::counted(command, 0), Arc::clone(&rest.seen));
+    let (layout, tag, seen) =
+        (layout.clone(), Tag::counted(plan.command(), 0), Arc::clone(&rest.seen));
     let read_bytes = Some(job.call.arguments.read_bytes()).filter(|&it| it > 0 && !is_last);
     rest._arguments = read_bytes.map(|bytes| Claim::new(&job.caller, bytes)).transpose()?;
     let rest = (!is_last).then(|| Box::new(rest));
-    Ok(Start::Long(
-        RowStream { layout, tag, rows, next: 0, rest, shared: Vec::new(), is_packed, at: None },
-        seen,
-    ))
+    let needs = Some(Arc::clone(&plan.needs));
+    let permit = Some(Permit::new(&job.caller, needs.clone()));
+    let rows = RowStream {
+        layout,
+        tag,
+        rows,
+        rest,
+        is_packed,
+        needs,
+        permit,
+        ..Outcome::default().into()
+    };
+    Ok(Start::Long(Box::new(rows), seen))
 }
 
 /// The batches still to come.
@@ -129,6 +141,10 @@ pub struct RowStream {
     /// Each of its rows is one value, which holds several rows of a COPY.
     pub(crate) is_packed: bool,
     pub(crate) at: Option<TrueAt>,
+    needs: Option<Arc<Needs>>,
+    /// Checked for each later batch, and when the client comes back. `None` until either can happen.
+    permit: Option<Box<Permit>>,
+    has_paused: bool,
 }
 
 impl RowStream {
@@ -147,9 +163,13 @@ impl RowStream {
     }
 
     async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {
+        if mem::take(&mut self.has_paused) {
+            self.check_permit().await?;
+        }
         while self.next == self.rows.len() {
             let Some(rest) = &mut self.rest else { return Ok(None) };
             let (rows, is_last) = rest.next().await?;
+            self.check_permit().await?;
             self.rest.take_if(|_| is_last);
             let mut spent = mem::replace(&mut self.rows, rows);
             // What is collected has a limit of its own.
@@ -159,6 +179,16 @@ impl RowStream {
         }
         self.next += 1;
         Ok(Some(self.rows.row(self.next - 1)))
+    }
+
+    async fn check_permit(&mut self) -> Result<()> {
+        let Some(permit) = &self.permit else { return Ok(()) };
+        Box::pin(permit.check()).await
+    }
+
+    /// Call when its client has stopped reading, or comes back for more.
+    pub(crate) fn pause(&mut self) {
+        self.has_paused = true;
     }
 
     /// Call once the outcome of the last [`RowStream::collect`] is likely to be gone.
@@ -175,11 +205,17 @@ impl RowStream {
             rows.keep(row)?;
         }
         let tag = self.tag(rows.len() as u64);
-        Ok(Outcome { at: self.at, ..Outcome::with_rows(tag, self.layout.clone(), rows) })
+        Ok(Outcome {
+            at: self.at,
+            needs: self.needs.clone(),
+            ..Outcome::with_rows(tag, self.layout.clone(), rows)
+        })
     }
 
     /// Counts its rows among what the session holds, now that the client has left it open.
     pub(crate) fn set_aside(&mut self, caller: &Arc<Caller>) -> Result<()> {
+        self.permit.get_or_insert_with(|| Permit::new(caller, self.needs.clone()));
+        self.pause();
         if self.rows.claim.is_none() {
             self.rows.claim = Some(Claim::new(caller, self.rows.memory_bytes())?);
         }
@@ -204,6 +240,9 @@ impl From<Outcome> for RowStream {
             shared: Vec::new(),
             is_packed: false,
             at: outcome.at,
+            needs: outcome.needs,
+            permit: None,
+            has_paused: false,
         }
     }
 }

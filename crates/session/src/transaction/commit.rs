@@ -220,7 +220,8 @@ impl Work {
         let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
         let follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
-        for follow_up in follow_ups {
+        for mut follow_up in follow_ups {
+            self.caller.engine.0.writer.await_everywhere(&mut follow_up, committed).await;
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
             let work = tokio::task::spawn_blocking(move || {

@@ -206,5 +206,5 @@ fn is_own(Step { order, result }: &Step) -> bool {
 
 /// Whether the statement got as far as running. If not, its error is no outcome.
 fn has_run(error: &SqlError) -> bool {
-    !crate::is_stale(error) && !is_about_parameter(error)
+    !crate::is_stale(error) && !is_about_parameter(error) && !crate::lockout::is_lockout(error)
 }

@@ -49,14 +49,14 @@ impl Work {
             is_packed: false,
             digest: Some(Digest::new(Arc::clone(&layout.columns))),
         };
-        let whole = match stream::start(job, source, &layout, plan.command()).await {
+        let whole = match stream::start(job, source, &layout, plan).await {
             Ok(Start::Long(mut rows, seen)) => {
                 let effect = Effect { is_drivers, ..Effect::of_stream(*seen.lock()) };
                 let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
                 rows.at = Some(TrueAt { position, basis });
                 self.streams.push(Streaming { place: self.steps.len(), position, seen });
                 self.lent = Some(run);
-                return Ok((effect, Some(rows)));
+                return Ok((effect, Some(*rows)));
             }
             Ok(Start::Whole(rows)) => Ok(rows),
             Err(error) => Err(error),

@@ -99,7 +99,7 @@ async fn a_new_password_restarts_nobody_and_a_revoked_role_never_commits() {
 
     ann.query("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
     admin.query("ALTER ROLE ann NOLOGIN").await.unwrap();
-    assert_eq!(say(&mut ann, "COMMIT").await, ["error 40001"]);
+    assert_eq!(say(&mut ann, "COMMIT").await, ["error 42501"]);
     admin.query("ALTER ROLE ann LOGIN").await.unwrap();
     assert_eq!(verifier().await.stored_key, second.stored_key);
 }

@@ -19,6 +19,7 @@ mod readers;
 mod repeats;
 mod reruns;
 mod retries;
+mod revocations;
 mod schema_errors;
 mod shared_threads;
 mod shown;

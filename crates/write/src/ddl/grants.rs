@@ -37,7 +37,6 @@ impl Editor<'_, '_> {
         let ast::Revoke { grant_option_for, privileges, objects, grantees, granted_by, cascade: _ } =
             revoke;
         refuse_if(*grant_option_for || granted_by.is_some(), "GRANT OPTION FOR or GRANTED BY")?;
-        self.follow_up().everywhere = true;
         self.change_grants(Direction::Revoke, privileges, objects.as_ref(), grantees)
     }
 

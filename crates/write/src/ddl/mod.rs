@@ -75,6 +75,10 @@ pub(crate) fn execute(
 ) -> Result<Outcome> {
     with_editor(command, before, run, |editor| {
         editor.edit(statement)?;
+        // Even if it changed nothing: an earlier try may have, and may still be waiting.
+        if matches!(command, "REVOKE" | "REVOKE ROLE" | "ALTER ROLE" | "DROP ROLE") {
+            editor.follow_up().everywhere = true;
+        }
         editor.catalog.name_clashing_sequences();
         editor.follow_classes(statement)?;
         editor.check_definitions()

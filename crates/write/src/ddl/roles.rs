@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
 
-use daybook_catalog::{Catalog, Change, Role, RoleId, Verifier};
+use daybook_catalog::{Catalog, Change, Role, RoleId, Verifier, is_portable_password};
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -110,8 +110,8 @@ impl Editor<'_, '_> {
             let Change { key, value } = role.password_change();
             keys::set(self.run.txn, key, value)?;
         }
+        role.lockouts += u64::from(stored.login && !role.login);
         self.catalog.put_role(Role { sealed_verifier: stored.sealed_verifier, ..role });
-        self.follow_up().everywhere = true;
         Ok(())
     }
 
@@ -143,9 +143,6 @@ impl Editor<'_, '_> {
         if role.read_log_mode() < recorded && role.id == self.run.role {
             return Err(denied("a role cannot weaken the recording of its own reads")
                 .with_hint("Another superuser can."));
-        }
-        if role.read_log_mode() > recorded {
-            self.follow_up().everywhere = true;
         }
         self.catalog.put_role(role);
         Ok(())
@@ -189,7 +186,6 @@ impl Editor<'_, '_> {
         }
         forget(&mut self.catalog, id);
         keys::set(self.run.txn, id.password_key(), None)?;
-        self.follow_up().everywhere = true;
         Ok(())
     }
 
@@ -209,7 +205,6 @@ impl Editor<'_, '_> {
         for (member, group) in self.memberships(roles, grantees)? {
             edit(&mut self.catalog, member, |member| member.member_of.remove(&group));
         }
-        self.follow_up().everywhere = true;
         Ok(())
     }
 
@@ -301,5 +296,12 @@ fn verifier(password: &ast::Password) -> Result<Option<Verifier>> {
         .strip_prefix("md5")
         .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()));
     refuse_if(is_md5, "an MD5 password hash")?;
+    if !is_portable_password(&text) {
+        return Err(SqlError::invalid_parameter(
+            "some drivers could not log in with this password",
+        )
+        .with_detail("They normalize its unusual characters in different ways.")
+        .with_hint("Choose another."));
+    }
     Ok((!text.is_empty()).then(|| Verifier::parse(&text).unwrap_or_else(|| Verifier::new(&text))))
 }

@@ -50,6 +50,10 @@ impl Editor<'_, '_> {
         let (mut columns, read) = self.bind_view(query)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
+        if was_replaced {
+            // The new query may show less.
+            self.follow_up().everywhere = true;
+        }
         let id = match &replaced {
             Some(old) => self.check_replacement(old, &columns, &read)?,
             None => self.new_relation(&name)?,

@@ -1,0 +1,73 @@
+//! A session outlives nothing that its login rested on.
+
+use std::time::Duration;
+
+use daybook_catalog::{Catalog, Role};
+use daybook_format::Position;
+use daybook_value::{Result, SqlError, SqlState};
+
+use crate::Engine;
+use crate::caller::Caller;
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const LOCKED_OUT: &str = "has been dropped, or has lost LOGIN since this session began";
+
+/// What a proved login rested on.
+pub(crate) struct Admission {
+    /// An older catalog, such as a store has while it is rebuilt, says nothing of this login.
+    version: Position,
+    lockouts: u64,
+}
+
+impl Caller {
+    pub fn admit(&self, role: &Role) {
+        let version = self.engine.0.projection.view().schema_changed();
+        self.admission.get_or_init(|| Admission { version, lockouts: role.lockouts });
+    }
+
+    /// Until then its name is only what a stranger has typed.
+    pub fn is_admitted(&self) -> bool {
+        self.admission.get().is_some()
+    }
+
+    pub fn check_role(&self, today: &Catalog) -> Result<()> {
+        let holds = |login: &Admission| {
+            today.version() < login.version
+                || today.role(self.role).is_some_and(|it| it.login && it.lockouts == login.lockouts)
+        };
+        if self.admission.get().is_none_or(holds) {
+            return Ok(());
+        }
+        let message = format!("role \"{}\" {LOCKED_OUT}", self.name);
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// The same, by the newest catalog that this projection has.
+    pub fn check_role_now(&self) -> Result<()> {
+        self.check_role(&*self.engine.0.local_catalog()?)
+    }
+}
+
+/// Whether [`Caller::check_role`] gave this error. No entry may record it, since the entry would
+/// carry a name that may now be another role's.
+pub(crate) fn is_lockout(error: &SqlError) -> bool {
+    error.code == SqlState::INSUFFICIENT_PRIVILEGE && error.message.ends_with(LOCKED_OUT)
+}
+
+impl Engine {
+    /// Ends such sessions even if they ask nothing more, since they may hold locks. Never returns.
+    pub(crate) async fn end_locked_out_sessions(&self) {
+        let mut swept = Position::ORIGIN;
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            if self.0.projection.view().schema_changed() != swept
+                && let Ok(today) = self.0.local_catalog()
+            {
+                let callers = self.0.callers.all();
+                let ended = callers.iter().filter(|caller| caller.check_role(&today).is_err());
+                ended.for_each(|caller| caller.terminate());
+                swept = today.version();
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Once access has been taken away, no session, cursor or past position shows the value.
+
+use std::time::Duration;
+
+use daybook_session::{Reply, Session, Then};
+
+use crate::{Cluster, say};
+
+const SCHEMA: &str = "
+    CREATE TABLE rx (k INT PRIMARY KEY, v TEXT);
+    INSERT INTO rx SELECT n, 'marked' FROM generate_series(1, 12000) n;
+    CREATE VIEW shown AS SELECT * FROM rx";
+
+/// How the role `r` gets to read, from what, and how that ends.
+const WAYS: [(&str, &str, &str); 10] = [
+    ("GRANT SELECT ON rx TO r", "rx", "REVOKE SELECT ON rx FROM r"),
+    ("GRANT SELECT ON rx TO PUBLIC", "rx", "REVOKE ALL ON rx FROM PUBLIC"),
+    ("CREATE ROLE g ROLE r; GRANT SELECT ON rx TO g", "rx", "REVOKE g FROM r"),
+    ("CREATE ROLE h ROLE r; GRANT SELECT ON rx TO h", "rx", "DROP ROLE h"),
+    ("ALTER TABLE rx OWNER TO r", "rx", "ALTER TABLE rx OWNER TO admin"),
+    ("ALTER ROLE r SUPERUSER", "rx", "ALTER ROLE r NOSUPERUSER"),
+    ("GRANT SELECT ON rx TO r", "rx", "ALTER ROLE r NOLOGIN; ALTER ROLE r LOGIN"),
+    ("GRANT SELECT ON rx TO r", "rx", "DROP ROLE r; CREATE ROLE r LOGIN SUPERUSER"),
+    ("GRANT SELECT ON rx TO r", "daybook.changes(0)", "REVOKE SELECT ON rx FROM r"),
+    (
+        "GRANT SELECT ON shown TO r",
+        "shown",
+        "CREATE OR REPLACE VIEW shown AS SELECT * FROM rx WHERE k < 0",
+    ),
+];
+
+async fn shows(session: &mut Session, script: &str) -> bool {
+    say(session, script).await.iter().any(|line| line.contains("marked"))
+}
+
+#[tokio::test]
+async fn no_way_to_read_outlasts_any_way_to_take_access_away() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(SCHEMA).await.unwrap();
+    for (grant, source, revocation) in WAYS {
+        admin.query(&format!("DROP ROLE IF EXISTS r; CREATE ROLE r LOGIN; {grant}")).await.unwrap();
+        let (all, position) = (format!("SELECT * FROM {source}"), admin.position().unwrap());
+        let mut readers = Vec::new();
+        for (opening, reading) in [
+            (String::new(), format!("{all} LIMIT 1")),
+            (format!("SET daybook.as_of_position = {position}"), format!("{all} LIMIT 1")),
+            (format!("BEGIN; DECLARE c CURSOR FOR {all}"), "FETCH c".into()),
+            (format!("BEGIN; DECLARE c CURSOR FOR {all} LIMIT 5"), "FETCH c".into()),
+            (format!("DECLARE c CURSOR WITH HOLD FOR {all}"), "FETCH c".into()),
+            (format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {all}; COMMIT"), "FETCH c".into()),
+        ] {
+            let mut reader = cluster.session(1, "r").await;
+            reader.query(&opening).await.unwrap();
+            assert!(shows(&mut reader, &reading).await, "{grant}; {opening}");
+            readers.push((reader, opening, reading));
+        }
+        admin.query(revocation).await.unwrap();
+        for (mut reader, opening, reading) in readers {
+            assert!(!shows(&mut reader, &reading).await, "{opening}; {revocation}; {reading}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_long_result_that_is_on_its_way_stops() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query(&format!("{SCHEMA}; CREATE ROLE r LOGIN; GRANT SELECT ON rx TO r")).await.unwrap();
+    let mut reader = cluster.session(1, "r").await;
+    let call = reader.parse_script("SELECT k, repeat(v, 100) FROM rx").await.unwrap().remove(0);
+    let Ok(Reply::Streaming(mut rows)) = reader.execute(call, Then::Sync).await else { panic!() };
+    admin.query("REVOKE SELECT ON rx FROM r").await.unwrap();
+    assert_eq!(rows.collect(u64::MAX).await.unwrap_err().code.as_str(), "42501");
+}
+
+#[tokio::test]
+async fn a_cursor_goes_on_through_changes_that_take_nothing_from_it() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let grants =
+        "CREATE ROLE r LOGIN; GRANT SELECT ON rx, shown TO r; GRANT CREATE ON SCHEMA public TO r";
+    admin.query(&format!("{SCHEMA}; {grants}")).await.unwrap();
+    let mut reader = cluster.session(1, "r").await;
+    let own = "BEGIN; CREATE TABLE own (k INT PRIMARY KEY); INSERT INTO own VALUES (1);
+               CREATE VIEW joined AS SELECT v FROM own JOIN rx USING (k);
+               DECLARE o CURSOR FOR SELECT * FROM joined; FETCH o";
+    assert!(shows(&mut reader, own).await);
+    reader.query("ROLLBACK").await.unwrap();
+    reader.query("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM rx").await.unwrap();
+    for change in [
+        "REVOKE SELECT ON shown FROM r",
+        "ALTER ROLE r PASSWORD 'new' LOGIN",
+        "ALTER TABLE rx RENAME TO old",
+        "DROP TABLE old CASCADE",
+    ] {
+        admin.query(change).await.unwrap();
+        assert!(shows(&mut reader, "FETCH 2000 c").await, "{change}");
+    }
+}
+
+#[tokio::test]
+async fn a_locked_out_role_writes_no_entry_takes_no_lock_and_keeps_no_pass() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin.query("CREATE TABLE t (k INT); CREATE ROLE r LOGIN SUPERUSER").await.unwrap();
+    let engine = &cluster.engines[1];
+    let (mut writer, mut locker) = (cluster.session(1, "r").await, cluster.session(1, "r").await);
+    let login = engine.begin_login("r", None).await.unwrap();
+    let pass = login.into_pass(Duration::from_secs(3600)).await.unwrap();
+    writer.query("SET daybook.request_id = 'once'").await.unwrap();
+    locker.query("BEGIN").await.unwrap();
+    admin.query("ALTER ROLE r NOLOGIN").await.unwrap();
+    assert_eq!(say(&mut writer, "DELETE FROM t").await, ["error 42501"]);
+    assert_eq!(say(&mut locker, "LOCK TABLE t").await, ["error 42501"]);
+    assert_eq!(
+        say(&mut admin, "SELECT count(*) FROM daybook.log WHERE actor = 'r'").await,
+        ["| 0"]
+    );
+    admin.query("ALTER ROLE r LOGIN").await.unwrap();
+    assert!(engine.resume(&pass, &[]).await.is_err());
+
+    let mut later = cluster.session(1, "r").await;
+    tokio::spawn(engine.clone().housekeep());
+    let ended = async {
+        while !locker.interrupter().is_terminated() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), ended).await.expect("the session goes on");
+    assert_eq!(say(&mut later, "SELECT 1").await, ["| 1"]);
+    assert!(!later.interrupter().is_terminated());
+}
