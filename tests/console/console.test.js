@@ -308,6 +308,7 @@ inBrowser("a login needs TLS and the password, and ends when it should", async (
     "moment",
     "span",
     "timeline",
+    "timeline-csv",
     "health",
   ]) {
     assert.equal((await post(page, name, question, null)).status(), 401, name);
@@ -472,6 +473,7 @@ inBrowser("long lists and timelines have a total, and pages", async (page) => {
   await sees(page, ".note", "201 to 251 of 251 versions");
   await sees(page, ".timeline li:first-child", "n49 → 50");
   assert.equal(await page.getByRole("link", { name: "Older versions" }).count(), 0);
+  assert.equal((await timelineFile(page, "CSV")).match(/update/g)?.length, 250);
 });
 
 inBrowser("a record's page says who saw it, with a receipt", async (page) => {
@@ -575,6 +577,180 @@ inBrowser("before its key was added, a timeline follows the stored row", async (
   assert.deepEqual(recreated.slice(0, 2), ["Created (in force)", "Deleted"]);
 });
 
+/**
+ * @param {Page} page
+ * @param {string} position
+ */
+async function enterPosition(page, position) {
+  await page.locator("#position").fill(position);
+  await page.locator("#position").press("Enter");
+  await page.locator(".clock.past:not(.edited)").waitFor();
+}
+
+/**
+ * The text of the file that a button of the timeline gives.
+ * @param {Page} page
+ * @param {string} name
+ */
+async function timelineFile(page, name) {
+  const coming = page.waitForEvent("download");
+  await page.locator(".card:has(.timeline)").getByRole("button", { name }).click();
+  return readFileSync(await (await coming).path(), "utf8");
+}
+
+inBrowser("who saw a record goes up to now, wherever the bar is", async (page) => {
+  const born = write(
+    "CREATE ROLE ward LOGIN PASSWORD 'ward!'; CREATE TABLE beds (id INTEGER PRIMARY KEY, n INTEGER)",
+    "GRANT ALL ON beds TO ward",
+    "INSERT INTO beds VALUES (1, 1) RETURNING _position",
+  );
+  cluster.runAs("ward", "SELECT 'for update', n FROM beds WHERE id = 1;".repeat(103));
+  cluster.runAs("ward", "SELECT n FROM beds WHERE id = 1 FOR UPDATE");
+  cluster.runAs("ward", "UPDATE beds SET n = 2 WHERE id = 1 RETURNING n");
+  write("ALTER TABLE beds RENAME TO beds_2");
+  await openTable(page, "beds_2");
+  await lookUp(page, "id", "1");
+  await page.locator(".timeline li.insert").getByRole("link").click();
+  await sees(page, ".state", "beds at position");
+  await page.getByRole("button", { name: "Who saw this record?" }).click();
+  await page.getByRole("link", { name: "ward" }).click();
+  await sees(page, ".readers .note", /1 to 100 of 10\d reads/);
+  const total = Number(
+    (await page.locator(".readers").textContent())?.match(/of (\d+) reads/)?.[1],
+  );
+  const locking = page.locator(".readers li", { hasText: /FOR UPDATE|RETURNING/ });
+  assert.ok((await locking.count()) >= 2);
+  assert.equal(await locking.getByRole("link").count(), 0);
+  await page.getByRole("link", { name: "Earlier reads" }).click();
+  await sees(page, ".readers .note", `101 to ${total} of ${total} reads`);
+  await enterPosition(page, `${Number(born) - 1}`);
+  await sees(page, ".state", "no such record");
+  await sees(page, ".readers .note", `101 to ${total} of ${total} reads`);
+  await page.getByRole("link", { name: "Ask the same again" }).first().click();
+  await sees(page, "td", "for update");
+  await sees(page, ".note", "If ward worked in another zone");
+});
+
+inBrowser("a page, its CSV and its receipt agree, whatever the role's zone", async (page) => {
+  write(`CREATE TABLE late (id INTEGER, at TIMESTAMPTZ);
+         INSERT INTO late VALUES (1, '2026-03-02 20:00Z'), (2, '2026-03-03 20:00Z');
+         CREATE ROLE east LOGIN PASSWORD 'east!'; GRANT SELECT ON late TO east;
+         ALTER ROLE east SET TimeZone = 'Asia/Kolkata'`);
+  await logIn(page, "east");
+  await runQuery(page, "SELECT 'row ' || id AS found FROM late WHERE at::date = '2026-03-03'");
+  await sees(page, "td", "row");
+  const shown = (await page.locator("td").textContent()) ?? "";
+  assert.ok(readFileSync(await download(page, "CSV"), "utf8").includes(shown));
+  assert.ok(readFileSync(await download(page, "Receipt"), "utf8").includes(shown));
+});
+
+inBrowser("a timeline's downloads have what it shows", async (page) => {
+  const changed = write(
+    "CREATE TABLE doses (id INTEGER PRIMARY KEY, dose INTEGER); INSERT INTO doses VALUES (1, 5)",
+    "SET daybook.person = 'nurse 9'; UPDATE doses SET dose = 5055 RETURNING _position",
+  );
+  write(
+    "ALTER TABLE doses DROP COLUMN dose",
+    "DELETE FROM doses",
+    "ALTER TABLE doses ADD COLUMN consent BOOLEAN DEFAULT true",
+  );
+  await openTable(page, "doses");
+  await lookUp(page, "id", "1");
+  await sees(page, ".timeline li:first-child", "Deleted");
+  const events = async () =>
+    (await timelineFile(page, "CSV"))
+      .replaceAll('"', "")
+      .trim()
+      .split("\n")
+      .map((line) => line.split(",").slice(3).join());
+  const early = ["nurse 9,,update,dose,5,5055", ",,insert,id,,1", ",,insert,dose,,5"];
+  const [names, deleted, dropped, ...rest] = await events();
+  assert.deepEqual(
+    [names, deleted, rest],
+    ["person,reason,op,field,old,new", ",,delete,,,", early],
+  );
+  assert.match(dropped ?? "", /drop column,dose/);
+  await enterPosition(page, changed);
+  await sees(
+    page,
+    ".note",
+    `The downloads end at position ${Number(changed).toLocaleString("en")}`,
+  );
+  assert.deepEqual((await events()).slice(1), early);
+  assert.match(await timelineFile(page, "Receipt"), /"5055".*nurse 9/s);
+});
+
+inBrowser("a link to a table that has been replaced shows its record", async (page) => {
+  write("CREATE TABLE wards (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO wards VALUES (1, 70)");
+  const links = [];
+  await openTable(page, "wards");
+  await lookUp(page, "id", "1");
+  await sees(page, ".state", "n70");
+  links.push(page.url());
+  write("CREATE TABLE copy (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO copy VALUES (1, 80)");
+  await page.reload();
+  await sees(page, ".state", "n70");
+  links.push(page.url());
+  write("DROP TABLE wards; ALTER TABLE copy RENAME TO wards");
+  for (const link of links) {
+    const colleague = await browser.newPage({ ignoreHTTPSErrors: true });
+    await colleague.goto(link);
+    await logIn(colleague, "admin", cluster.adminPassword);
+    await sees(colleague, ".state", "n70");
+    await sees(colleague, ".empty", "wards was another table");
+    await colleague.getByRole("button", { name: "Now" }).click();
+    await sees(colleague, ".state", "n80");
+    await colleague.close();
+  }
+});
+
+inBrowser("a day in a zone finds that day's records", async (page) => {
+  write(`CREATE TABLE shifts (name TEXT PRIMARY KEY, day DATE, at TIMESTAMPTZ);
+         INSERT INTO shifts VALUES ('second', '2026-03-02', '2026-03-02 12:00Z'),
+                                   ('third', '2026-03-03', '2026-03-03 12:00Z')`);
+  await openTable(page, "shifts");
+  await lookUp(page, "day", "2026-03-03 UTC+1");
+  await sees(page, ".note", "1 record where day is 2026-03-03");
+  await lookUp(page, "at", "2026-03-03 UTC+5:30");
+  await sees(page, ".note", "1 record where at is from 2026-03-02 18:30:00 UTC until 2026-03-03");
+  await sees(page, "td", "third");
+});
+
+inBrowser("a download is of the typed position, or does not come", async (page) => {
+  const early = write(
+    "CREATE TABLE bins (id INTEGER PRIMARY KEY)",
+    "INSERT INTO bins VALUES (1) RETURNING _position",
+  );
+  write("ALTER TABLE bins RENAME TO bins_2", "INSERT INTO bins_2 VALUES (2)");
+  await openTable(page, "bins_2");
+  await page.locator("#position").fill(early);
+  assert.equal(readFileSync(await download(page, "CSV"), "utf8"), "\ufeffid\n1\n");
+  let asked = 0;
+  page.on("request", (request) => {
+    asked += Number(request.url().endsWith("/csv"));
+  });
+  await page.locator("#position").fill("1");
+  await page.getByRole("button", { name: "CSV" }).click();
+  await sees(page, ".empty", "had not been created");
+  await page.getByRole("button", { name: "Now" }).click();
+  await sees(page, ".note", "2 records");
+  await download(page, "Receipt");
+  assert.equal(asked, 0);
+});
+
+inBrowser("a key that its column could not yet hold names no record", async (page) => {
+  const early = write(
+    "CREATE TABLE wide (id INTEGER PRIMARY KEY)",
+    "INSERT INTO wide VALUES (1) RETURNING _position",
+  );
+  write("ALTER TABLE wide ALTER id TYPE BIGINT", "INSERT INTO wide VALUES (5000000000)");
+  await openTable(page, "wide");
+  await lookUp(page, "id", "5000000000");
+  await sees(page, ".state dd", "5000000000");
+  await enterPosition(page, early);
+  await sees(page, ".state", "There is no such record at this position.");
+});
+
 inBrowser("a version that the horizon has passed has no link", async (page) => {
   const horizon = write(
     "CREATE TABLE aged (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO aged VALUES (1, 1)",
@@ -629,4 +805,16 @@ inBrowser("the cluster's page follows a node's death, and receipts outlive it", 
   process.kill(cluster.pid("proj2"), "SIGKILL");
   await page.getByRole("button", { name: "Receipt" }).click();
   await sees(page, "[role=alert]", "no other projection would sign");
+});
+
+inBrowser("with the log down, a login is not sent to another projection", async (page) => {
+  process.kill(cluster.pid("log1"), "SIGKILL");
+  const alert = page.locator(".login [role=alert]");
+  // A projection takes logins for a few seconds after it last heard from the log.
+  const credentials = { role: "nobody", password: "" };
+  while (!(await (await post(page, "login", credentials, null)).text()).includes("reach the log")) {
+    await page.waitForTimeout(200);
+  }
+  await logIn(page);
+  assert.match((await alert.textContent()) ?? "", /cannot reach the log.*whether the log is down/s);
 });

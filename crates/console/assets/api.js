@@ -1,6 +1,7 @@
 // Requests to the projection, and the login that they are made under.
 
 /** @typedef {{sql: string, parameters: (string | null)[], position: string | null}} Question */
+/** @typedef {{table: string, key: string[], before: string | null}} RecordPage */
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
@@ -21,6 +22,7 @@ export class Refusal extends Error {
   /** @param {{message: string, code?: string, plain?: string, hint?: string, choices?: string[]}} why */
   constructor({ message, code, plain, hint, choices }) {
     super([plain, code ? `${message} (${code})` : message, hint].filter(Boolean).join("\n"));
+    this.code = code ?? "";
     this.choices = choices ?? [];
   }
 }
@@ -93,16 +95,16 @@ export async function tables(position) {
 }
 
 /**
- * The day, minute or second that a text names.
+ * The day, minute or second that a text names, and its date in the zone that it gives.
  * @param {string} typed
- * @returns {Promise<{start: string, end: string}>}
+ * @returns {Promise<{start: string, end: string, day: string}>}
  */
 export async function span(typed) {
   return (await post("span", typed)).json();
 }
 
 /**
- * @param {{table: string, key: string[], before: string | null}} record
+ * @param {RecordPage} record
  * @param {AbortSignal} signal
  * @returns {Promise<import("./timeline.js").Timeline>}
  */
@@ -128,8 +130,8 @@ export async function query(question, signal) {
 }
 
 /**
- * @param {"csv" | "receipt"} kind
- * @param {Question} question
+ * @param {"csv" | "receipt" | "timeline-csv"} kind
+ * @param {Question | RecordPage} question
  */
 export async function file(kind, question) {
   return (await post(kind, question)).blob();

@@ -23,7 +23,11 @@ const NOWHERE = {
   /** The time from which a record's readers are shown, and the role whose reads are listed. */
   since: "",
   reader: "",
+  /** The position that the pages of that list are all of. */
+  through: "",
   sql: "",
+  /** The role whose query this is, if it is being asked again. */
+  askedBy: "",
   /** @type {string[]} As JSON, since one may be null. */
   parameter: [],
   /** A position, or empty for the present. */

@@ -21,11 +21,12 @@ const EXAMPLES = new Map([
  * @param {api.Moment} moment
  * @param {AbortSignal} signal
  */
-export async function queryPage({ sql, parameter }, { position }, signal) {
+export async function queryPage({ sql, parameter, askedBy }, { position }, signal) {
   /** @type {api.Row} */
   const parameters = parameter.map((json) => JSON.parse(json));
   /** @param {string} text */
-  const run = (text) => go({ sql: text, parameter: /\$\d/.test(text) ? parameter : [] });
+  const run = (text) =>
+    go({ sql: text, askedBy: "", parameter: /\$\d/.test(text) ? parameter : [] });
   const editor = el("textarea", {
     id: "sql",
     ariaLabel: "Query",
@@ -56,6 +57,11 @@ export async function queryPage({ sql, parameter }, { position }, signal) {
   return box(
     "page",
     form("editor", () => run(editor.value), editor, tools),
+    askedBy &&
+      box(
+        "note",
+        `This runs in UTC. If ${askedBy} worked in another zone, which is not recorded, a condition on a day or a time may have shown them other rows.`,
+      ),
     parameters.length > 0 && el("dl", {}, ...parameters.flatMap(given)),
     sql.trim() && later(result({ sql, parameters, position }, signal)),
   );

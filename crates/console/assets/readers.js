@@ -1,4 +1,4 @@
-// Who saw a record, up to the position shown.
+// Who saw a record, up to now.
 
 import * as api from "./api.js";
 import { box, el, field, form, grouped, later, problem, value } from "./dom.js";
@@ -22,7 +22,7 @@ export function readersCard(view, key) {
   /** @param {string} typed */
   const ask = (typed) =>
     api.span(typed).then(
-      ({ start }) => go({ since: start, reader: "", skip: "" }),
+      ({ start }) => go({ since: start, reader: "", through: "", skip: "" }),
       (error) => trouble.replaceChildren(problem(error, ask)),
     );
   const question = form(
@@ -32,14 +32,13 @@ export function readersCard(view, key) {
     el("button", {}, "Who saw this record?"),
     trouble,
   );
-  const shape = view.table.was;
-  if (!place.since || !shape?.key.length) {
-    return shape && box("readers", question);
+  if (!place.since) {
+    return box("readers", question);
   }
-  const parameters = [place.since, shape.name, ...key];
+  const parameters = [place.since, view.table.is.name, ...key];
   const call = parameters.slice(1).map((_, place) => `$${place + 2}`);
   const from = `FROM daybook.readers(${call.join(", ")}) WHERE time >= $1`;
-  const source = { sql: from, parameters, position: moment.position };
+  const source = { sql: from, parameters, position: moment.latest };
   return box(
     "readers",
     question,
@@ -66,7 +65,8 @@ ${source.sql} GROUP BY role, person ORDER BY role, person`;
       : "") +
     (answer.hasMore ? " The downloads have more readers." : "");
   /** @type {Parameters<typeof grid>[1]} */
-  const linkOf = (row, name) => (name === "role" ? { reader: row[0] ?? "", skip: "" } : undefined);
+  const linkOf = (row, name) =>
+    name === "role" ? { reader: row[0] ?? "", through: "", skip: "" } : undefined;
   return box(
     "card",
     heading("Who saw it", note, question, `${table.is.name}-readers`),
@@ -74,26 +74,54 @@ ${source.sql} GROUP BY role, person ORDER BY role, person`;
   );
 }
 
+const NOT_WORDS =
+  /--.*|\/\*[\s\S]*?\*\/|\be'(?:[^'\\]|\\[\s\S])*'|'[^']*'|"[^"]*"|\$([a-z_]\w*|)\$[\s\S]*?\$\1\$/gi;
+
+/**
+ * Whether the Query page would run it: it neither writes nor locks.
+ * @param {string} statement
+ */
+function isQuery(statement) {
+  const words = statement.replace(NOT_WORDS, " ");
+  return (
+    /^[\s(]*(select|with|values|table)\b/i.test(words) &&
+    !/\bfor\s+(no\s+key\s+|key\s+)?(update|share)\b|\)\s*(insert|update|delete)\s/i.test(words)
+  );
+}
+
 /**
  * One role's reads, each with a link that asks the same at the same position.
  * @param {import("./records.js").View} view
  * @param {api.Question} source
+ * @returns {Promise<HTMLElement>}
  */
-async function reads({ place, moment, signal, table }, source) {
+async function reads(view, source) {
+  const { place, moment, signal, table } = view;
   const parameters = [...source.parameters, place.reader];
-  const rest = `${source.sql} AND role = $${parameters.length} ORDER BY time DESC`;
+  // Reads that arrive meanwhile would push others from one page to the next.
+  const through = /^\d+$/.test(place.through) ? place.through : moment.latest;
+  const rest = `${source.sql} AND role = $${parameters.length} AND entry <= ${through} ORDER BY time DESC`;
   const columns =
     "time, person, certainty, position, statement, to_jsonb(parameters) AS parameters";
   const question = { ...source, sql: `SELECT ${columns} ${rest}`, parameters };
   const skip = Math.max(0, Number.parseInt(place.skip, 10) || 0);
   const sql = `SELECT ${columns}, count(*) OVER () ${rest} LIMIT ${PAGE_READS} OFFSET ${skip}`;
   const { rows } = await api.query({ ...question, sql }, signal);
+  if (rows.length === 0 && skip > 0) {
+    return reads({ ...view, place: { ...place, skip: "" } }, source);
+  }
   const total = Number(rows[0]?.at(-1) ?? 0);
   const items = rows.map(([time, person, certainty, at, statement, given]) => {
     /** @type {api.Row} */
     const values = JSON.parse(given ?? "[]");
     const parameter = values.map((text) => JSON.stringify(text));
-    const again = { page: "query", sql: statement ?? "", parameter, at: at ?? "" };
+    const again = {
+      page: "query",
+      sql: statement ?? "",
+      parameter,
+      at: at ?? "",
+      askedBy: place.reader,
+    };
     const isRetained = at && BigInt(at) >= BigInt(moment.horizon);
     return el(
       "li",
@@ -101,7 +129,7 @@ async function reads({ place, moment, signal, table }, source) {
       box(
         "what",
         el("span", {}, el("b", {}, certainty), person && ", for ", person && value(person)),
-        isRetained && link(again, "Ask the same again"),
+        isRetained && isQuery(statement ?? "") && link(again, "Ask the same again"),
       ),
       el("time", {}, time?.replace("+00", " UTC")),
       el("code", {}, value(statement)),
@@ -109,7 +137,7 @@ async function reads({ place, moment, signal, table }, source) {
     );
   });
   /** @param {number} first */
-  const page = (first) => ({ at: moment.position, skip: `${Math.max(0, first)}` });
+  const page = (first) => ({ through, skip: `${Math.max(0, first)}` });
   const note = extent("read", skip, rows.length, total);
   return box(
     "card",

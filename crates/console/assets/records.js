@@ -5,11 +5,18 @@ import { box, el, grouped, later, problem, value } from "./dom.js";
 import { amend, go } from "./place.js";
 import { readersCard } from "./readers.js";
 import { extent, grid, heading, pager } from "./results.js";
-import { condition, matching, quoted, searchForm, tidied } from "./search.js";
+import { condition, historyOf, matching, quoted, searchForm, tidied } from "./search.js";
 import { timelineCard } from "./timeline.js";
 
 /** @typedef {import("./place.js").Place} Place */
-/** @typedef {{table: api.Table, place: Place, moment: api.Moment, signal: AbortSignal}} View */
+/**
+ * @typedef {object} View
+ * @property {api.Table} table
+ * @property {boolean} isNamesake Whether `table.was` is another table, which had the name then.
+ * @property {Place} place
+ * @property {api.Moment} moment
+ * @property {AbortSignal} signal
+ */
 
 const PAGE_RECORDS = 100;
 
@@ -27,13 +34,57 @@ export async function recordsPage(place, moment, signal) {
     const which = place.table ? `no table named “${place.table}”` : "no table";
     return box("card empty", `There is ${which} that this role may read.`);
   }
+  // A link may be to a table that this one has replaced.
+  const isOther = place.id !== "" && place.id !== table.id && table.was?.name !== table.is.name;
+  const was = isOther || !table.was ? await namesake(table.is, moment, signal) : null;
   signal.throwIfAborted();
-  amend({ table: table.is.name, id: table.id });
-  const view = { table, place, moment, signal };
+  if (isOther && !was) {
+    const gone = box("card empty", `The table that was named ${place.table} has been replaced.`);
+    return box("page", searchForm(tables, table, place), gone);
+  }
+  amend({ table: table.is.name, id: isOther ? place.id : table.id });
+  const view = { table: was ? { ...table, was } : table, isNamesake: !!was, place, moment, signal };
   const isOne = table.is.key.length > 0 && place.key.length === table.is.key.length;
   const found = isOne ? Promise.resolve(record(view, place.key)) : search(view);
   const asking = found.catch((error) => problem(error, (equals) => go({ equals })));
-  return box("page", searchForm(tables, table, place), later(asking));
+  const warning = `At this position, ${table.is.name} was another table than today's. Its history is on the Query page.`;
+  const form = searchForm(tables, view.table, place);
+  return box("page", form, was && box("card empty", warning), later(asking));
+}
+
+/**
+ * The table that had this one's name at a position, if any did. It is searched as this one is.
+ * @param {api.Shape} today
+ * @param {api.Moment} moment
+ * @param {AbortSignal} signal
+ * @returns {Promise<api.Shape | null>}
+ */
+async function namesake({ name, columns, key }, { position }, signal) {
+  const sql = `SELECT * FROM ${quoted(name)} LIMIT 0`;
+  const answer = await unless(/^42P01$/, api.query({ sql, parameters: [], position }, signal));
+  if (!answer) {
+    return null;
+  }
+  const names = answer.columns.map((column) => column.name);
+  return {
+    name,
+    columns: names.map((name) => columns.find((it) => it.name === name) ?? { name, kind: "text" }),
+    key: key.every((part) => names.includes(part)) ? key : [],
+  };
+}
+
+/**
+ * The answer, or null if it is refused with such a code.
+ * @param {RegExp} code
+ * @param {Promise<api.Answer>} coming
+ */
+function unless(code, coming) {
+  return coming.catch((error) => {
+    if (error instanceof api.Refusal && code.test(error.code)) {
+      return null;
+    }
+    throw error;
+  });
 }
 
 /** @param {api.Table} table */
@@ -77,11 +128,6 @@ async function search(view) {
   return list(view, shape, wanted);
 }
 
-/** @param {api.Shape} shape */
-function historyOf({ name, key }) {
-  return `history('${quoted(name).replaceAll("'", "''")}') WHERE ${matching(key)}`;
-}
-
 /**
  * @param {View} view
  * @param {api.Shape} shape
@@ -119,7 +165,7 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
   const page = (first) => ({ at: position, asked: place.asked, skip: `${Math.max(0, first)}` });
   return box(
     "card",
-    heading(shape.name, note, question, shape.name),
+    heading(shape.name, note, question, table.is.name),
     grid({ ...answer, rows }, linkOf),
     pager(
       ["Previous page", skip > 0 && page(skip - PAGE_RECORDS)],
@@ -135,12 +181,13 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
  * @param {string[]} key
  */
 function record(view, key) {
-  const sql = `SELECT * FROM ${historyOf(view.table.is)} ORDER BY _position DESC`;
-  const history = { sql, parameters: key, position: view.moment.latest };
+  if (view.isNamesake) {
+    return later(state(view, key));
+  }
   return box(
     "record",
     later(state(view, key)),
-    later(timelineCard(view, key, history)),
+    later(timelineCard(view, key)),
     readersCard(view, key),
   );
 }
@@ -155,9 +202,15 @@ async function state({ table, moment: { position }, signal }, key) {
     const keyless = box("empty", "The table did not have this key yet at this position.");
     return box("card state", shape ? keyless : unborn(table));
   }
+  const none = box("empty", "There is no such record at this position.");
   const sql = `SELECT * FROM ${quoted(shape.name)} WHERE ${matching(shape.key)}`;
   const question = { sql, parameters: key, position };
-  const { columns, rows } = await api.query(question, signal);
+  // No record had a key that the column's type of that time cannot hold.
+  const answer = await unless(/^22(003|007|008|P02)$/, api.query(question, signal));
+  if (!answer) {
+    return box("card state", none);
+  }
+  const { columns, rows } = answer;
   const lines = rows.flatMap((row) =>
     columns.flatMap(({ name }, place) => [el("dt", {}, name), el("dd", {}, value(row[place]))]),
   );
@@ -165,8 +218,6 @@ async function state({ table, moment: { position }, signal }, key) {
   return box(
     "card state",
     heading(key.join(" · "), note, question, table.is.name),
-    rows.length > 0
-      ? el("dl", {}, ...lines)
-      : box("empty", "There is no such record at this position."),
+    rows.length > 0 ? el("dl", {}, ...lines) : none,
   );
 }

@@ -2,12 +2,22 @@
 
 import * as api from "./api.js";
 import { box, el, grouped, problem, value } from "./dom.js";
-import { go, isClockEdited, link } from "./place.js";
+import { go, isClockEdited, link, MOVED } from "./place.js";
 
 /** @typedef {Partial<import("./place.js").Place>} Changes */
 
-/** The download that was asked for while the page still showed another position. */
+/** A download that was asked for while the page still showed another position. */
+let wanted = "";
+/** The same, once the page has moved there. It lapses with the next step. */
 let owed = "";
+addEventListener(MOVED, () => {
+  [owed, wanted] = [wanted, ""];
+});
+for (const name of ["popstate", api.LOGIN_CHANGED]) {
+  addEventListener(name, () => {
+    owed = "";
+  });
+}
 
 /**
  * @param {api.Answer} answer
@@ -62,13 +72,15 @@ export function pager(...pages) {
 }
 
 /**
- * A card's heading. Its downloads ask `question` again, which must name its position.
+ * A card's heading. Its downloads ask `question` again, which must name its position. One
+ * with no text has no receipt.
  * @param {string} title
  * @param {string | Node} note
  * @param {api.Question} question
- * @param {string} name What the files' names start with.
+ * @param {string} name What the files' names start with. It is the same at every position.
+ * @param {api.RecordPage} [timeline] If the card is one, this is what its CSV has.
  */
-export function heading(title, note, question, name) {
+export function heading(title, note, question, name, timeline) {
   const trouble = box("trouble");
   /**
    * @param {string} label
@@ -81,7 +93,11 @@ export function heading(title, note, question, name) {
       button.disabled = true;
       trouble.replaceChildren();
       try {
-        const href = URL.createObjectURL(await api.file(kind, question));
+        const file =
+          timeline && kind === "csv"
+            ? api.file("timeline-csv", timeline)
+            : api.file(kind, question);
+        const href = URL.createObjectURL(await file);
         el("a", { href, download: `${name}-at-${question.position}.${ending}` }).click();
         URL.revokeObjectURL(href);
       } catch (error) {
@@ -94,9 +110,9 @@ export function heading(title, note, question, name) {
       if (!isClockEdited()) {
         return save();
       }
-      owed = id;
+      wanted = id;
       if (!(await go({}))) {
-        owed = "";
+        wanted = "";
       }
     };
     if (owed === id) {
@@ -109,7 +125,7 @@ export function heading(title, note, question, name) {
     "heading",
     box("title", el("h2", {}, title), el("p", { className: "note" }, note)),
     download("CSV", "csv", "csv"),
-    download("Receipt", "receipt", "receipt.json"),
+    question.sql && download("Receipt", "receipt", "receipt.json"),
     trouble,
   );
 }

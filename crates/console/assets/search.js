@@ -16,6 +16,11 @@ export function matching(columns) {
   return columns.map((column, place) => `${quoted(column)} = $${place + 1}`).join(" AND ");
 }
 
+/** @param {api.Shape} shape */
+export function historyOf({ name, key }) {
+  return `history('${quoted(name).replaceAll("'", "''")}') WHERE ${matching(key)}`;
+}
+
 /**
  * A number may be typed in groups of three, and anything with spaces around it.
  * @param {api.Field} column
@@ -44,7 +49,7 @@ export async function condition({ name, kind }, text) {
     const sql = `${column} >= $1 AND ${column} < $2`;
     return { sql, parameters: [start, end], words: `${name} is from ${start} until ${end}` };
   }
-  const exact = kind === "date" ? (await api.span(text)).start.slice(0, 10) : text;
+  const exact = kind === "date" ? (await api.span(text)).day : text;
   return { sql: `${column} = $1`, parameters: [exact], words: `${name} is ${exact}` };
 }
 
@@ -89,6 +94,7 @@ export function searchForm(tables, table, place) {
       before: "",
       since: "",
       reader: "",
+      through: "",
     });
   };
   which.onchange = () => find("", "");

@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { box, el, grouped, value } from "./dom.js";
 import { link } from "./place.js";
 import { extent, heading, pager } from "./results.js";
+import { historyOf } from "./search.js";
 
 /** @typedef {{name: string | null, old?: string | null, new: string | null}} Field */
 /**
@@ -93,11 +94,22 @@ function item(event, { position, horizon }, isCurrent) {
 }
 
 /**
+ * The query for a record's versions. It is empty if the table did not have its key.
+ * @param {api.Shape | null} shape
+ */
+function signable(shape) {
+  if (!shape?.key.length) {
+    return "";
+  }
+  const person = shape.columns.some(({ name }) => name === "_person") ? "" : ", _person";
+  return `SELECT *${person} FROM ${historyOf(shape)} ORDER BY _position DESC, _op = 'delete'`;
+}
+
+/**
  * @param {import("./records.js").View} view
  * @param {string[]} key
- * @param {api.Question} history What the downloads ask.
  */
-export async function timelineCard({ table, place, moment, signal }, key, history) {
+export async function timelineCard({ table, place, moment, signal }, key) {
   const before = place.before || null;
   const { events, total, newer } = await api.timeline({ table: table.id, key, before }, signal);
   const versions = events.filter(({ op }) => VERBS.has(op));
@@ -105,10 +117,14 @@ export async function timelineCard({ table, place, moment, signal }, key, histor
   const current = versions.find((it) => isOnPage && BigInt(it.position) <= BigInt(moment.position));
   const kept = moment.horizon === "0" ? "" : `, retained from position ${grouped(moment.horizon)}`;
   const note = `${extent("version", newer, versions.length, total)}${kept}`;
+  const { position } = moment;
+  const scope = `. The downloads end at position ${grouped(position)}, and a receipt has the columns of that time.`;
+  const history = { sql: signable(table.was), parameters: key, position };
+  const upToHere = { table: table.id, key, before: `${BigInt(position) + 1n}` };
   const hasMore = newer + versions.length < total;
   return box(
     "card",
-    heading("Timeline", note, history, `${table.is.name}-history`),
+    heading("Timeline", note + scope, history, `${table.is.name}-history`, upToHere),
     el("ol", { className: "timeline" }, ...events.map((it) => item(it, moment, it === current))),
     pager(
       ["Latest versions", newer > 0 && { before: "" }],

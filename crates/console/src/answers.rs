@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
-use axum::response::IntoResponse;
-use daybook_files::export::{Csv, Sink};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use daybook_format::Position;
 use daybook_session::{Engine, Layout, Pass, RowStream};
-use daybook_value::{Result, SqlError, text};
+use daybook_value::{Result, text};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Document, json};
 
+use crate::csv_file::CsvFile;
 use crate::error::Answer;
 use crate::logins::Visitor;
 use crate::refusals::record;
@@ -23,8 +23,6 @@ use crate::{Console, Surroundings};
 /// A page shows the first rows, up to either of these.
 const MAX_SHOWN_ROWS: usize = 1000;
 const MAX_SHOWN_BYTES: usize = 4 << 20;
-/// A download is made whole before it is sent, so that a failure never looks like a short file.
-const MAX_CSV_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,7 +43,10 @@ impl Question {
         read: impl FnOnce(RowStream, Position) -> Reading,
     ) -> Result<T> {
         let as_of = self.position.clone().map(|at| ("daybook.as_of_position".to_owned(), at));
-        let mut session = match engine.resume(pass, as_of.as_slice()).await {
+        // A receipt is worked out in UTC, and a link must give every role the same answer.
+        let settings: Vec<_> =
+            as_of.into_iter().chain([("TimeZone".into(), "UTC".into())]).collect();
+        let mut session = match engine.resume(pass, &settings).await {
             Ok(session) => session,
             Err(error) => {
                 return Err(record(
@@ -117,25 +118,19 @@ pub async fn csv<S: Surroundings>(
     State(console): State<Arc<Console<S>>>,
     Visitor(pass): Visitor,
     Json(question): Json<Question>,
-) -> Answer<impl IntoResponse> {
-    let file = question.ask(&console.engine, &pass, |rows, _| whole_csv(rows)).await?;
-    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], file))
+) -> Answer<Response> {
+    Ok(question.ask(&console.engine, &pass, |rows, _| whole_csv(rows)).await?)
 }
 
-async fn whole_csv(mut rows: RowStream) -> Result<Vec<u8>> {
+async fn whole_csv(mut rows: RowStream) -> Result<Response> {
     let columns = rows.layout().columns.iter();
     let columns: Vec<_> =
         columns.map(|c| daybook_files::Column { name: c.name.clone(), ty: c.ty }).collect();
-    // Spreadsheets take a file without a byte order mark to be in a local encoding.
-    let mut file = Csv::new(Vec::from("\u{feff}"), &columns, true).expect("memory takes any write");
+    let mut file = CsvFile::new(&columns);
     while let Some(row) = rows.next().await? {
-        file.row(row).expect("memory takes any write");
-        if file.out.len() > MAX_CSV_BYTES {
-            let message = format!("a download may take at most {} MiB", MAX_CSV_BYTES >> 20);
-            return Err(SqlError::limit(message).with_hint("`daybook export` has no limit."));
-        }
+        file.push(row)?;
     }
-    Ok(file.out)
+    Ok(file.finish())
 }
 
 /// It needs no session, so it works when the projection can answer nothing else.

@@ -5,6 +5,7 @@
 //! apply as they do to any client. Nothing here can write.
 
 mod answers;
+mod csv_file;
 mod error;
 mod logins;
 mod moments;
@@ -14,6 +15,7 @@ mod receipts;
 mod refusals;
 mod tables;
 mod timeline;
+mod timeline_csv;
 mod times;
 
 use std::net::SocketAddr;
@@ -65,6 +67,7 @@ pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
         .route("/api/moment", post(moments::moment))
         .route("/api/span", post(moments::span))
         .route("/api/timeline", post(timeline::timeline))
+        .route("/api/timeline-csv", post(timeline_csv::csv))
         .route_layer(from_fn_with_state(Arc::clone(&console), refusals::layer));
     pages::routes()
         .merge(composed)

@@ -87,5 +87,6 @@ pub async fn span<S: Surroundings>(
 ) -> Answer<Json<Document>> {
     let now = console.engine.resume(&pass, &[]).await?.context().now;
     let span = times::read(&typed, now.into())?;
-    Ok(Json(json!({ "start": times::show(span.start), "end": times::show(span.end) })))
+    let (start, end) = (times::show(span.start), times::show(span.end));
+    Ok(Json(json!({ "start": start, "end": end, "day": times::show_day(span.day) })))
 }

@@ -47,24 +47,24 @@ pub struct Timeline {
 }
 
 #[derive(Serialize)]
-struct Event {
-    position: String,
-    time: String,
-    actor: Option<String>,
-    person: Option<String>,
-    reason: Option<String>,
+pub struct Event {
+    pub position: String,
+    pub time: String,
+    pub actor: Option<String>,
+    pub person: Option<String>,
+    pub reason: Option<String>,
     /// Of `history()`, or of `daybook.schema_changes()`.
-    op: String,
-    fields: Vec<Field>,
+    pub op: String,
+    pub fields: Vec<Field>,
 }
 
 #[derive(Serialize)]
-struct Field {
-    name: Option<String>,
+pub struct Field {
+    pub name: Option<String>,
     /// Left out if there was no such field before, or its value has expired.
     #[serde(skip_serializing_if = "Option::is_none")]
-    old: Option<Option<String>>,
-    new: Option<String>,
+    pub old: Option<Option<String>>,
+    pub new: Option<String>,
 }
 
 struct Version {
@@ -85,23 +85,18 @@ pub async fn timeline<S: Surroundings>(
     Visitor(pass): Visitor,
     Json(request): Json<Request>,
 ) -> Answer<Json<Timeline>> {
-    let session = console.engine.resume(&pass, &[]).await?;
-    let now = session.locate(None).await?;
-    let mut tables = session.readable_tables().await?.into_iter();
-    drop(session);
-    let found = tables.find(|(table, _)| table.id.0.to_string() == request.table);
-    let found = found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
-    let (today, lineage) =
-        found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
-    let (engine, key) = (&console.engine, request.key.into_iter().map(Some).collect());
-    let (key_since, stored_rows) = (lineage.key_since(&today), Vec::new());
-    let mut record = Record { engine, pass, today, lineage, key, key_since, stored_rows, now };
-    record.stored_rows = record.rows_changed_before_the_key().await?;
-    let before = request.before.as_deref().map(parse_position).transpose()?;
-    Ok(Json(record.timeline(before.unwrap_or(now.position.next())).await?))
+    let (record, before) = Record::find(&console.engine, pass, request).await?;
+    let (events, is_cut) = record.events(before).await?;
+    let (total, newer) = if is_cut || before <= record.now.position {
+        record.count(before).await?
+    } else {
+        let is_version = |event: &&Event| ["insert", "update", "delete"].contains(&&*event.op);
+        (events.iter().filter(is_version).count() as u64, 0)
+    };
+    Ok(Json(Timeline { events, total, newer }))
 }
 
-struct Record<'a> {
+pub struct Record<'a> {
     engine: &'a Engine,
     pass: Pass,
     today: Arc<Table>,
@@ -114,7 +109,30 @@ struct Record<'a> {
     now: Moment,
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    /// The record, and the position that the page asked for is before.
+    pub async fn find(
+        engine: &'a Engine,
+        pass: Pass,
+        request: Request,
+    ) -> Result<(Self, Position)> {
+        let session = engine.resume(&pass, &[]).await?;
+        let now = session.locate(None).await?;
+        let mut tables = session.readable_tables().await?.into_iter();
+        drop(session);
+        let found = tables.find(|(table, _)| table.id.0.to_string() == request.table);
+        let found =
+            found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
+        let (today, lineage) =
+            found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_TABLE, "that table is gone"))?;
+        let key = request.key.into_iter().map(Some).collect();
+        let (key_since, stored_rows) = (lineage.key_since(&today), Vec::new());
+        let mut record = Self { engine, pass, today, lineage, key, key_since, stored_rows, now };
+        record.stored_rows = record.rows_changed_before_the_key().await?;
+        let before = request.before.as_deref().map(parse_position).transpose()?;
+        Ok((record, before.unwrap_or(now.position.next())))
+    }
+
     async fn rows_changed_before_the_key(&self) -> Result<Vec<String>> {
         let since = self.key_since;
         if !shows_stored_rows(&self.today) || since <= self.now.horizon {
@@ -136,23 +154,32 @@ impl Record<'_> {
         Ok(rows.into_iter().collect())
     }
 
-    async fn timeline(&self, before: Position) -> Result<Timeline> {
+    /// One page, newest first, and whether there may be more.
+    pub async fn events(&self, before: Position) -> Result<(Vec<Event>, bool)> {
         // One more than is shown, to tell what the last changed.
         let (mut versions, is_cut) = self.versions(before.previous(), self.now.position).await?;
         self.read_in_their_own_time(&mut versions).await?;
-        let shown = versions.len() - usize::from(is_cut && versions.len() > 1);
+        // The next page starts at an earlier position, so none is divided between two.
+        let left_out = versions.last().filter(|_| is_cut).map(|last| last.position);
+        let whole = versions.iter().take_while(|it| Some(it.position) != left_out).count();
+        let shown = if whole == 0 { versions.len() } else { whole };
         let mut events = Vec::new();
         for (place, version) in versions.iter().enumerate().take(shown) {
             let earlier = self.state_before(version, versions.get(place + 1)).await?;
             events.push((version.position, version.event(earlier.as_ref())));
         }
         if let Some(oldest) = events.last().map(|(position, _)| *position) {
-            events.extend(self.schema_changes(oldest, before).await?);
+            let lived_through = |at: Position| {
+                let then = versions.iter().find(|version| version.position <= at);
+                then.is_some_and(|it| {
+                    it.op() == "update" || it.op() == "insert" && it.position < at
+                })
+            };
+            let changes = self.schema_changes(oldest, before).await?.into_iter();
+            events.extend(changes.filter(|(at, _)| lived_through(*at)));
         }
         events.sort_by_key(|(position, _)| std::cmp::Reverse(*position));
-        let is_whole = !is_cut && before > self.now.position;
-        let (total, newer) = if is_whole { (shown as u64, 0) } else { self.count(before).await? };
-        Ok(Timeline { events: events.into_iter().map(|(_, event)| event).collect(), total, newer })
+        Ok((events.into_iter().map(|(_, event)| event).collect(), is_cut))
     }
 
     async fn ask(&self, sql: String, parameters: Row, at: Position) -> Result<Page> {

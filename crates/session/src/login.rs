@@ -149,8 +149,9 @@ pub(crate) async fn roles_in_force(shared: &Shared) -> Result<Snapshot> {
         Ok(today) => Ok(today),
         Err(_) => {
             let message = "this projection cannot reach the log, so it cannot check a login";
-            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
-                .with_hint("Use another projection."))
+            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint(
+                "`daybook status` says whether the log is down, or only this link to it.",
+            ))
         }
     }
 }

@@ -1,0 +1,54 @@
+//! A timeline as a file, with a line for each field that an event set.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use daybook_files::Column;
+use daybook_value::{Type, Value};
+
+use crate::csv_file::CsvFile;
+use crate::error::Answer;
+use crate::logins::Visitor;
+use crate::moments::parse_position;
+use crate::timeline::{Event, Field, Record, Request};
+use crate::{Console, Surroundings};
+
+const COLUMNS: [&str; 9] =
+    ["position", "time", "actor", "person", "reason", "op", "field", "old", "new"];
+
+/// Has every page, from the one that the request names.
+pub async fn csv<S: Surroundings>(
+    State(console): State<Arc<Console<S>>>,
+    Visitor(pass): Visitor,
+    Json(request): Json<Request>,
+) -> Answer<Response> {
+    let (record, mut before) = Record::find(&console.engine, pass, request).await?;
+    let columns = COLUMNS.map(|name| Column { name: name.into(), ty: Type::Text });
+    let mut file = CsvFile::new(&columns);
+    loop {
+        let (events, is_cut) = record.events(before).await?;
+        events.iter().flat_map(lines).try_for_each(|line| file.push(&line))?;
+        match events.last().filter(|_| is_cut) {
+            Some(oldest) => before = parse_position(&oldest.position)?,
+            None => return Ok(file.finish()),
+        }
+    }
+}
+
+fn lines(event: &Event) -> Vec<[Value; COLUMNS.len()]> {
+    let Event { position, time, actor, person, reason, op, fields } = event;
+    let line = |field: Option<&Field>| {
+        let [name, old, new] = field.map_or([None; 3], |Field { name, old, new }| {
+            [name.as_ref(), old.as_ref().and_then(Option::as_ref), new.as_ref()]
+        });
+        let (actor, person, reason) = (actor.as_ref(), person.as_ref(), reason.as_ref());
+        [Some(position), Some(time), actor, person, reason, Some(op), name, old, new]
+            .map(|text| Value::from(text.cloned()))
+    };
+    if op == "delete" || fields.is_empty() {
+        return vec![line(None)];
+    }
+    fields.iter().map(Some).map(line).collect()
+}
