@@ -8,6 +8,6 @@
 
 **Fix.** It is recorded, and nothing waits for that, since a wait may be what has failed.
 
-**Test.** The script `transactions/refusal_without_record`.
+**Test.** `an_error_that_ends_a_connection_is_recorded` in `crates/wire/tests/wire/read_log.rs`, and the script `transactions/refusal_without_record`.
 
 **Cost.** An orderly stop records a refusal for each session that it sends away.

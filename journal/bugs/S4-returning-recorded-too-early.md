@@ -8,6 +8,6 @@
 
 **Fix.** If they differ from the snapshot's, the read is recorded again at the position before its entry.
 
-**Test.** The script `read_log/returning_recorded_too_early`.
+**Test.** `a_value_that_is_returned_from_the_commit_is_recorded_where_it_existed` in `crates/session/tests/session/shown.rs`, and the script `read_log/returning_recorded_too_early`.
 
 **Cost.** Such an answer waits for a second commit.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use daybook_session::Session;
+use daybook_session::{Session, Then};
 
 use crate::{Cluster, lines, say};
 
@@ -203,4 +203,23 @@ async fn a_review_of_the_read_log_does_not_conflict_with_its_own_records() {
     ann.query("SELECT count(*) FROM daybook.reads").await.unwrap();
     cluster.flush().await;
     ann.query("INSERT INTO notes VALUES (2); COMMIT").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_value_that_is_returned_from_the_commit_is_recorded_where_it_existed() {
+    let (cluster, mut admin) = start().await;
+    let mut ann = person(&cluster, "ann", "late").await;
+    ann.query("SELECT * FROM notes").await.unwrap();
+    let update = "UPDATE notes SET n = 2 WHERE id = 1 RETURNING note";
+    let call = ann.parse_script(update).await.unwrap().remove(0);
+    ann.execute(call, Then::More).await.unwrap();
+    admin.query("UPDATE notes SET note = 'marked' WHERE id = 1").await.unwrap();
+    let written = admin.position().unwrap();
+    ann.sync().await.unwrap();
+    assert_eq!(lines(&ann.take_released().next().unwrap()), ["| marked"]);
+    cluster.flush().await;
+    let since = format!(
+        "SELECT DISTINCT person FROM daybook.readers('notes', '1') WHERE position >= {written}"
+    );
+    assert_eq!(say(&mut admin, &since).await, ["| late"]);
 }

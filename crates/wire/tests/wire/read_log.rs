@@ -128,3 +128,29 @@ async fn a_strict_read_that_cannot_be_recorded_fails_and_keeps_its_connection() 
     assert!(ann.script("FETCH 1 held").answer().await.contains("error 34000"));
     assert!(ann.script("SELECT k FROM t").answer().await.contains("[a]"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_error_that_ends_a_connection_is_recorded() {
+    let disk = SimDisk::new(0);
+    let (cluster, mut reader) = start(&disk).await;
+    let mut officer = cluster.client().await;
+    officer.script("SET daybook.wait_limit = '1min'").answer().await;
+    reader.script("SET daybook.wait_limit = '2s'").answer().await;
+    disk.fail_next_sync();
+    assert_eq!(reader.script("SELECT * FROM t").answer().await, "error YD003");
+
+    tokio::spawn(cluster.engine.clone().housekeep());
+    cluster.engine.flush_read_log().await;
+    let refusals = "SELECT sqlstate FROM daybook.reads WHERE kind = 'refusal'";
+    assert!(officer.script(refusals).answer().await.contains("[YD003]"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_pass_is_given_before_its_login_is_synced() {
+    let disk = SimDisk::new(0);
+    let (cluster, _) = start(&disk).await;
+    let login = cluster.engine.begin_login("admin", None).await.unwrap();
+    disk.fail_next_sync();
+    let pass = login.into_pass(std::time::Duration::from_secs(60)).await;
+    assert_eq!(pass.err().unwrap().code.as_str(), "YD003");
+}
