@@ -85,8 +85,6 @@ pub struct ReadPlan {
     pub bound: Bound,
     pub needs: Arc<Needs>,
     pub explain: Option<Explain>,
-    /// Whether it, or a view beneath it, may ask what time it is.
-    pub uses_clock: bool,
     /// Whether it names a system table or function, which may look at more than the rows.
     pub uses_system: bool,
 }
@@ -247,8 +245,8 @@ impl Source {
 
     fn bind(&self, catalog: &Arc<Catalog>, past: Option<&Catalog>) -> Result<Planned> {
         let (statement, declared) = (&self.parsed.statement, self.declared.clone());
-        let (plan, parameters, columns);
-        let (names, mut uses_names) = (WatchedNames::default(), syntax::mentions_names(&self.sql));
+        let (plan, parameters, columns): (_, Vec<Type>, Option<Arc<[Column]>>);
+        let names = WatchedNames::default();
         if self.is_write {
             let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
             parameters = write.parameters().to_vec();
@@ -259,26 +257,23 @@ impl Source {
             let mut binder = Binder::new(catalog, &names, declared);
             let query = binder.statement(query)?;
             let bound = binder.finish()?;
-            let views =
-                bound.relations.iter().filter_map(|r| catalog.relation_by_id(r.id)?.as_view());
-            uses_names |= views.clone().any(|view| syntax::mentions_names(&view.sql));
-            let uses_clock =
-                views.map(|view| &*view.sql).chain([&*self.sql]).any(syntax::mentions_clock);
             parameters = bound.parameters.clone();
             columns = Some(match explain {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
             let (uses_system, needs) = (names.is_used.get(), Needs::new(&bound, catalog));
-            plan = Plan::Read(Box::new(ReadPlan {
-                query,
-                bound,
-                needs,
-                explain,
-                uses_clock,
-                uses_system,
-            }));
+            plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
+        let bound = match &plan {
+            Plan::Read(read) => &read.bound,
+            Plan::Write(write) => write.bound(),
+        };
+        let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
+        // A change of schema is bound only as it runs.
+        let uses_names = bound.uses_names
+            || self.is_write && !self.is_shared
+            || shown.chain(&parameters).any(|ty| ty.is_object_name());
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());
         let (definitions_id, made_at) = (catalog.definitions_id(), catalog.version());

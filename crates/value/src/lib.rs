@@ -26,6 +26,7 @@ mod value;
 pub use aggregate::{Accumulator, Aggregate};
 pub use cast::{Cast, Coercion, common_type};
 pub use context::{Context, Dependence, ObjectNames, OwnZone};
+pub use datetime::parse::mentions_clock;
 pub use datetime::{Date, Interval, TimeOfDay, TimeZone, Timestamp};
 pub use error::{ErrorFields, Result, SqlError, SqlState};
 pub use functions::{

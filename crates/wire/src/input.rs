@@ -62,6 +62,11 @@ impl Input {
         std::iter::successors(self.frame(self.next), |frame| self.frame(frame.body.end))
     }
 
+    /// The tag of the message after those, if some of it has come.
+    pub fn unfinished_tag(&self) -> Option<u8> {
+        self.buffer.get(self.ahead().last().map_or(self.next, |frame| frame.body.end)).copied()
+    }
+
     pub fn fields(&self, frame: &Frame) -> Fields<'_> {
         Fields::new(&self.buffer[frame.body.clone()])
     }

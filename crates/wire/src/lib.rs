@@ -10,6 +10,7 @@ mod connection;
 mod frontend;
 mod input;
 mod login;
+mod lookahead;
 mod scram;
 mod server;
 mod socket;

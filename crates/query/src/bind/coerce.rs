@@ -7,7 +7,7 @@ use daybook_value::{
 use sqlparser::ast;
 
 use super::scope::Column;
-use super::{Binder, Query, Typed};
+use super::{Binder, ClockUse, Query, Typed};
 use crate::Expr;
 
 impl Typed {
@@ -67,6 +67,7 @@ impl Binder<'_> {
                 to.base()
             });
         }
+        self.uses_names |= from.is_object_name() || to.is_object_name();
         if from == to {
             return Ok(expr);
         }
@@ -91,6 +92,11 @@ impl Binder<'_> {
                 _ => {}
             }
         }
+        self.clock = self.clock.max(match expr.as_const() {
+            Some(text) if cast.dependence_for(text) == Dependence::Clock => ClockUse::Asked,
+            None if cast.dependence() == Dependence::Clock => ClockUse::Possible,
+            _ => ClockUse::Never,
+        });
         Ok(Expr::Cast { cast, input: Box::new(expr) })
     }
 
@@ -111,7 +117,10 @@ impl Binder<'_> {
         zone.filter(|_| dependence > Dependence::Immutable).cloned()
     }
 
-    pub(super) fn zoned(&self, function: Function) -> Function {
+    pub(super) fn zoned(&mut self, function: Function) -> Function {
+        if function.dependence == Dependence::Clock {
+            self.clock = ClockUse::Asked;
+        }
         Function { zone: self.own_zone(function.dependence), ..function }
     }
 

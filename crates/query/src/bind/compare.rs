@@ -64,7 +64,7 @@ fn is_row(call: &ast::Function) -> bool {
 }
 
 impl Binder<'_> {
-    fn test(&self, symbol: &str, left: Type, right: Type) -> Result<(Test, [Type; 2])> {
+    fn test(&mut self, symbol: &str, left: Type, right: Type) -> Result<(Test, [Type; 2])> {
         Ok(match resolve_test(symbol, left, right)? {
             (Test::Call(function), types) => (Test::Call(self.zoned(function)), types),
             comparison => comparison,

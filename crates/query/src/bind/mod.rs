@@ -70,6 +70,8 @@ pub struct Binder<'a> {
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
+    clock: ClockUse,
+    uses_names: bool,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
 }
@@ -106,6 +108,19 @@ pub struct Bound {
     pub has_fence: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
+    pub clock: ClockUse,
+    /// Whether it converts a value to or from an object's name, such as a `regclass`.
+    pub uses_names: bool,
+}
+
+/// Whether a statement, or a view beneath it, asks what time it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClockUse {
+    #[default]
+    Never,
+    /// It reads a time from text that is not yet known, and that may say `now`.
+    Possible,
+    Asked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -208,6 +223,8 @@ impl<'a> Binder<'a> {
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
+            clock: ClockUse::Never,
+            uses_names: false,
             has_ascii_collation: false,
         }
     }
@@ -331,6 +348,8 @@ impl<'a> Binder<'a> {
             views: self.expanded,
             has_fence: self.has_fence,
             virtual_tables: self.virtual_tables,
+            clock: self.clock,
+            uses_names: self.uses_names,
         })
     }
 

@@ -3,10 +3,12 @@
 use std::borrow::Cow;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use daybook_value::{Result, Value, key};
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::merge::Merge;
@@ -18,7 +20,7 @@ use crate::expr::all_true;
 use crate::limits::RowBytes;
 use crate::plan::{JoinStep, Method};
 use crate::tree::JoinKind;
-use crate::{Env, Expr, Slot};
+use crate::{Env, Expr};
 
 const SHARD_ROWS: usize = 16_384;
 const MOST_SHARDS: usize = 512;
@@ -35,16 +37,19 @@ pub(super) fn open<'a>(
             let table = Table::build(
                 &super::open(&join.inner, row, env)?,
                 inner_keys,
-                &join.carried,
+                join,
                 row,
                 env,
             )?;
             Stream::new(outer.parts, move |part, row, out| {
                 let mut key = Vec::new();
                 (outer.run)(part, row, &mut |row| {
-                    let matches = table.find(outer_keys, &mut key, row, env)?;
+                    let (matches, failed) = match table.find(outer_keys, &mut key, row, env) {
+                        Err(_) if !join.guards.is_empty() => (table.all(), &[][..]),
+                        matches => (matches?, &table.failed[..]),
+                    };
                     pair(join, row, env, out, |row, found| {
-                        matches.iter().try_for_each(|entry| {
+                        matches.iter().merge_by(failed, |a, b| arrival(a) < arrival(b)).try_for_each(|entry| {
                             row.tick(env)?;
                             table.pile.record(entry).unpack(&join.carried, row);
                             found(row)
@@ -63,10 +68,10 @@ pub(super) fn open<'a>(
             Stream::new(outer.parts, move |part, row, out| {
                 let (mut get, mut key) = (env.reader.getter(), Vec::new());
                 (outer.run)(part, row, &mut |row| {
-                    key.clear();
-                    let version =
-                        if scan.put_prefix(&mut key, row, env)? { get(&key)? } else { None };
                     pair(join, row, env, out, |row, found| {
+                        key.clear();
+                        let version =
+                            if scan.put_prefix(&mut key, row, env)? { get(&key)? } else { None };
                         scan.offer_found(&key, version, row, env, found)
                     })
                 })
@@ -86,6 +91,24 @@ pub(super) fn open<'a>(
 /// Joins one outer row with the candidates that `search` puts in it.
 #[inline]
 fn pair(
+    join: &JoinStep,
+    row: &mut Row,
+    env: &Env,
+    out: &mut Out,
+    search: impl FnOnce(&mut Row, &mut Out) -> Flow,
+) -> Flow {
+    match &join.whole {
+        Some(whole) if join.guards.iter().any(|key| key.value(row, env).is_err()) => {
+            pair_among(join, row, env, out, |row, found| {
+                super::open(whole, row, env)?.in_order(&join.carried, row, env, found)
+            })
+        }
+        _ => pair_among(join, row, env, out, search),
+    }
+}
+
+#[inline]
+fn pair_among(
     join: &JoinStep,
     row: &mut Row,
     env: &Env,
@@ -155,6 +178,17 @@ struct Table {
     pile: Pile,
     /// Their number is a power of two.
     shards: Vec<Shard>,
+    /// The rows whose key failed, in their order. Each is a candidate for every outer row.
+    failed: Vec<Entry>,
+    all: OnceLock<Vec<Entry>>,
+}
+
+/// The heads of the rows that have no key. They are kept only if a key may fail.
+const FAILED_KEY: [u64; 2] = [0, 1];
+const NULL_KEY: [u64; 2] = [0, 2];
+
+fn arrival(entry: &Entry) -> (u32, (u32, u32)) {
+    (entry.part, entry.at)
 }
 
 struct Shard {
@@ -173,7 +207,7 @@ impl Table {
     fn build(
         inner: &Stream,
         keys: &[Expr],
-        carried: &[Slot],
+        join: &JoinStep,
         row: &Row,
         env: &Env,
     ) -> Result<Self> {
@@ -183,9 +217,15 @@ impl Table {
             || (Records::default(), Vec::new()),
             |(records, key), part, row| {
                 let mut values = Keys::new();
-                let Some(hash) = hash_keys(&mut values, keys, row, env)? else { return Ok(()) };
+                let head = match (hash_keys(&mut values, keys, row, env), join.guards.is_empty()) {
+                    (Ok(Some(hash)), _) => [hash, 0],
+                    (none, true) => return none.map(drop),
+                    (Ok(None), false) => NULL_KEY,
+                    (Err(_), false) => FAILED_KEY,
+                };
                 put_keys(key, &values);
-                records.push([hash, 0], part, key, key.len(), values_in(carried, row))
+                let key = if head[1] == 0 { &key[..] } else { &[] };
+                records.push(head, part, key, key.len(), values_in(&join.carried, row))
             },
         )?;
         let mut pile = Pile(threads.into_iter().map(|(records, _)| records).collect());
@@ -204,7 +244,14 @@ impl Table {
             }
             Ok(Shard { entries, keys })
         })?;
-        Ok(Self { pile, shards })
+        let failed = shards[0].entries.iter().filter(|it| it.head == FAILED_KEY).copied().collect();
+        Ok(Self { pile, shards, failed, all: OnceLock::new() })
+    }
+
+    /// Every row, in order.
+    fn all(&self) -> &[Entry] {
+        let entries = self.shards.iter().flat_map(|shard| &shard.entries).copied();
+        self.all.get_or_init(|| entries.sorted_unstable_by_key(arrival).collect())
     }
 
     /// `key` is scratch space. It is written only once a hash has matched.

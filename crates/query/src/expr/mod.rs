@@ -293,6 +293,11 @@ impl Expr {
         }
     }
 
+    /// The condition itself, if this is only an early try of it.
+    pub(crate) fn tried(&self) -> Option<&Self> {
+        if let Self::Tentative(condition) = self { Some(condition) } else { None }
+    }
+
     pub fn has_subquery(&self) -> bool {
         self.any(|term| matches!(term, Self::Subquery { .. }))
     }
@@ -337,10 +342,20 @@ impl Expr {
 
     /// Whether some values in `varying` may raise an error that others do not.
     pub(crate) fn can_fail(&self, varying: &Slots) -> bool {
-        const TOTAL: [&str; 7] = ["~~", "!~~", "~~*", "!~~*", "lower", "upper", "length"];
+        const TOTAL: [&str; 3] = ["lower", "upper", "length"];
+        let is_like = |function: &Function| ["~~", "!~~", "~~*", "!~~*"].contains(&function.name);
+        let is_doubtful = |patterns: &Self| match patterns.as_const() {
+            Some(Value::Array(all)) => !all.iter().all(is_sound_pattern),
+            Some(one) => !is_sound_pattern(one),
+            None => patterns.reads_any(varying),
+        };
         let risky = match self {
             Self::Tentative(_) => return false,
             Self::Cast { cast, .. } => !(cast.from.is_integer() && cast.to == Type::NUMERIC),
+            Self::Call { function, args } if is_like(function) => is_doubtful(&args[1]),
+            Self::Quantified { test: Test::Call(function), array, .. } if is_like(function) => {
+                is_doubtful(array)
+            }
             Self::Call { function, .. } | Self::Quantified { test: Test::Call(function), .. } => {
                 !TOTAL.contains(&function.name)
             }
@@ -357,13 +372,11 @@ impl Expr {
 
     /// Stricter than not [`Expr::can_fail`]: it gives no error on any row, or for any parameters.
     pub(crate) fn never_fails(&self) -> bool {
-        // A longer pattern can pass the limit on a LIKE's steps, and one that ends in `\` is wrong.
-        let is_sound = |pattern: &str| pattern.len() <= 256 && !pattern.ends_with('\\');
         let is_total = match self {
             Self::Tentative(_) => return true,
             Self::Cast { cast, .. } => cast.from.is_integer() && cast.to == Type::NUMERIC,
             Self::Call { function, args } if ["~~", "~~*"].contains(&function.name) => {
-                args[1].as_const().and_then(Value::as_str).is_some_and(is_sound)
+                args[1].as_const().is_some_and(is_sound_pattern)
             }
             Self::Quantified { test, .. } => matches!(test, Test::Compare(_)),
             Self::Call { .. } | Self::Host { .. } | Self::Subquery { .. } | Self::Array(_) => false,
@@ -384,6 +397,11 @@ impl Expr {
         let inner = if let Self::Subquery { query, .. } = self { query.depth } else { 0 };
         1 + self.children().map(Self::depth).fold(inner, usize::max)
     }
+}
+
+/// A longer pattern can pass the limit on a LIKE's steps, and one that ends in `\` is wrong.
+fn is_sound_pattern(pattern: &Value) -> bool {
+    pattern.is_null() || pattern.as_str().is_some_and(|it| it.len() <= 256 && !it.ends_with('\\'))
 }
 
 pub(crate) fn slots_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Slots {

@@ -1,12 +1,13 @@
 //! Planning a join: sorting out its conditions, and building the steps of the order chosen.
 //!
 //! A condition that can fail, such as a division, is tested for real only on finished rows, which
-//! are the same in every plan. Earlier it is [`Expr::Tentative`].
+//! are the same in every plan. Earlier it is [`Expr::Tentative`]. That goes for a key too: a row
+//! whose key fails is tried with every row of the other side.
 
 use daybook_value::Result;
 
 use super::defer::deferred;
-use super::join_order::{Access, Choice, Edge, Graph, Relation};
+use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
 use super::scan::scan_step;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
@@ -33,25 +34,37 @@ impl Planner<'_> {
             }
             _ => {}
         }
-        let carried = Vec::from_iter(&wanted.slots & &varying);
-        let mut slots = wanted.slots;
+        let mut slots = wanted.slots.clone();
         slots.extend(slots_of(members.iter().flat_map(|member| &member.on).chain(&filter)));
         slots.extend(members.iter().flat_map(|member| member.node.free(&[])));
         let sorter = Sorter { filled: &filled, varying: &varying };
-        let (edges, last) = sorter.sort_out(filter);
+        let (edges, mut last) = sorter.sort_out(filter);
         let graph = self.graph(members, edges, &sorter, &slots, wanted.ordered)?;
         let (choices, in_order) = graph.choose(wanted.ordered);
         let first = &graph.relations[0];
         let written_order =
             (wanted.ordered && first.kind == JoinKind::Inner).then(|| first.alone.order.clone());
-        let (step, identities) = self.build(graph, choices, slots, !in_order)?;
-        let mut step = step.filtered(last);
+        let (mut step, identities) = self.build(graph, choices, slots, !in_order)?;
+        let can_fail = !last.is_empty();
         if !in_order {
+            // A row that a LIMIT never reaches must give no error, so the real tests follow the
+            // sort. Each row that is sorted passes them, or fails.
+            if last.iter().any(Expr::is_volatile) {
+                step = step.filtered(std::mem::take(&mut last));
+            } else if last.iter().any(Expr::has_correlated_subquery) {
+                let each = last.iter().map(|it| Expr::Coalesce(vec![it.clone(), Expr::constant(false)]));
+                step = step.filtered(vec![Expr::Tentative(Box::new(Expr::And(each.collect())))]);
+            }
+            let carried = Vec::from_iter(&(&wanted.slots | &slots_of(&last)) & &varying);
             let keys = identities.into_iter().map(Expr::Slot).map(SortKey::ascending).collect();
             step = step.sorted(keys, None, carried, wanted.first);
         }
-        step.order = written_order.filter(|order| !order.is_empty()).unwrap_or(step.order);
-        Ok(step)
+        step.order = match written_order.filter(|order| !order.is_empty()) {
+            Some(order) => order,
+            None if can_fail => Vec::new(),
+            None => step.order,
+        };
+        Ok(step.filtered(last))
     }
 
     fn graph(
@@ -130,15 +143,19 @@ impl Planner<'_> {
         edges: &[Edge],
         mut wanted: Wanted,
     ) -> Result<Option<(Step, Vec<usize>)>> {
+        let own = node.filled();
         let is_key = |edge: &&Edge| {
+            let tried = edge.condition.tried();
             edge.members.last() == Some(&index)
-                && matches!(edge.condition, Expr::Compare { op: Comparison::Eq, .. })
+                && matches!(tried.unwrap_or(&edge.condition), Expr::Compare { op: Comparison::Eq, .. })
+                // Only its outer side may fail.
+                && tried.is_none_or(|it| !it.can_fail(&own) && is_key_of(it, &own))
         };
         let keys: Vec<_> = edges.iter().filter(is_key).collect();
         if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
             return Ok(None);
         }
-        wanted.filter.extend(keys.iter().map(|edge| edge.condition.clone()));
+        wanted.filter.extend(keys.iter().map(|edge| edge.condition.tried().unwrap_or(&edge.condition).clone()));
         let after = keys
             .iter()
             .flat_map(|edge| &edge.members)
@@ -166,17 +183,22 @@ impl Planner<'_> {
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
         let mut outer: Option<Step> = None;
         for (choice, later) in choices.into_iter().zip(later) {
-            let Choice { member, access, mut conditions, afterwards, rows, cost, .. } = choice;
+            let Choice { member, access, mut conditions, guards, afterwards, rows, cost, .. } = choice;
             let relation = relations[member].take().expect("each member is chosen once");
             let (kind, ordinal) = (relation.kind, relation.ordinal);
             let mut carried = Vec::from_iter(&slots & &relation.filled);
             conditions.extend(relation.last.iter().cloned());
             let is_keyed = matches!(access, Access::Keyed { .. });
-            let (mut inner, method) = self.inner_side(relation, access, &slots, numbered)?;
+            let is_guarded = !guards.is_empty();
+            let (mut inner, method, mut whole) =
+                self.inner_side(relation, access, &slots, [numbered, is_guarded])?;
             if identities[member] == [ordinal] {
                 if let (true, Op::Scan(plan)) = (is_keyed, &mut inner.op) {
                     // Each lookup gives other rows, so their numbers could not be compared.
                     plan.rank = Some(ordinal);
+                    if let Some(Step { op: Op::Scan(plan), .. }) = &mut whole {
+                        plan.rank = Some(ordinal);
+                    }
                 } else {
                     // Marks depend on the cuts into parts, so those of two runs cannot be compared.
                     let runs_once = outer.is_none() || matches!(method, Method::Hash { .. });
@@ -184,6 +206,8 @@ impl Planner<'_> {
                         true => Op::Mark { input, slot: ordinal },
                         false => Op::Number { input, slot: ordinal, carried: carried.clone() },
                     });
+                    let number = |input| Op::Number { input, slot: ordinal, carried: carried.clone() };
+                    whole = whole.map(|whole| whole.then(cost::ROW, number));
                 }
                 carried.push(ordinal);
             }
@@ -198,7 +222,7 @@ impl Planner<'_> {
                 _ => {
                     let outer = outer.unwrap_or_else(|| Step::new(Op::OneRow, 1.0, 0.0));
                     let (order, cost) = (outer.order.clone(), outer.cost + cost);
-                    let join = JoinStep { outer, inner, kind, method, conditions, carried };
+                    let join = JoinStep { outer, inner, kind, method, conditions, guards, whole, carried };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
             }
@@ -212,13 +236,14 @@ impl Planner<'_> {
         Ok((outer.expect("the join has members"), identities.concat()))
     }
 
+    /// With `is_guarded`, a side that takes values from the outer row also has steps that do not.
     fn inner_side(
         self,
         relation: Relation,
         access: Access,
         slots: &Slots,
-        numbered: bool,
-    ) -> Result<(Step, Method)> {
+        [numbered, is_guarded]: [bool; 2],
+    ) -> Result<(Step, Method, Option<Step>)> {
         let Relation { node, local, alone, driven, .. } = relation;
         let whole = |node, local| match (node, alone.as_scan()) {
             // The same path again, now also reading the row's identity.
@@ -229,15 +254,18 @@ impl Planner<'_> {
             _ => alone,
         };
         Ok(match (access, node) {
-            (Access::Keyed { path, merges, versions, cost }, Node::Scan(scan)) => (
-                scan_step(scan, *path, local, slots, versions, cost),
-                if merges { Method::Merge } else { Method::Loop },
-            ),
-            (Access::Driven, _) if let Some((step, _)) = driven => (step, Method::Loop),
-            (Access::Hash { outer_keys, inner_keys }, node) => {
-                (whole(node, local), Method::Hash { outer_keys, inner_keys })
+            (Access::Keyed { path, merges, versions, cost }, Node::Scan(scan)) => {
+                let whole = is_guarded.then(|| whole(Node::Scan(scan.clone()), local.clone()));
+                let method = if merges { Method::Merge } else { Method::Loop };
+                (scan_step(scan, *path, local, slots, versions, cost), method, whole)
             }
-            (_, node) => (whole(node, local), Method::Loop),
+            (Access::Driven, node) if let Some((step, _)) = driven => {
+                (step, Method::Loop, is_guarded.then(|| whole(node, local)))
+            }
+            (Access::Hash { outer_keys, inner_keys }, node) => {
+                (whole(node, local), Method::Hash { outer_keys, inner_keys }, None)
+            }
+            (_, node) => (whole(node, local), Method::Loop, None),
         })
     }
 }
@@ -274,7 +302,7 @@ impl Sorter<'_> {
                 || condition.has_correlated_subquery() && !self.is_key(&condition)
             {
                 last.push(condition);
-            } else if condition.can_fail(self.varying) && !self.is_key(&condition) {
+            } else if condition.can_fail(self.varying) && !condition.has_correlated_subquery() {
                 edges.push(Edge {
                     condition: Expr::Tentative(Box::new(condition.clone())),
                     members,

@@ -76,6 +76,9 @@ pub(super) struct Choice {
     pub access: Access,
     /// What a match must pass, beyond what `access` ensures.
     pub conditions: Vec<Expr>,
+    /// The outer sides of the keys that `access` uses and that may fail, on either side. If there
+    /// are any, `conditions` has everything.
+    pub guards: Vec<Expr>,
     /// What the joined rows must pass.
     pub afterwards: Vec<Expr>,
     /// The rows after this turn, and what the turn costs.
@@ -231,15 +234,18 @@ impl Graph {
             || matches!(&relation.node, Node::Scan(scan) if scan.versions != Versions::History && covers_key(scan, from_earlier.map(|key| key.inner)));
 
         let (access, ensured, cost) = access(progress, relation, &conditions, &keys, fan_out);
+        let is_used = |key: &&Key| matches!(access, Access::Driven) || ensured.contains(&key.place);
+        let risky = keys.iter().filter(|key| conditions[key.place].tried().is_some());
+        let guards: Vec<_> = risky.filter(is_used).map(|key| key.outer.clone()).collect();
         let conditions = conditions
             .into_iter()
             .enumerate()
-            .filter(|(place, _)| !ensured.contains(place))
+            .filter(|(place, _)| !(guards.is_empty() && ensured.contains(place)))
             .map(|(_, c)| c)
             .collect();
         let afterwards = afterwards.into_iter().map(|edge| edge.condition.clone()).collect();
         let rows = (progress.rows * kept).clamp(0.1, 1e30);
-        Choice { member, access, conditions, afterwards, rows, cost, follows_from_earlier }
+        Choice { member, access, conditions, guards, afterwards, rows, cost, follows_from_earlier }
     }
 
     /// How many of a member's rows one outer row's keys are likely to match.
@@ -307,7 +313,12 @@ fn access(
         && !matches!(scan.versions, Versions::Diff(_))
     {
         let local = relation.local.len();
-        let all = [relation.local.as_slice(), conditions].concat();
+        let mut all = [relation.local.as_slice(), conditions].concat();
+        for key in keys {
+            if let Some(condition) = conditions[key.place].tried() {
+                all[local + key.place] = condition.clone();
+            }
+        }
         for path in paths(scan, &all) {
             let ensured: Vec<_> =
                 path.ensured.iter().filter_map(|place| place.checked_sub(local)).collect();
@@ -348,8 +359,13 @@ fn access(
     options.into_iter().min_by(|a, b| a.2.total_cmp(&b.2)).expect("a member can always be repeated")
 }
 
+pub(super) fn is_key_of(condition: &Expr, own: &Slots) -> bool {
+    !keys_of(std::slice::from_ref(condition), own).is_empty()
+}
+
 fn keys_of<'a>(conditions: &'a [Expr], own: &Slots) -> Vec<Key<'a>> {
     let key = |(place, condition): (usize, &'a Expr)| {
+        let condition = condition.tried().unwrap_or(condition);
         let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
         let is_inner = |side: &Expr| side.reads_any(own) && side.slots().is_subset(own);
         let (outer, inner) = [(left, right), (right, left)]

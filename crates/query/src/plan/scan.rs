@@ -2,12 +2,12 @@
 
 use daybook_value::Result;
 
-use super::path::paths;
+use super::path::{bound_on, paths};
 use super::step::selectivity;
 use super::{Op, Path, Planner, Span, Step, Tail, Wanted, cost};
 use crate::exec::{Rescan, ScanPlan};
 use crate::tree::{Scan, Versions};
-use crate::{Env, Expr, Slots};
+use crate::{Comparison, Env, Expr, Slots};
 
 /// The versions that a table is taken to have when there is no store to ask.
 const BLIND_VERSIONS: f64 = 1e6;
@@ -188,6 +188,13 @@ pub(super) fn scan_step(
     versions: f64,
     cost: f64,
 ) -> Step {
+    // Whether a sort is needed must not depend on the path: it decides which rows are tested.
+    let own = scan.slots.all().collect();
+    let is_fixed = |&&place: &&usize| {
+        let mut bounds = conditions.iter().filter_map(|it| bound_on(scan.slots.column(place), it, &own));
+        bounds.any(|(op, _)| op == Comparison::Eq)
+    };
+    let fixed = scan.table.key.iter().take_while(is_fixed).count();
     let rest =
         conditions.into_iter().enumerate().filter(|(place, _)| !path.ensured.contains(place));
     let mut filter: Vec<_> = rest.map(|(_, condition)| condition).collect();
@@ -195,7 +202,6 @@ pub(super) fn scan_step(
     let rows = versions * filter.iter().filter(is_counted).map(selectivity).product::<f64>();
     filter.splice(0..0, path.rechecks.iter().cloned());
     let cost = cost + versions * filter.iter().map(cost::of).sum::<f64>();
-    let fixed = if path.index.is_none() { path.equal.len() } else { 0 };
     let mut order: Vec<_> =
         scan.table.key[fixed..].iter().map(|&place| scan.slots.column(place)).collect();
     if scan.versions == Versions::History && !scan.table.key.is_empty() {

@@ -131,6 +131,10 @@ pub(crate) struct JoinStep {
     pub method: Method,
     /// What a pair must also pass to be a match.
     pub conditions: Vec<Expr>,
+    /// The outer sides of keys that may fail. A pair for which one does is left to `conditions`.
+    pub guards: Vec<Expr>,
+    /// Stands in for `inner` where a guard fails. A hash table needs none.
+    pub whole: Option<Step>,
     /// The inner side's wanted slots.
     pub carried: Vec<Slot>,
 }

@@ -142,10 +142,12 @@ impl Walk {
             keys.next();
         }
         let parts: Vec<_> = places[..length].iter().map(|&place| table.columns[place].ty).collect();
+        let has_one_spelling = |key: &SortKey| {
+            let place = key.expr.as_slot().and_then(|slot| scan.slots.place(slot));
+            place.is_some_and(|place| key::round_trips(table.columns[place].ty))
+        };
         let ties = match keys.next() {
-            None if top.takes_any && parts.last().is_some_and(|&ty| key::round_trips(ty)) => {
-                Ties::Any
-            }
+            None if top.takes_any && order.iter().all(has_one_spelling) => Ties::Any,
             None if !top.takes_any && length >= indexed => Ties::First,
             _ if length == fixed => return None,
             _ => Ties::All,

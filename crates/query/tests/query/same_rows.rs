@@ -126,3 +126,66 @@ fn a_condition_that_fails_only_on_rows_that_the_join_drops_fails_in_no_plan() {
     assert!(!database.rows(sql).is_empty());
     compare(&database, [sql.to_owned()].into_iter(), 32);
 }
+
+/// Row 5 of `rx` has a code that is no number, and no fill. Fills 290 and up have such days.
+const ODD_VALUES: &str = "
+    CREATE TABLE rx (id INT, code TEXT, patient INT, PRIMARY KEY (id));
+    CREATE INDEX rx_patient ON rx (patient);
+    CREATE TABLE fill (id INT, rx INT, code INT, days TEXT, PRIMARY KEY (id));
+    CREATE INDEX fill_rx ON fill (rx);
+    CREATE INDEX fill_code ON fill (code);
+    INSERT INTO rx SELECT n, CASE n WHEN 5 THEN 'n/a' WHEN 6 THEN NULL ELSE n::text END, n % 50
+      FROM generate_series(1, 300) n;
+    INSERT INTO fill SELECT n, n, n, CASE WHEN n >= 290 THEN 'prn' ELSE n::text END
+      FROM generate_series(1, 300) n WHERE n <> 5";
+
+#[test]
+fn a_key_or_a_condition_that_fails_for_some_rows_has_one_outcome_in_every_plan() {
+    let database = Database::new(ODD_VALUES);
+    let (both, by_code) = ("rx.id = f.rx AND rx.code::int = f.code", "f.code = rx.code::int");
+    let grouped = "(SELECT code, max(rx) AS rx FROM fill GROUP BY code) f";
+    let cases = [
+        (format!("SELECT count(*) FROM fill f JOIN rx ON {both}"), Ok("298")),
+        (format!("SELECT count(*) FROM rx JOIN fill f ON {both}"), Ok("298")),
+        (format!("SELECT count(f.id) FROM rx LEFT JOIN fill f ON {both}"), Ok("298")),
+        (format!("SELECT count(*) FROM rx JOIN {grouped} ON {both}"), Ok("298")),
+        (format!("SELECT count(*) FROM rx WHERE EXISTS (SELECT FROM fill f WHERE {both})"), Ok("298")),
+        (format!("SELECT count(*) FROM rx JOIN fill f ON {by_code} AND f.rx < 0"), Ok("0")),
+        (format!("SELECT count(*) FROM rx JOIN fill f ON {by_code}"), Err("22P02")),
+        (format!("SELECT count(*) FROM fill f JOIN rx ON {by_code} AND f.id = 9"), Err("22P02")),
+        (format!("SELECT count(*) FROM rx JOIN {grouped} ON {by_code}"), Err("22P02")),
+        (format!("SELECT f.id FROM rx JOIN fill f ON {by_code} LIMIT 1 OFFSET 3"), Ok("4")),
+        (format!("SELECT rx.id FROM fill f JOIN rx ON {by_code} LIMIT 1"), Ok("1")),
+        (format!("SELECT rx.id FROM fill f JOIN rx ON {by_code} LIMIT 2"), Err("22P02")),
+        (
+            "SELECT f.id FROM fill f JOIN rx ON rx.id = f.rx WHERE patient = 45 AND days::int > 7 LIMIT 1".into(),
+            Ok("45"),
+        ),
+    ];
+    for (sql, expected) in cases {
+        let outcome = database.run(&sql).map(|answer| answer.rows.concat());
+        assert_eq!(outcome.as_deref().map_err(|error| error.code.as_str()), expected, "{sql}");
+        compare(&database, [sql].into_iter(), 64);
+    }
+}
+
+#[test]
+fn an_index_changes_no_outcome_on_one_table() {
+    let database = Database::new(
+        r"CREATE TABLE t (shop INT, n INT, status TEXT, days TEXT, pattern TEXT, dose NUMERIC, PRIMARY KEY (shop, n));
+          CREATE INDEX t_status ON t (status);
+          CREATE INDEX t_dose ON t (dose, shop);
+          INSERT INTO t SELECT 1, n, 'done', '30', 'x%', 1.0 FROM generate_series(1, 200) n;
+          INSERT INTO t VALUES (1, 201, 'held', '30', 'x%', 1.000), (1, 202, 'held', 'prn', 'x%', 1.0),
+            (1, 203, 'done', '30', '3\', 1.0)",
+    );
+    let cases = [
+        ("SELECT n FROM t WHERE shop = 1 AND status = 'held' AND days::int > 7 ORDER BY n LIMIT 1", "201"),
+        ("SELECT count(*) FROM t WHERE days NOT LIKE pattern AND status = 'held'", "2"),
+        ("SELECT max(dose) FROM t WHERE dose = 1 AND shop = 1", "1.000"),
+    ];
+    for (sql, expected) in cases {
+        assert_eq!(database.rows(sql), [expected], "{sql}");
+        compare(&database, [sql.to_owned()].into_iter(), 64);
+    }
+}

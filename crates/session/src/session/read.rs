@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use daybook_catalog::Catalog;
 use daybook_projection::ReadAt;
-use daybook_query::{ReadPoint, Sink};
+use daybook_query::{ClockUse, ReadPoint, Sink};
 use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError};
@@ -114,7 +114,7 @@ impl Session {
         };
         let mut query = self.query_at(job, snapshot).await?;
         let view = query.snapshot.view();
-        if query.plan().uses_clock
+        if query.plan().bound.clock == ClockUse::Asked
             && matches!(point, None | Some(ReadPoint::AtLeast(_)))
             && wall_clock().0 - view.time().0 > CLOCK_TOLERANCE.as_micros() as i64
         {
@@ -154,7 +154,7 @@ impl Session {
         let is_current = snapshot.position() >= view.schema_changed();
         let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
         // A lookup that never asks the time is spared the search for it.
-        if matches!(&planned.plan, Plan::Read(plan) if plan.uses_clock || !plan.query.is_direct()) {
+        if matches!(&planned.plan, Plan::Read(plan) if plan.bound.clock != ClockUse::Never || !plan.query.is_direct()) {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }
         Ok(Query { job, source, planned, snapshot, today })

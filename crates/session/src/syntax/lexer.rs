@@ -55,30 +55,6 @@ impl<'a> Token<'a> {
         }
     }
 
-    pub fn is_about_clock(&self) -> bool {
-        const WORDS: [&str; 10] = [
-            "now",
-            "current_timestamp",
-            "current_date",
-            "current_time",
-            "localtimestamp",
-            "localtime",
-            "age",
-            "transaction_timestamp",
-            "statement_timestamp",
-            "clock_timestamp",
-        ];
-        const STRINGS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
-        match self.kind {
-            Kind::Word => WORDS.iter().any(|word| self.is(word)),
-            Kind::String => {
-                let first = self.text[1..].trim_start().split([' ', '\'']).next().unwrap_or("");
-                STRINGS.iter().any(|word| first.eq_ignore_ascii_case(word))
-            }
-            _ => false,
-        }
-    }
-
     fn unquoted(&self, doubled: &str) -> Cow<'a, str> {
         let inside = &self.text[1..self.text.len() - 1];
         match inside.as_bytes().contains(&doubled.as_bytes()[0]) {

@@ -103,8 +103,11 @@ fn literal(token: &Token<'_>) -> Option<(Value, Type)> {
             let is_plain = digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
             Value::number_literal(digits).ok().filter(|_| is_plain)
         }
-        _ if token.is_about_clock() => None,
-        _ => Some((Value::text(token.string().ok()??), Type::Unknown)),
+        _ => {
+            // The plan must see a literal such as `now`, to know that it asks the time.
+            let text = token.string().ok()?.filter(|text| !daybook_value::mentions_clock(text))?;
+            Some((Value::text(text), Type::Unknown))
+        }
     }
 }
 

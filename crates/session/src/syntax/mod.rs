@@ -91,19 +91,6 @@ pub fn count_parameters(sql: &str) -> usize {
     parameters.filter_map(|token| token.text[1..].parse::<u16>().ok()).max().map_or(0, usize::from)
 }
 
-/// Whether a statement may ask what time it is. It errs toward yes.
-pub fn mentions_clock(sql: &str) -> bool {
-    lexer::Lexer::new(sql).any(|token| token.is_about_clock())
-}
-
-/// Whether a statement may read or write an object's name as a `regclass` or its like.
-pub fn mentions_names(sql: &str) -> bool {
-    lexer::Lexer::new(sql).any(|token| {
-        let word = token.text.trim_matches('"');
-        ["regclass", "regnamespace", "regproc"].iter().any(|ty| word.eq_ignore_ascii_case(ty))
-    })
-}
-
 /// Refuses a statement by its first two words, with a way round if there is one.
 pub fn refusal(sql: &str) -> SqlError {
     let words = lexer::Lexer::new(sql).take(2).filter(|token| token.kind == lexer::Kind::Word);

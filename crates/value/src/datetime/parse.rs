@@ -10,7 +10,7 @@ const RELATIVE_DAYS: [(&str, i64); 4] =
     [("now", 0), ("today", 0), ("tomorrow", 1), ("yesterday", -1)];
 
 /// Whether reading this text may consult the clock.
-pub(crate) fn mentions_clock(text: &str) -> bool {
+pub fn mentions_clock(text: &str) -> bool {
     let mut words = text.split(|c: char| !c.is_ascii_alphabetic());
     words.any(|word| RELATIVE_DAYS.iter().any(|(known, _)| known.eq_ignore_ascii_case(word)))
 }

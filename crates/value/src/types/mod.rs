@@ -264,6 +264,11 @@ impl Type {
         matches!(self, Oid | RegClass | RegType | RegNamespace | RegProc)
     }
 
+    /// Whether its text, or its items', is looked up in the catalog.
+    pub fn is_object_name(self) -> bool {
+        matches!(self.element().unwrap_or(self), Type::RegClass | Type::RegNamespace | Type::RegProc)
+    }
+
     /// `text`, `varchar`, `char(n)` or `name`.
     pub fn is_string(self) -> bool {
         matches!(self, Self::Text | Self::Varchar(_) | Self::Bpchar(_) | Self::Name)

@@ -27,6 +27,7 @@ use crate::backend::{Messages, Severity};
 use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
 use crate::login::Stream;
+use crate::lookahead;
 
 /// Replies are sent unasked once this much is waiting, unless results are held back.
 const SEND_BYTES: usize = 64 << 10;
@@ -154,6 +155,9 @@ impl Connection {
         if self.should_send(input) {
             self.send().await?;
             self.out.shrink();
+        }
+        if lookahead::is_undecided(input) {
+            Box::pin(lookahead::read_on(input, &mut self.stream, self.held.first_offset())).await;
         }
         if self.interrupter.is_terminated() {
             return Err(terminated());
