@@ -227,9 +227,12 @@ impl Catalog {
     }
 
     /// Whether `view`, from any position, may show what its grants no longer stand for.
-    pub fn has_replaced(&self, view: &View) -> bool {
+    pub fn has_replaced(&self, view: &View, uses_zone: bool) -> bool {
         match self.relation_by_id(view.id).and_then(Relation::as_view) {
-            Some(today) => today.was_replaced && !today.has_query_of(view),
+            Some(today) => {
+                let is_in_other_zone = uses_zone && today.zone_name() != view.zone_name();
+                today.was_replaced && (is_in_other_zone || !today.has_query_of(view))
+            }
             None => self.access(view.id).is_some_and(|access| access.was_replaced),
         }
     }

@@ -48,9 +48,29 @@ pub struct Source {
 }
 
 impl View {
+    pub fn zone_name(&self) -> &str {
+        if self.is_early() { "UTC" } else { &self.zone }
+    }
+
+    /// The same text can mean other columns. A name that only one of the two knows is not in it.
     pub(crate) fn has_query_of(&self, other: &Self) -> bool {
         let ids = |source: &Source| source.id;
-        self.sql == other.sql && self.sources.iter().map(ids).eq(other.sources.iter().map(ids))
+        let (own, theirs) = (self.meanings(), other.meanings());
+        self.sql == other.sql
+            && self.sources.iter().map(ids).eq(other.sources.iter().map(ids))
+            && own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
+    }
+
+    /// What each name of a source or of a column stood for.
+    fn meanings(&self) -> BTreeMap<&str, Vec<(Space, Option<u16>)>> {
+        let mut meanings = BTreeMap::<_, Vec<_>>::new();
+        for Source { id, name, columns, .. } in &self.sources {
+            meanings.entry(name.as_str()).or_default().push((*id, None));
+            for (cell, name) in columns {
+                meanings.entry(name.as_str()).or_default().push((*id, Some(*cell)));
+            }
+        }
+        meanings
     }
 
     /// Whether 0.2.0 or an earlier release stored its query.

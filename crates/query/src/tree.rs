@@ -395,6 +395,30 @@ impl Node {
         filled
     }
 
+    /// The slots whose expressions, with those that they read, may give an error.
+    pub fn fallible_slots(&self) -> Slots {
+        let mut found = Slots::new();
+        for node in Vec::from_iter(self.nodes()).into_iter().rev() {
+            for (slot, expr) in node.assignments() {
+                if !expr.never_fails() || expr.reads_any(&found) {
+                    found.insert(slot);
+                }
+            }
+        }
+        found
+    }
+
+    /// The slots that this node fills from one expression each, or from one in each branch.
+    pub fn assignments(&self) -> Vec<(Slot, &Expr)> {
+        match self {
+            Self::Compute { assignments, .. } => assignments.iter().map(|it| (it.0, &it.1)).collect(),
+            Self::Append { slots, branches } => {
+                branches.iter().flat_map(|it| slots.iter().copied().zip(&it.outputs)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The slots that it, or `outputs` above it, read and that something outside must fill.
     pub fn free(&self, outputs: &[Expr]) -> Slots {
         &slots_of(self.nodes().flat_map(Self::exprs).chain(outputs)) - &self.filled()

@@ -112,7 +112,8 @@ impl Binder<'_> {
     }
 
     /// Inside a view, its author's zone, for whatever may depend on one.
-    pub(super) fn own_zone(&self, dependence: Dependence) -> daybook_value::OwnZone {
+    pub(super) fn own_zone(&mut self, dependence: Dependence) -> daybook_value::OwnZone {
+        self.zoned_views.extend(self.open_view().filter(|_| dependence > Dependence::Immutable));
         let zone = self.views.iter().rev().find_map(|view| view.zone.as_ref());
         zone.filter(|_| dependence > Dependence::Immutable).cloned()
     }

@@ -2,26 +2,109 @@
 //!
 //! A reader may hold a grant on the view alone. If one of its expressions ran on a row that the
 //! view leaves out, an error could quote that row, or just by happening tell that it exists.
+//! The view's own columns are therefore computed only for the rows that it keeps.
 
+use daybook_value::Result;
+
+use super::Binder;
+use super::group::compute;
+use crate::expr::slots_of;
 use crate::tree::{Join, JoinKind, Member, Node};
+use crate::{Expr, Slot, Slots};
 
-/// Fences each join in a view's query that may leave rows out, and says whether there was one.
-/// A join within a join needs no fence of its own.
-pub(super) fn put_up(node: &mut Node, is_in_join: bool) -> bool {
-    let (is_join, hides_rows) = match node {
-        Node::Fence(_) => return true,
-        Node::Join(join) => (true, hides_rows(join)),
-        _ => (false, false),
-    };
-    let is_covered = is_join && (is_in_join || hides_rows);
-    let mut found = hides_rows;
-    for input in node.inputs_mut() {
-        found |= crate::with_stack(|| put_up(input, is_covered));
+/// Columns that were taken out of a node, in the order in which they must be computed.
+type Lifted = Vec<Vec<(Slot, Expr)>>;
+
+/// The slots that are read between a node and its fence.
+#[derive(Clone, Default)]
+struct Uses {
+    /// They must stay where they are computed.
+    pinned: Slots,
+    /// A join's conditions read them, and could compute them for themselves.
+    tested: Slots,
+}
+
+impl Binder<'_> {
+    /// Fences each join in a view's query that may leave rows out. A join within a join needs no
+    /// fence of its own.
+    pub(super) fn put_up_fences(&mut self, node: &mut Node, is_in_join: bool) -> Result<()> {
+        self.hides_rows |= match &*node {
+            Node::Fence(_) => return Ok(()),
+            Node::Join(join) if hides_rows(join) => true,
+            Node::Sort { distinct_on: Some(_), .. } => true,
+            Node::Group { .. } | Node::Limit { .. } | Node::Recursive { .. } => true,
+            other => other.exprs().into_iter().any(Expr::has_subquery),
+        };
+        let (is_join, hides_rows) = match node {
+            Node::Join(join) => (true, hides_rows(join)),
+            _ => (false, false),
+        };
+        for input in node.inputs_mut() {
+            crate::with_stack(|| self.put_up_fences(input, is_join && (is_in_join || hides_rows)))?;
+        }
+        if hides_rows && !is_in_join {
+            let lifted = self.lift(node, Uses::default())?;
+            *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
+        }
+        Ok(())
     }
-    if hides_rows && !is_in_join {
-        *node = Node::Fence(Box::new(std::mem::replace(node, Node::Join(Join::default()))));
+
+    /// Takes out the computed columns that can wait until a row has passed the fence.
+    fn lift(&mut self, node: &mut Node, mut uses: Uses) -> Result<Lifted> {
+        crate::with_stack(|| match node {
+            Node::Join(join) => self.lift_from_join(join, uses),
+            Node::Sort { input, keys, .. } => {
+                uses.pinned.extend(slots_of(keys.iter().map(|key| &key.expr)));
+                self.lift(input, uses)
+            }
+            Node::Compute { input, assignments } => {
+                let can_wait = |(slot, expr): &mut (Slot, Expr)| {
+                    !(uses.pinned.contains(slot) || expr.is_volatile())
+                        && (!uses.tested.contains(slot) || expr.is_cheap() && !expr.never_fails())
+                };
+                let own: Vec<_> = assignments.extract_if(.., can_wait).collect();
+                let copied = own.iter().filter(|(slot, _)| uses.tested.contains(slot));
+                uses.pinned.extend(slots_of(assignments.iter().chain(copied).map(|it| &it.1)));
+                let mut lifted = self.lift(input, uses)?;
+                lifted.push(own);
+                *node = compute(take(input), std::mem::take(assignments));
+                Ok(lifted)
+            }
+            _ => Ok(Lifted::new()),
+        })
     }
-    found
+
+    fn lift_from_join(&mut self, join: &mut Join, mut uses: Uses) -> Result<Lifted> {
+        for condition in join.members.iter().flat_map(|member| &member.on).chain(&join.filter) {
+            let slots = if condition.has_correlated_subquery() { &mut uses.pinned } else { &mut uses.tested };
+            slots.extend(condition.slots());
+        }
+        uses.pinned.extend(join.members.iter().flat_map(|member| member.node.free(&[])));
+        let mut lifted = Lifted::new();
+        for Member { node, kind, .. } in &mut join.members {
+            if *kind == JoinKind::Inner {
+                lifted.extend(self.lift(node, uses.clone())?);
+            } else if *kind == JoinKind::Left && !node.fallible_slots().is_empty() {
+                // A row that has no match must still have NULL in them.
+                let (mut own, matched) = (self.lift(node, uses.clone())?, self.new_slot("matched")?);
+                for (_, expr) in own.iter_mut().flatten() {
+                    let value = std::mem::replace(expr, Expr::NULL);
+                    *expr = Expr::Case(vec![Expr::Slot(matched), value, Expr::NULL]);
+                }
+                *node = compute(take(node), vec![(matched, Expr::constant(true))]);
+                lifted.extend(own);
+            }
+        }
+        let on = join.members.iter_mut().flat_map(|member| &mut member.on);
+        for condition in on.chain(&mut join.filter) {
+            lifted.iter().for_each(|assignments| condition.inline(assignments));
+        }
+        Ok(lifted)
+    }
+}
+
+fn take(node: &mut Node) -> Node {
+    std::mem::replace(node, Node::Join(Join::default()))
 }
 
 fn hides_rows(join: &Join) -> bool {

@@ -66,12 +66,13 @@ pub struct Binder<'a> {
     may_lock: bool,
     locked: Vec<Locked>,
     expanded: Vec<Arc<View>>,
-    has_fence: bool,
+    hides_rows: bool,
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
     clock: ClockUse,
     uses_names: bool,
+    zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
 }
@@ -104,13 +105,15 @@ pub struct Bound {
     pub views: Vec<Arc<View>>,
     /// The tables of `FOR UPDATE`.
     pub locked: Vec<Locked>,
-    /// Whether any of those views leaves rows out.
-    pub has_fence: bool,
+    /// Whether any of those views leaves rows out, or merges them.
+    pub hides_rows: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
     pub clock: ClockUse,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
+    /// The views whose own queries may depend on their time zone.
+    zoned_views: BTreeSet<Space>,
 }
 
 /// Whether a statement, or a view beneath it, asks what time it is.
@@ -171,8 +174,9 @@ impl Bound {
             today.check(role, table.id, &table.name, Privileges::UPDATE)?;
         }
         // A grant on a view stands for today's query. An earlier one may have shown more.
-        for view in self.views.iter().filter(|view| today.has_replaced(view)) {
-            for source in &view.sources {
+        let is_replaced = |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
+        for view in self.views.iter().filter(is_replaced) {
+            for source in self.relations.iter().filter(|used| used.through == Some(view.id)) {
                 today.check(role, source.id, &source.name, Privileges::SELECT).map_err(|error| {
                     error.with_detail(format!(
                         "View {} has been replaced since the position read, so its grants do not cover it there.",
@@ -186,7 +190,7 @@ impl Bound {
 
     /// Whether `role` may also see the plan, whose counts include rows that a view leaves out.
     pub fn check_explain(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        let mut behind = self.relations.iter().filter(|_| self.has_fence);
+        let mut behind = self.relations.iter().filter(|_| self.hides_rows);
         let allowed =
             behind.try_for_each(|used| today.check(role, used.id, &used.name, Privileges::SELECT));
         allowed
@@ -219,12 +223,13 @@ impl<'a> Binder<'a> {
             may_lock: false,
             locked: Vec::new(),
             expanded: Vec::new(),
-            has_fence: false,
+            hides_rows: false,
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
             clock: ClockUse::Never,
             uses_names: false,
+            zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
         }
     }
@@ -346,10 +351,11 @@ impl<'a> Binder<'a> {
             classes: self.classes.into_iter().collect(),
             locked: self.locked,
             views: self.expanded,
-            has_fence: self.has_fence,
+            hides_rows: self.hides_rows,
             virtual_tables: self.virtual_tables,
             clock: self.clock,
             uses_names: self.uses_names,
+            zoned_views: self.zoned_views,
         })
     }
 

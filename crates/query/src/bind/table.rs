@@ -35,7 +35,7 @@ impl Binder<'_> {
         self.views.iter().rev().find_map(|view| view.catalog.as_ref()).unwrap_or(self.catalog)
     }
 
-    fn open_view(&self) -> Option<Space> {
+    pub(super) fn open_view(&self) -> Option<Space> {
         self.views.iter().rev().find_map(|view| view.id)
     }
 
@@ -81,11 +81,12 @@ impl Binder<'_> {
                 return self.aliased_scan(&table, &name, Versions::Live, alias);
             }
             Some(Relation::View(view)) => {
-                let zone = TimeZone::parse(if view.zone.is_empty() { "UTC" } else { &view.zone })?;
+                let zone = TimeZone::parse(view.zone_name())?;
                 let catalog = Some(self.catalog().seen_by(&view));
                 let open = OpenView { id: Some(view.id), catalog, zone: Some(zone) };
                 let mut query = self.view(open, &view.sql)?;
-                self.has_fence |= super::fence::put_up(&mut query.node, false);
+                self.put_up_fences(&mut query.node, false)?;
+                self.hides_rows |= query.columns.iter().any(|it| it.value.expr.has_subquery());
                 // Its query may have gained columns since the view that reads it was written.
                 query.columns.truncate(view.columns.len());
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {

@@ -393,6 +393,19 @@ impl Expr {
         }
     }
 
+    /// Whether it may be copied into a condition.
+    pub(crate) fn is_cheap(&self) -> bool {
+        self.terms().nth(8).is_none() && !self.has_subquery() && !self.is_volatile()
+    }
+
+    /// Puts the expressions in place of their slots, outside subqueries.
+    pub(crate) fn inline(&mut self, assignments: &[(Slot, Self)]) {
+        self.replace(&mut |term| {
+            let slot = term.as_slot()?;
+            assignments.iter().find(|(assigned, _)| *assigned == slot).map(|(_, expr)| expr.clone())
+        });
+    }
+
     pub(crate) fn depth(&self) -> usize {
         let inner = if let Self::Subquery { query, .. } = self { query.depth } else { 0 };
         1 + self.children().map(Self::depth).fold(inner, usize::max)

@@ -113,7 +113,9 @@ impl<'a> Planner<'a> {
             Node::Append { slots, branches } => self.append(slots, branches, wanted),
             Node::Fence(input) => {
                 self.fold(&mut wanted.filter);
-                let held = wanted.hold_back(Expr::never_fails);
+                // Below, a condition on a computed column would take in that column's expression.
+                let risky = input.fallible_slots();
+                let held = wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky));
                 Ok(self.plan(*input, wanted)?.filtered(held))
             }
             Node::Number { input, slot } => {
@@ -311,14 +313,14 @@ impl<'a> Planner<'a> {
 
     fn append(self, slots: Vec<Slot>, branches: Vec<Branch>, mut wanted: Wanted) -> Result<Step> {
         let outputs = branches.iter().flat_map(|branch| slots.iter().zip(&branch.outputs));
-        let costly = outputs.filter(|(_, expr)| !is_cheap(expr)).map(|(slot, _)| *slot).collect();
+        let costly = outputs.filter(|(_, expr)| !expr.is_cheap()).map(|(slot, _)| *slot).collect();
         let held = wanted
             .hold_back(|condition| !(condition.has_subquery() || condition.reads_any(&costly)));
         let mut planned = Vec::new();
         for Branch { node, outputs } in branches {
             let mut assignments: Vec<_> = slots.iter().copied().zip(outputs).collect();
             let mut below = wanted.clone();
-            below.filter.iter_mut().for_each(|condition| inline(condition, &assignments));
+            below.filter.iter_mut().for_each(|condition| condition.inline(&assignments));
             assignments.retain(|(slot, _)| wanted.slots.contains(slot));
             let outputs = assignments.into_iter().map(|(_, expr)| expr).collect();
             planned.push(self.branch_for(Branch { node, outputs }, below)?);
@@ -335,30 +337,18 @@ fn carried(input: &Node, wanted: &Slots) -> Vec<Slot> {
     Vec::from_iter(wanted & &input.filled())
 }
 
-/// Whether an expression may be copied into a condition.
-fn is_cheap(expr: &Expr) -> bool {
-    expr.terms().nth(8).is_none() && !expr.has_subquery() && !expr.is_volatile()
-}
-
-fn inline(condition: &mut Expr, assignments: &[(Slot, Expr)]) {
-    condition.replace(&mut |term| {
-        let slot = term.as_slot()?;
-        assignments.iter().find(|(assigned, _)| *assigned == slot).map(|(_, expr)| expr.clone())
-    });
-}
-
 /// Rewrites conditions on computed slots as conditions on their inputs, and returns the rest.
 fn substitute(wanted: &mut Wanted, assignments: &[(Slot, Expr)]) -> Vec<Expr> {
     // Copies of copies would otherwise grow without bound through nested subqueries.
     const LARGEST_CONDITION: usize = 64;
     let assigned = assignments.iter().map(|(slot, _)| *slot).collect();
     let costly =
-        assignments.iter().filter(|(_, expr)| !is_cheap(expr)).map(|(slot, _)| *slot).collect();
+        assignments.iter().filter(|(_, expr)| !expr.is_cheap()).map(|(slot, _)| *slot).collect();
     let held = wanted.hold_back(|condition| {
         let is_plain =
             !condition.has_subquery() && condition.terms().nth(LARGEST_CONDITION).is_none();
         !condition.reads_any(&assigned) || is_plain && !condition.reads_any(&costly)
     });
-    wanted.filter.iter_mut().for_each(|condition| inline(condition, assignments));
+    wanted.filter.iter_mut().for_each(|condition| condition.inline(assignments));
     held
 }

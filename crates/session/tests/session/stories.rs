@@ -73,5 +73,6 @@ stories!(
     savepoints,
     settings,
     statements,
-    truncate
+    truncate,
+    view_secrets
 );
