@@ -20,6 +20,7 @@ mod bind;
 mod env;
 mod exec;
 mod expr;
+mod horizon;
 mod host;
 pub mod limits;
 mod parse;
@@ -29,11 +30,13 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Binder, Bound, ClockUse, ColumnUse, RelationUse, Typed, is_catalog_name, is_value_word, type_from,
+    Binder, Bound, ClockUse, ColumnUse, RelationUse, Typed, is_catalog_name, is_value_word,
+    type_from,
 };
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};
 pub use expr::{Comparison, Constant, Expr, Slot, Slots, Subquery, Test};
+pub use horizon::Term;
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{

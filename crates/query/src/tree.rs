@@ -59,6 +59,9 @@ pub(crate) struct Scan {
     pub table: Arc<Table>,
     pub slots: TableSlots,
     pub versions: Versions,
+    /// For `history()`, the conditions anywhere above it on its positions and times. A new list
+    /// starts at each step that looks across rows, and the nearest to the scan is last.
+    pub asked: Vec<Vec<Expr>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -125,6 +128,11 @@ impl TableSlots {
     /// Where [`crate::label_values`] go.
     pub fn label(self) -> [Slot; 3] {
         [self.actor(), self.person(), self.reason()]
+    }
+
+    /// The slots that say when a version was.
+    pub(crate) fn stamps(self) -> [Slot; 3] {
+        [self.position(), self.time(), self.until()]
     }
 
     /// How many slots the table takes.
@@ -411,7 +419,9 @@ impl Node {
     /// The slots that this node fills from one expression each, or from one in each branch.
     pub fn assignments(&self) -> Vec<(Slot, &Expr)> {
         match self {
-            Self::Compute { assignments, .. } => assignments.iter().map(|it| (it.0, &it.1)).collect(),
+            Self::Compute { assignments, .. } => {
+                assignments.iter().map(|it| (it.0, &it.1)).collect()
+            }
             Self::Append { slots, branches } => {
                 branches.iter().flat_map(|it| slots.iter().copied().zip(&it.outputs)).collect()
             }

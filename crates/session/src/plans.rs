@@ -77,7 +77,7 @@ pub struct Planned {
 
 pub enum Plan {
     Read(Box<ReadPlan>),
-    Write(daybook_write::Plan),
+    Write(Box<daybook_write::Plan>),
 }
 
 pub struct ReadPlan {
@@ -251,7 +251,7 @@ impl Source {
             let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
-            plan = Plan::Write(write);
+            plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
             let mut binder = Binder::new(catalog, &names, declared);
@@ -269,6 +269,7 @@ impl Source {
             Plan::Read(read) => &read.bound,
             Plan::Write(write) => write.bound(),
         };
+        self.parsed.at.as_ref().map_or(Ok(()), |clause| clause.check_mentions(bound))?;
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
         let uses_names = bound.uses_names

@@ -28,7 +28,11 @@ pub fn is_undecided(input: &Input) -> bool {
 }
 
 /// A failure to read is left for the next read to meet.
-pub async fn read_on(input: &mut Input, stream: &mut (impl AsyncRead + Unpin), keep: Option<Offset>) {
+pub async fn read_on(
+    input: &mut Input,
+    stream: &mut (impl AsyncRead + Unpin),
+    keep: Option<Offset>,
+) {
     let reading = async { while is_undecided(input) && input.fill(stream, keep).await.is_ok() {} };
     tokio::time::timeout(PATIENCE, reading).await.unwrap_or_default();
 }

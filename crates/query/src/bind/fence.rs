@@ -76,7 +76,11 @@ impl Binder<'_> {
 
     fn lift_from_join(&mut self, join: &mut Join, mut uses: Uses) -> Result<Lifted> {
         for condition in join.members.iter().flat_map(|member| &member.on).chain(&join.filter) {
-            let slots = if condition.has_correlated_subquery() { &mut uses.pinned } else { &mut uses.tested };
+            let slots = if condition.has_correlated_subquery() {
+                &mut uses.pinned
+            } else {
+                &mut uses.tested
+            };
             slots.extend(condition.slots());
         }
         uses.pinned.extend(join.members.iter().flat_map(|member| member.node.free(&[])));
@@ -86,7 +90,8 @@ impl Binder<'_> {
                 lifted.extend(self.lift(node, uses.clone())?);
             } else if *kind == JoinKind::Left && !node.fallible_slots().is_empty() {
                 // A row that has no match must still have NULL in them.
-                let (mut own, matched) = (self.lift(node, uses.clone())?, self.new_slot("matched")?);
+                let (mut own, matched) =
+                    (self.lift(node, uses.clone())?, self.new_slot("matched")?);
                 for (_, expr) in own.iter_mut().flatten() {
                     let value = std::mem::replace(expr, Expr::NULL);
                     *expr = Expr::Case(vec![Expr::Slot(matched), value, Expr::NULL]);

@@ -14,10 +14,12 @@ mod fence;
 mod from;
 mod group;
 mod locks;
+mod mentions;
 mod operators;
 mod query;
 mod scope;
 mod select;
+mod spans;
 mod subquery;
 mod table;
 mod window;
@@ -33,6 +35,7 @@ use sqlparser::ast;
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
+use self::mentions::Mention;
 use self::scope::{Clause, Column, Level, Scope};
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
@@ -72,6 +75,10 @@ pub struct Binder<'a> {
     is_volatile: bool,
     clock: ClockUse,
     uses_names: bool,
+    mentions: BTreeSet<Mention>,
+    mentioned_at: Option<sqlparser::tokenizer::Location>,
+    /// The scans of `history()`.
+    histories: Vec<TableSlots>,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -112,6 +119,7 @@ pub struct Bound {
     pub clock: ClockUse,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
+    pub(crate) mentions: BTreeSet<Mention>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
 }
@@ -174,7 +182,8 @@ impl Bound {
             today.check(role, table.id, &table.name, Privileges::UPDATE)?;
         }
         // A grant on a view stands for today's query. An earlier one may have shown more.
-        let is_replaced = |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
+        let is_replaced =
+            |view: &&Arc<View>| today.has_replaced(view, self.zoned_views.contains(&view.id));
         for view in self.views.iter().filter(is_replaced) {
             for source in self.relations.iter().filter(|used| used.through == Some(view.id)) {
                 today.check(role, source.id, &source.name, Privileges::SELECT).map_err(|error| {
@@ -229,6 +238,9 @@ impl<'a> Binder<'a> {
             is_volatile: false,
             clock: ClockUse::Never,
             uses_names: false,
+            mentions: BTreeSet::new(),
+            mentioned_at: None,
+            histories: Vec::new(),
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
         }
@@ -245,7 +257,8 @@ impl<'a> Binder<'a> {
         for (column, &ty) in query.columns.iter_mut().zip(types) {
             column.value = Typed { expr: self.assign(column.value.clone(), ty)?, ty };
         }
-        let query = self.settle_query(query)?;
+        let mut query = self.settle_query(query)?;
+        self.note_spans(&mut query.node);
         let columns = query.columns.iter().map(Column::output).collect();
         Plan::new(columns, query.into_branch(), self.names.clone(), self.is_volatile)
     }
@@ -323,8 +336,9 @@ impl<'a> Binder<'a> {
         if let Some(selection) = selection {
             join.filter.extend(self.condition(selection)?.conjuncts());
         }
-        let node = Node::Join(join);
+        let mut node = Node::Join(join);
         check_depth(node.depth())?;
+        self.note_spans(&mut node);
         Target::new(node, table, needed, self.width())
     }
 
@@ -355,6 +369,7 @@ impl<'a> Binder<'a> {
             virtual_tables: self.virtual_tables,
             clock: self.clock,
             uses_names: self.uses_names,
+            mentions: self.mentions,
             zoned_views: self.zoned_views,
         })
     }

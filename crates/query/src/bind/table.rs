@@ -9,6 +9,7 @@ use sqlparser::ast;
 
 use super::call::is_builtin_schema;
 use super::expr::string_literal;
+use super::mentions::Read;
 use super::query::slots_in;
 use super::scope::{Column, Scope};
 use super::{Binder, OpenView, Query, RelationUse, qualified_name, refuse};
@@ -54,6 +55,7 @@ impl Binder<'_> {
         };
         let used =
             RelationUse { id: relation.id(), name: name.to_owned(), through: self.open_view() };
+        self.note_mention(Read::Relation(used.id), name);
         if !self.relations.contains(&used) {
             self.relations.push(used);
             self.expanded.extend(relation.as_view().cloned());
@@ -66,11 +68,14 @@ impl Binder<'_> {
         name: &ast::ObjectName,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Node, Scope)> {
-        let (schema, name) = qualified_name(name)?;
+        let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
-        if schema.is_none()
-            && let Some(query) = self.use_cte(&name)?
-        {
+        let with_query = if schema.is_none() { self.use_cte(&name)? } else { None };
+        self.start_mention(Some(written));
+        if let Some(query) = with_query {
+            if self.views.is_empty() {
+                self.note_mention(Read::WithQuery(name.clone()), &name);
+            }
             return self.derived(query, &name, alias);
         }
         // `pg_catalog` comes first. A stored view keeps what its names meant.
@@ -211,7 +216,8 @@ impl Binder<'_> {
         {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
-        Ok((Scan { table: Arc::clone(table), slots, versions }, scope))
+        self.histories.extend(history.then_some(slots));
+        Ok((Scan { table: Arc::clone(table), slots, versions, asked: Vec::new() }, scope))
     }
 
     pub(super) fn function_in_from(
@@ -221,11 +227,12 @@ impl Binder<'_> {
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Node, Scope)> {
-        let (schema, name) = qualified_name(name)?;
+        let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
         if matches!((schema, name.as_str()), (None | Some("daybook"), "history" | "diff")) {
             refuse([(ordinality, "WITH ORDINALITY on history() or diff()")])?;
-            let (table, versions) = self.laterally(|binder| binder.changes(&name, args))?;
+            let (table, versions) =
+                self.laterally(|binder| binder.changes(written, &name, args))?;
             return self.aliased_scan(&table, &name, versions, alias);
         }
         let mut query = self.laterally(|binder| binder.function_rows(schema, &name, args))?;
@@ -243,7 +250,12 @@ impl Binder<'_> {
     }
 
     /// The arguments of `history(table)` or `diff(table, from, to)`.
-    fn changes(&mut self, function: &str, args: &[&ast::Expr]) -> Result<(Arc<Table>, Versions)> {
+    fn changes(
+        &mut self,
+        written: &ast::ObjectName,
+        function: &str,
+        args: &[&ast::Expr],
+    ) -> Result<(Arc<Table>, Versions)> {
         let (table, versions) = match (function, args) {
             ("history", [table]) => (table, Versions::History),
             ("diff", [table, from, to]) => {
@@ -267,6 +279,8 @@ impl Binder<'_> {
             Ok(ast::Expr::CompoundIdentifier(parts)) => qualified_name(&parts.into())?,
             _ => (None, text.to_ascii_lowercase()),
         };
+        // A diff names its own positions.
+        self.start_mention((versions == Versions::History).then_some(written));
         match self.relation(schema.as_deref(), &name) {
             Some(Relation::Table(table)) => Ok((table, versions)),
             Some(_) => Err(SqlError::new(

@@ -34,13 +34,8 @@ pub(super) fn open<'a>(
     let outer = open_for(&join.outer, work, row, env)?;
     Ok(match (&join.method, join.inner.as_scan()) {
         (Method::Hash { outer_keys, inner_keys }, _) => {
-            let table = Table::build(
-                &super::open(&join.inner, row, env)?,
-                inner_keys,
-                join,
-                row,
-                env,
-            )?;
+            let table =
+                Table::build(&super::open(&join.inner, row, env)?, inner_keys, join, row, env)?;
             Stream::new(outer.parts, move |part, row, out| {
                 let mut key = Vec::new();
                 (outer.run)(part, row, &mut |row| {
@@ -49,11 +44,14 @@ pub(super) fn open<'a>(
                         matches => (matches?, &table.failed[..]),
                     };
                     pair(join, row, env, out, |row, found| {
-                        matches.iter().merge_by(failed, |a, b| arrival(a) < arrival(b)).try_for_each(|entry| {
-                            row.tick(env)?;
-                            table.pile.record(entry).unpack(&join.carried, row);
-                            found(row)
-                        })
+                        matches
+                            .iter()
+                            .merge_by(failed, |a, b| arrival(a) < arrival(b))
+                            .try_for_each(|entry| {
+                                row.tick(env)?;
+                                table.pile.record(entry).unpack(&join.carried, row);
+                                found(row)
+                            })
                     })
                 })
             })
@@ -204,13 +202,7 @@ fn shard_of(hash: u64, shards: usize) -> usize {
 }
 
 impl Table {
-    fn build(
-        inner: &Stream,
-        keys: &[Expr],
-        join: &JoinStep,
-        row: &Row,
-        env: &Env,
-    ) -> Result<Self> {
+    fn build(inner: &Stream, keys: &[Expr], join: &JoinStep, row: &Row, env: &Env) -> Result<Self> {
         let threads = inner.fold(
             row,
             env,

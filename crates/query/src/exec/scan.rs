@@ -14,7 +14,7 @@ use super::watch::ScanWatch;
 use super::{Flow, Out, Row, Stream, parts_for};
 use crate::env::Mode;
 use crate::expr::{all_true, slots_of};
-use crate::plan::{AskedSpan, Path, Shortcut, Tail};
+use crate::plan::{Path, Shortcut, Tail};
 use crate::tree::{Scan, Versions};
 use crate::{Env, Expr, Slot, Slots};
 
@@ -42,7 +42,6 @@ pub(crate) struct ScanPlan {
     used: Slots,
     wants_until: bool,
     pub(super) wants_op: bool,
-    asked: AskedSpan,
 }
 
 impl ScanPlan {
@@ -68,7 +67,6 @@ impl ScanPlan {
         let is_point = path.is_unique && path.index.is_none() && scan.versions == Versions::Live;
         let [wants_until, wants_op] = [scan.slots.until(), scan.slots.op()]
             .map(|slot| wanted.contains(&slot) || read.contains(&slot));
-        let asked = AskedSpan::of(&scan, &filter);
         let used = wanted.clone();
         Self {
             scan,
@@ -83,7 +81,6 @@ impl ScanPlan {
             used,
             wants_until,
             wants_op,
-            asked,
         }
     }
 
@@ -94,7 +91,7 @@ impl ScanPlan {
             Versions::Diff(ends) if ends.iter().all(|end| end.as_const().is_some()) => {
                 Ends::of(&self.scan, ends, &[], env).map(drop)
             }
-            _ => self.asked.check(&self.scan, env),
+            _ => crate::horizon::check(&self.scan, env),
         }
     }
 

@@ -74,7 +74,8 @@ impl Expr {
                     format!("({} {} ANY (subquery))", list(operands, ", "), op.symbol())
                 }
             },
-            Self::Tentative(condition) => show(condition),
+            Self::Tentative(inner) | Self::Unexpired { value: inner, .. } => show(inner),
+            Self::AtHorizon(_) => "(horizon)".to_owned(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use daybook_format::Position;
 use daybook_value::{Function, Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
@@ -104,6 +105,16 @@ impl Expr {
             Self::Extreme { wanted, args } => extreme(*wanted, args, row, env),
             Self::Array(items) => Self::eval_all(items, row, env).map(Value::from),
             Self::Subquery { query, operands } => query.eval(operands, row, env),
+            Self::Unexpired { value, floor } => {
+                match (value.eval(row, env)?, floor.eval(row, env)?) {
+                    (value, floor) if value.is_null() || floor.is_null() || value > floor => {
+                        Ok(value)
+                    }
+                    _ => Err(crate::horizon::expired("that the join asks for,", env)),
+                }
+            }
+            Self::AtHorizon(_) if env.reader.horizon() == Position::ORIGIN => Ok(Value::Null),
+            Self::AtHorizon(term) => term.last_expired(env),
             Self::Compare { .. }
             | Self::And(_)
             | Self::Or(_)

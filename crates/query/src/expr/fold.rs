@@ -15,6 +15,11 @@ impl Expr {
     /// execution. A term that fails is left to fail if a row ever reaches it.
     pub(crate) fn fold(&mut self, env: &Env) {
         self.children_mut().for_each(|child| child.fold(env));
+        if let Self::Unexpired { value, floor } = self
+            && **floor == Self::NULL
+        {
+            *self = std::mem::replace(value, Self::NULL);
+        }
         let is_constant = match &*self {
             Self::Slot(_) | Self::Const(_) | Self::Subquery { .. } => false,
             Self::Host { function, .. } if function.volatile => false,
@@ -39,7 +44,7 @@ impl Expr {
         {
             let set = sorted_set(items.to_vec());
             let input = Box::new(std::mem::replace(&mut **input, Self::NULL));
-            *self = Self::In { input, set, is_written: true }.negated_if(*all);
+            *self = Self::In { input, set }.negated_if(*all);
         }
     }
 }

@@ -73,8 +73,6 @@ pub enum Expr {
     In {
         input: Box<Expr>,
         set: Arc<[Value]>,
-        /// False if the planner made the set from a subquery's rows, as another plan might not.
-        is_written: bool,
     },
     /// `operands` are the left side of `IN` or `ANY`.
     Subquery {
@@ -84,6 +82,13 @@ pub enum Expr {
     /// A condition tried early, to drop rows sooner. An error counts as true, and is raised by
     /// the real test only if the row gets that far.
     Tentative(Box<Expr>),
+    /// A value that versions are matched by. It fails with `YD002` unless it is above `floor`.
+    Unexpired {
+        value: Box<Expr>,
+        floor: Box<Expr>,
+    },
+    /// NULL while nothing has expired.
+    AtHorizon(Arc<crate::Term>),
 }
 
 /// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
@@ -126,6 +131,8 @@ pub struct Subquery {
     /// A row of this many slots holds all that it reads and fills.
     pub(crate) width: usize,
     pub(crate) depth: usize,
+    /// Whether any of its outputs comes from a version's position or time.
+    pub(crate) has_stamps: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -199,7 +206,7 @@ impl Comparison {
 macro_rules! operands {
     ($expr:expr, $($borrow:tt)+) => {{
         let (first, second, list) = match $expr {
-            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) => (None, None, None),
+            Expr::Slot(_) | Expr::Param(_) | Expr::Const(_) | Expr::AtHorizon(_) => (None, None, None),
             Expr::Not(input)
             | Expr::IsNull(input)
             | Expr::Tentative(input)
@@ -207,6 +214,7 @@ macro_rules! operands {
             | Expr::In { input, .. } => (Some(input), None, None),
             Expr::Compare { left, right, .. }
             | Expr::Same(left, right)
+            | Expr::Unexpired { value: left, floor: right }
             | Expr::Quantified { input: left, array: right, .. } => (Some(left), Some(right), None),
             Expr::And(args)
             | Expr::Or(args)
@@ -360,7 +368,7 @@ impl Expr {
                 !TOTAL.contains(&function.name)
             }
             Self::Subquery { query, .. } => !query.free.is_empty(),
-            Self::Host { .. } => true,
+            Self::Host { .. } | Self::Unexpired { .. } => true,
             _ => false,
         };
         if risky {
@@ -379,6 +387,7 @@ impl Expr {
                 args[1].as_const().is_some_and(is_sound_pattern)
             }
             Self::Quantified { test, .. } => matches!(test, Test::Compare(_)),
+            Self::Unexpired { .. } => false,
             Self::Call { .. } | Self::Host { .. } | Self::Subquery { .. } | Self::Array(_) => false,
             _ => true,
         };

@@ -1,14 +1,16 @@
 //! `AS OF POSITION p`, `AS OF TIME t` and `AT LEAST POSITION p`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use daybook_format::{Position, Timestamp};
 use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, Value, text};
 use sqlparser::ast;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::respell::is_word;
 use super::{parameter_index, parse_whole};
-use crate::type_from;
+use crate::{Bound, type_from};
 
 /// The position that a statement asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub struct ReadClause {
     kind: Kind,
     first: Operand,
     others: Vec<Operand>,
+    /// Where the names are that the clauses stand after.
+    names: Vec<Location>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +60,36 @@ impl ReadClause {
                 }
             }
         }
+    }
+
+    /// Refuses a statement that seems to compare a table with its past. It would find no change.
+    pub fn check_mentions(&self, bound: &Bound) -> Result<()> {
+        if self.kind == Kind::AtLeastPosition {
+            return Ok(());
+        }
+        let names: BTreeSet<_> = self.names.iter().collect();
+        // For each thing read: whether it is named itself with a clause.
+        let mut dated = BTreeMap::new();
+        for mention in bound.mentions.iter().filter(|it| names.contains(&it.at)) {
+            *dated.entry(&mention.read).or_default() |= mention.name.is_some();
+        }
+        // Two views that merely share a source are not a comparison.
+        let mut bare = bound.mentions.iter().filter(|it| !names.contains(&it.at));
+        let Some(both) = bare
+            .find(|it| dated.get(&it.read).is_some_and(|&named: &bool| named || it.name.is_some()))
+        else {
+            return Ok(());
+        };
+        let name = bound
+            .mentions
+            .iter()
+            .filter(|it| it.read == both.read)
+            .find_map(|it| it.name.as_deref());
+        let what = format!("reading \"{}\" both with and without AS OF", name.unwrap_or_default());
+        Err(SqlError::unsupported(what).with_hint(
+            "One clause governs the whole statement. If that is meant, repeat it at each use. \
+             To compare positions, use diff(), or first copy the past with INSERT ... SELECT.",
+        ))
     }
 
     pub fn resolve(&self, params: &[Value], settings: &Context) -> Result<ReadPoint> {
@@ -181,11 +215,11 @@ pub(super) fn extract(
             rest = after;
             continue;
         };
-        if !ends_with_table(&kept) {
+        let Some(name) = last_table(&kept) else {
             return Err(SqlError::syntax(
                 "AS OF and AT LEAST stand after a table's name, before any alias",
             ));
-        }
+        };
         let operand;
         (operand, rest) = rest[3..].split_at(operand_length(&rest[3..]));
         let operand = kind.operand(&parse_whole(
@@ -202,16 +236,23 @@ pub(super) fn extract(
             return Err(computed());
         }
         match &mut clause {
-            None => clause = Some(ReadClause { kind, first: operand, others: Vec::new() }),
-            Some(clause) if clause.kind == kind => clause.others.push(operand),
+            None => {
+                clause =
+                    Some(ReadClause { kind, first: operand, others: Vec::new(), names: vec![name] })
+            }
+            Some(clause) if clause.kind == kind => {
+                clause.others.push(operand);
+                clause.names.push(name);
+            }
             Some(_) => return Err(two_positions()),
         }
     }
     Ok((kept, clause))
 }
 
-/// Whether the tokens end with a name, or a call such as `history('rx')`, where a table may be.
-fn ends_with_table(mut tokens: &[TokenWithSpan]) -> bool {
+/// If the tokens end with a name, or a call such as `history('rx')`, where a table may be: the
+/// place of that name's last part.
+fn last_table(mut tokens: &[TokenWithSpan]) -> Option<Location> {
     let mut depth = 0;
     while let [before @ .., last] = tokens {
         match last.token {
@@ -222,16 +263,18 @@ fn ends_with_table(mut tokens: &[TokenWithSpan]) -> bool {
         }
         tokens = before;
     }
+    let place = tokens.last()?.span.start;
     while let [before @ .., period, _] = tokens
         && period.token == Token::Period
     {
         tokens = before;
     }
-    let [.., lead, name] = tokens else { return false };
+    let [.., lead, name] = tokens else { return None };
     let leads = ["from", "join", "only", "using", "table", "lateral", "copy"];
-    matches!(name.token, Token::Word(_))
+    let is_table = matches!(name.token, Token::Word(_))
         && (matches!(lead.token, Token::Comma | Token::LParen)
-            || leads.iter().any(|word| is_word(lead, word)))
+            || leads.iter().any(|word| is_word(lead, word)));
+    is_table.then_some(place)
 }
 
 /// How many tokens make the operand: one term, and its casts.

@@ -52,7 +52,8 @@ impl Planner<'_> {
             if last.iter().any(Expr::is_volatile) {
                 step = step.filtered(std::mem::take(&mut last));
             } else if last.iter().any(Expr::has_correlated_subquery) {
-                let each = last.iter().map(|it| Expr::Coalesce(vec![it.clone(), Expr::constant(false)]));
+                let each =
+                    last.iter().map(|it| Expr::Coalesce(vec![it.clone(), Expr::constant(false)]));
                 step = step.filtered(vec![Expr::Tentative(Box::new(Expr::And(each.collect())))]);
             }
             let carried = Vec::from_iter(&(&wanted.slots | &slots_of(&last)) & &varying);
@@ -155,7 +156,9 @@ impl Planner<'_> {
         if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
             return Ok(None);
         }
-        wanted.filter.extend(keys.iter().map(|edge| edge.condition.tried().unwrap_or(&edge.condition).clone()));
+        wanted.filter.extend(
+            keys.iter().map(|edge| edge.condition.tried().unwrap_or(&edge.condition).clone()),
+        );
         let after = keys
             .iter()
             .flat_map(|edge| &edge.members)
@@ -183,7 +186,8 @@ impl Planner<'_> {
         let mut relations: Vec<_> = graph.relations.into_iter().map(Some).collect();
         let mut outer: Option<Step> = None;
         for (choice, later) in choices.into_iter().zip(later) {
-            let Choice { member, access, mut conditions, guards, afterwards, rows, cost, .. } = choice;
+            let Choice { member, access, mut conditions, guards, afterwards, rows, cost, .. } =
+                choice;
             let relation = relations[member].take().expect("each member is chosen once");
             let (kind, ordinal) = (relation.kind, relation.ordinal);
             let mut carried = Vec::from_iter(&slots & &relation.filled);
@@ -206,7 +210,8 @@ impl Planner<'_> {
                         true => Op::Mark { input, slot: ordinal },
                         false => Op::Number { input, slot: ordinal, carried: carried.clone() },
                     });
-                    let number = |input| Op::Number { input, slot: ordinal, carried: carried.clone() };
+                    let number =
+                        |input| Op::Number { input, slot: ordinal, carried: carried.clone() };
                     whole = whole.map(|whole| whole.then(cost::ROW, number));
                 }
                 carried.push(ordinal);
@@ -222,7 +227,8 @@ impl Planner<'_> {
                 _ => {
                     let outer = outer.unwrap_or_else(|| Step::new(Op::OneRow, 1.0, 0.0));
                     let (order, cost) = (outer.order.clone(), outer.cost + cost);
-                    let join = JoinStep { outer, inner, kind, method, conditions, guards, whole, carried };
+                    let join =
+                        JoinStep { outer, inner, kind, method, conditions, guards, whole, carried };
                     Step { order, ..Step::new(Op::Join(Box::new(join)), rows, cost) }
                 }
             }

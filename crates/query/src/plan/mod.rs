@@ -4,7 +4,6 @@
 
 mod defer;
 mod explain;
-mod horizon;
 mod join;
 mod join_order;
 mod path;
@@ -17,7 +16,6 @@ mod unnest;
 use daybook_value::{Result, Type, Value};
 
 pub(crate) use explain::explain;
-pub(crate) use horizon::AskedSpan;
 pub(crate) use path::{Path, Tail};
 pub(crate) use span::Span;
 pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};

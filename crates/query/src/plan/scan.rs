@@ -191,7 +191,8 @@ pub(super) fn scan_step(
     // Whether a sort is needed must not depend on the path: it decides which rows are tested.
     let own = scan.slots.all().collect();
     let is_fixed = |&&place: &&usize| {
-        let mut bounds = conditions.iter().filter_map(|it| bound_on(scan.slots.column(place), it, &own));
+        let mut bounds =
+            conditions.iter().filter_map(|it| bound_on(scan.slots.column(place), it, &own));
         bounds.any(|(op, _)| op == Comparison::Eq)
     };
     let fixed = scan.table.key.iter().take_while(is_fixed).count();

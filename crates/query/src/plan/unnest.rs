@@ -74,11 +74,12 @@ impl Planner<'_> {
                     && query.estimated_rows(env)? <= LISTED_ROWS
                 {
                     let lists = operands.iter().zip(query.columns(env)?);
-                    flat.filter.extend(lists.map(|(operand, set)| Expr::In {
-                        input: Box::new(operand.clone()),
-                        set,
-                        is_written: false,
-                    }));
+                    flat.filter.extend(
+                        lists.map(|(operand, set)| Expr::In {
+                            input: Box::new(operand.clone()),
+                            set,
+                        }),
+                    );
                     // Each field being in its list is not enough for a row to be.
                     flat.filter.extend((operands.len() > 1).then_some(condition));
                     return Ok(());

@@ -180,7 +180,10 @@ fn an_index_changes_no_outcome_on_one_table() {
             (1, 203, 'done', '30', '3\', 1.0)",
     );
     let cases = [
-        ("SELECT n FROM t WHERE shop = 1 AND status = 'held' AND days::int > 7 ORDER BY n LIMIT 1", "201"),
+        (
+            "SELECT n FROM t WHERE shop = 1 AND status = 'held' AND days::int > 7 ORDER BY n LIMIT 1",
+            "201",
+        ),
         ("SELECT count(*) FROM t WHERE days NOT LIKE pattern AND status = 'held'", "2"),
         ("SELECT max(dose) FROM t WHERE dose = 1 AND shop = 1", "1.000"),
     ];

@@ -154,7 +154,8 @@ impl Session {
         let is_current = snapshot.position() >= view.schema_changed();
         let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
         // A lookup that never asks the time is spared the search for it.
-        if matches!(&planned.plan, Plan::Read(plan) if plan.bound.clock != ClockUse::Never || !plan.query.is_direct()) {
+        if matches!(&planned.plan, Plan::Read(plan) if plan.bound.clock != ClockUse::Never || !plan.query.is_direct())
+        {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }
         Ok(Query { job, source, planned, snapshot, today })

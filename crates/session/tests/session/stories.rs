@@ -62,6 +62,7 @@ stories!(
     added_keys_again,
     changes,
     conflicts,
+    expired_spans,
     past,
     past_after_changes,
     past_inserts,

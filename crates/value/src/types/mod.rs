@@ -266,7 +266,10 @@ impl Type {
 
     /// Whether its text, or its items', is looked up in the catalog.
     pub fn is_object_name(self) -> bool {
-        matches!(self.element().unwrap_or(self), Type::RegClass | Type::RegNamespace | Type::RegProc)
+        matches!(
+            self.element().unwrap_or(self),
+            Type::RegClass | Type::RegNamespace | Type::RegProc
+        )
     }
 
     /// `text`, `varchar`, `char(n)` or `name`.

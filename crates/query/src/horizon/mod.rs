@@ -1,0 +1,173 @@
+//! Refusing a question about a span of history that the horizon has cut.
+//!
+//! A bound on a version's stamp is tried on the horizon's own entry. The span is cut if it ends
+//! before that entry, or if it has a start, and that start is not after it. Any other comparison of
+//! a stamp with constants counts as cut, unless a bound beside it keeps it after the horizon.
+
+mod term;
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
+use daybook_format::Position;
+use daybook_value::{Result, SqlError, SqlState, Value};
+
+pub use self::term::Term;
+use self::term::{Trend, gives_stamps, trend};
+pub(crate) use self::term::{is_from_stamps, stamp_slots};
+use crate::expr::SubqueryKind;
+use crate::tree::Scan;
+use crate::{Comparison, Env, Expr, Test};
+
+/// One stretch that conditions allow, as seen from the horizon. Of two that must both hold, the
+/// greater decides.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stretch {
+    /// It starts wherever the retained history does.
+    Open,
+    Cut,
+    /// It is wholly after the horizon, or empty.
+    Retained,
+}
+
+/// A set of stretches, any of which a row may be in.
+type Stretches = BTreeSet<Stretch>;
+
+pub(crate) fn check(scan: &Scan, env: &Env) -> Result<()> {
+    if scan.asked.is_empty() || env.reader.horizon() == Position::ORIGIN {
+        return Ok(());
+    }
+    let mut so_far = [Stretch::Open].into();
+    for conditions in scan.asked.iter().rev() {
+        so_far = both(so_far, &Question { scan, env }.all(conditions, false)?);
+        if so_far.contains(&Stretch::Cut) {
+            return Err(expired(&format!("of \"{}\"", scan.table.name), env));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn expired(which: &str, env: &Env) -> SqlError {
+    let horizon = env.reader.horizon();
+    let message = format!(
+        "the versions {which} up to position {horizon}, the retention horizon, have expired"
+    );
+    SqlError::new(SqlState::BEFORE_HORIZON, message).with_hint(format!(
+        "Ask for _position > {horizon}, or give no start to see all that is retained."
+    ))
+}
+
+fn both(one: Stretches, other: &Stretches) -> Stretches {
+    itertools::iproduct!(one, other).map(|(a, b)| a.max(*b)).collect()
+}
+
+#[derive(Clone, Copy)]
+struct Question<'a> {
+    scan: &'a Scan,
+    env: &'a Env<'a>,
+}
+
+impl Question<'_> {
+    fn all(self, conditions: &[Expr], negated: bool) -> Result<Stretches> {
+        let mut each = conditions.iter().map(|condition| self.stretches(condition, negated));
+        each.try_fold([Stretch::Open].into(), |so_far, next| Ok(both(so_far, &next?)))
+    }
+
+    fn stretches(self, condition: &Expr, negated: bool) -> Result<Stretches> {
+        let open = || Ok([Stretch::Open].into());
+        let equal = if negated { Comparison::NotEq } else { Comparison::Eq };
+        match (condition, negated) {
+            (Expr::Not(inner), _) => self.stretches(inner, !negated),
+            (Expr::And(parts), false) | (Expr::Or(parts), true) => self.all(parts, negated),
+            (Expr::And(parts) | Expr::Or(parts), _) => {
+                let each = parts.iter().map(|part| self.stretches(part, negated));
+                itertools::Itertools::flatten_ok(each).collect()
+            }
+            (Expr::Subquery { query, operands }, false)
+                if query.kind == SubqueryKind::Any(Comparison::Eq) && query.free.is_empty() =>
+            {
+                let mut all = [Stretch::Open].into();
+                for (place, term) in operands.iter().enumerate() {
+                    if self.is_of_one_stamp(term)
+                        && !gives_stamps(query, &query.outputs[place..=place])
+                        && let Ok(columns) = query.columns(self.env)
+                    {
+                        all = both(all, &self.compared(term, equal, &columns[place])?);
+                    }
+                }
+                Ok(all)
+            }
+            _ if !self.is_of_one_stamp(condition) => open(),
+            (Expr::IsNull(_) | Expr::Subquery { .. }, _) => open(),
+            (Expr::Compare { op, left, right }, _) => {
+                self.bound(left, if negated { op.negated() } else { *op }, right)
+            }
+            (Expr::Same(left, right), _) => self.bound(left, equal, right),
+            (Expr::In { input, set }, _) => self.compared(input, equal, set),
+            (Expr::Quantified { test: Test::Compare(op), all, input, array }, _)
+                if array.slots().is_empty() =>
+            {
+                let op = if negated { op.negated() } else { *op };
+                let Ok(Value::Array(items)) = array.eval(&[], self.env) else { return open() };
+                if *all == negated {
+                    return self.compared(input, op, &items);
+                }
+                let mut each = items.chunks(1).map(|item| self.compared(input, op, item));
+                each.try_fold([Stretch::Open].into(), |so_far, next| Ok(both(so_far, &next?)))
+            }
+            _ => Ok([Stretch::Cut].into()),
+        }
+    }
+
+    /// Other conditions compare versions with each other, or parts of one row.
+    fn is_of_one_stamp(self, expr: &Expr) -> bool {
+        let read = expr.slots();
+        read.len() == 1
+            && self.scan.slots.stamps().iter().any(|stamp| read.contains(stamp))
+            && !(expr.is_volatile() || expr.has_correlated_subquery())
+    }
+
+    fn bound(self, left: &Expr, op: Comparison, right: &Expr) -> Result<Stretches> {
+        let (term, op, value) = match [left, right].map(|side| side.slots().is_empty()) {
+            [false, true] => (left, op, right),
+            [true, false] => (right, op.flipped(), left),
+            _ => return Ok([Stretch::Open].into()),
+        };
+        let is_of_a_version = op == Comparison::Eq
+            && value.any(|it| matches!(it, Expr::Subquery { query, .. } if query.has_stamps));
+        // A value that fails is the statement's own error, if a row reaches it.
+        match (!is_of_a_version).then(|| value.eval(&[], self.env)) {
+            Some(Ok(value)) => self.compared(term, op, &[value]),
+            _ => Ok([Stretch::Open].into()),
+        }
+    }
+
+    /// What `term op value` allows, for any one of the values.
+    fn compared(self, expr: &Expr, op: Comparison, values: &[Value]) -> Result<Stretches> {
+        let slots = self.scan.slots;
+        let falls = match trend(expr, slots) {
+            _ if op == Comparison::NotEq => return Ok([Stretch::Open].into()),
+            Some(Trend::Repeats) => return Ok([Stretch::Open].into()),
+            Some(trend) => trend == Trend::Falls,
+            None => return Ok([Stretch::Cut].into()),
+        };
+        let (term, op) =
+            (Term { expr: expr.clone(), slots, falls }, if falls { op.flipped() } else { op });
+        let has_start = !op.holds(Ordering::Less);
+        let at =
+            if has_start { term.last_expired(self.env)? } else { term.first_retained(self.env)? };
+        // A delete that has expired may have lasted beyond the horizon.
+        let is_end = expr.slots().contains(&slots.until());
+        let stretch = |value: &Value| {
+            let ordering = if falls { value.cmp(&at) } else { at.cmp(value) };
+            match (has_start, op.holds(ordering)) {
+                _ if value.is_null() => Stretch::Retained,
+                (true, false) if ordering.is_le() && is_end => Stretch::Open,
+                (true, false) if ordering.is_le() => Stretch::Retained,
+                (false, true) => Stretch::Open,
+                _ => Stretch::Cut,
+            }
+        };
+        Ok(values.iter().map(stretch).collect())
+    }
+}

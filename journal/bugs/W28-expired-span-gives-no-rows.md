@@ -1,0 +1,19 @@
+# W28: a question about an expired span gave no rows
+
+**Found by** the `past` tester, a model.
+
+**How it showed.** Seven usual forms gave "nothing happened" and not `YD002`, among them `lag()`, a join on `_position`, `NOT`, and `_until`.
+
+**Cause.** The check saw only the conditions that the planner had moved to the scan, knew a few shapes, and passed the rest.
+
+**Fix.** Binding gives each `history()` the conditions above it, through windows, limits and unions. A test of one stamp against constants
+that is not shown to be safe is refused. To spare ordinary questions, more shapes are known, and the hour or the weekday names no span.
+An `IN` checks its subquery's values, and an `=` with another table's value fails like a cast, on finished rows. Values that come from
+versions' own stamps are exempt, since a retained row may be older than the horizon.
+
+**Tests.** `session/tests/stories/expired_spans.txt`, and the script `expired_span_gives_no_rows`.
+
+**Cost.** Once there is a horizon, a test such as `_time::text LIKE '2027%'` needs a start beside it, also in a stored view.
+
+**Left.** A join's value is checked only when it meets a retained version that passes the other conditions. A range between two columns of
+another table is not checked, and nor is a condition outside a `MATERIALIZED` query.
