@@ -75,6 +75,7 @@ pub struct Binder<'a> {
     is_volatile: bool,
     clock: ClockUse,
     uses_names: bool,
+    named_tables: BTreeSet<Space>,
     mentions: BTreeSet<Mention>,
     mentioned_at: Option<sqlparser::tokenizer::Location>,
     /// The scans of `history()`.
@@ -119,6 +120,8 @@ pub struct Bound {
     pub clock: ClockUse,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
+    /// The tables whose names its own text gives to system functions, which check their own privileges.
+    pub named_tables: BTreeSet<Space>,
     pub(crate) mentions: BTreeSet<Mention>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
@@ -238,6 +241,7 @@ impl<'a> Binder<'a> {
             is_volatile: false,
             clock: ClockUse::Never,
             uses_names: false,
+            named_tables: BTreeSet::new(),
             mentions: BTreeSet::new(),
             mentioned_at: None,
             histories: Vec::new(),
@@ -369,6 +373,7 @@ impl<'a> Binder<'a> {
             virtual_tables: self.virtual_tables,
             clock: self.clock,
             uses_names: self.uses_names,
+            named_tables: self.named_tables,
             mentions: self.mentions,
             zoned_views: self.zoned_views,
         })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Relation, Table, View, spaces};
 use daybook_format::Space;
-use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, TimeZone, Type};
+use daybook_value::{Coercion, Result, SetFunction, SqlError, SqlState, TimeZone, Type, Value};
 use sqlparser::ast;
 
 use super::call::is_builtin_schema;
@@ -16,11 +16,20 @@ use super::{Binder, OpenView, Query, RelationUse, qualified_name, refuse};
 use crate::limits::MAX_NESTING;
 use crate::parse::too_deep;
 use crate::tree::{Generator, Node, Scan, Source, Versions};
-use crate::{Extensions, TableSlots, VirtualTable, identifier, parse_expr, parse_query};
+use crate::{Expr, Extensions, TableSlots, VirtualTable, identifier, parse_expr, parse_query};
 
 fn no_relation(schema: Option<&str>, name: &str) -> SqlError {
     let schema = schema.map_or(String::new(), |schema| format!("{schema}."));
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{schema}{name}\" does not exist"))
+}
+
+/// Which argument of a system function is a table's name.
+fn table_argument(schema: Option<&str>, function: &str) -> Option<usize> {
+    match (schema?, function) {
+        ("daybook", "changes") => Some(1),
+        ("daybook", "readers" | "schema_changes") => Some(0),
+        _ => None,
+    }
 }
 
 /// Whether `pg_catalog` has a table or a view of this name.
@@ -108,7 +117,7 @@ impl Binder<'_> {
                     self.view(OpenView { id: None, catalog: None, zone: None }, sql)?
                 }
                 (None, Some(table)) => {
-                    let mut query = self.virtual_table(&name, table, &[])?;
+                    let mut query = self.virtual_table(&name, table, &[], None)?;
                     if self.stored_view().is_some_and(|view| view.is_early()) {
                         super::early::restore_columns(&name, &mut query.columns);
                     }
@@ -298,7 +307,7 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<Query> {
         if let Some(table) = self.extensions.table(schema, name, Some(args.len())) {
-            return self.virtual_table(name, table, args);
+            return self.virtual_table(name, table, args, table_argument(schema, name));
         }
         if !(is_builtin_schema(schema) && SetFunction::exists(name)) {
             let args = self.bind_exprs(args.iter().copied())?;
@@ -323,14 +332,29 @@ impl Binder<'_> {
         Ok(Query { node: Node::Generate(generator), columns })
     }
 
+    /// In a stored view, a table's name that is a constant follows that table through renames.
+    fn follow_table(&mut self, name: &mut Expr) {
+        let written = name.as_const().and_then(Value::as_str);
+        let Some(id) = written.and_then(|it| Some(self.catalog().table(it)?.id)) else { return };
+        if self.views.is_empty() {
+            self.named_tables.insert(id);
+        } else if let Some(today) = self.catalog.table_by_id(id) {
+            *name = Expr::constant(today.name.as_str());
+        }
+    }
+
     fn virtual_table(
         &mut self,
         name: &str,
         table: VirtualTable,
         args: &[&ast::Expr],
+        table_argument: Option<usize>,
     ) -> Result<Query> {
         let args = self.bind_exprs(args.iter().copied())?;
-        let args = self.coerce_all(args, table.parameters.iter().copied())?;
+        let mut args = self.coerce_all(args, table.parameters.iter().copied())?;
+        if let Some(argument) = table_argument.and_then(|place| args.get_mut(place)) {
+            self.follow_table(argument);
+        }
         let mut columns = Vec::new();
         for (column, ty) in &table.columns {
             columns.push(Column::in_slot(column, self.new_slot(format!("{name}.{column}"))?, *ty));

@@ -192,3 +192,26 @@ fn an_index_changes_no_outcome_on_one_table() {
         compare(&database, [sql.to_owned()].into_iter(), 64);
     }
 }
+
+/// A view's fence moves its columns and holds conditions back.
+#[test]
+fn a_view_gives_the_rows_of_its_query() {
+    let mut database = Database::new(TABLES);
+    database.write(CHANGES);
+    let mut compared = 0;
+    for seed in seeds(300) {
+        let query = Generator::new(seed, true).query();
+        let whole = format!("SELECT * FROM ({query}) v");
+        if database.run(&whole).is_err() {
+            continue;
+        }
+        let catalog = database.catalog.clone();
+        database.write(&format!("CREATE VIEW v AS {query}"));
+        for rest in ["", "WHERE a > 1 AND b < 9"] {
+            let of_view = database.run(&format!("SELECT * FROM v {rest}"));
+            assert_eq!(of_view, database.run(&format!("{whole} {rest}")), "{whole} {rest}");
+        }
+        (database.catalog, compared) = (catalog, compared + 1);
+    }
+    assert!(compared > 250, "only {compared} queries ran");
+}

@@ -93,7 +93,7 @@ impl Editor<'_, '_> {
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
         let columns = plan.columns().iter().map(|c| ViewColumn { name: c.name.clone(), ty: c.ty });
         let named = bound.relations.iter().filter(|used| used.through.is_none());
-        Ok((columns.collect(), named.map(|used| used.id).collect()))
+        Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect()))
     }
 
     fn check_replacement(
