@@ -17,6 +17,9 @@ pub const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The most spans in one claim.
 pub const MAX_SPANS: usize = 4096;
 
+/// The most that one transaction's locks may weigh. See [`Span::weight`].
+pub const MAX_LOCKED_WEIGHT: usize = 1 << 17;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Access {
     /// While it is held, others' writes here are refused.
@@ -42,6 +45,13 @@ pub struct Span {
     pub access: Access,
 }
 
+impl Span {
+    /// The room that it takes in the queue: 1, unless its keys are long.
+    pub fn weight(&self) -> usize {
+        1 + (self.range.start.len() + self.range.end.len()) / 1024
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// Granted all at once.
@@ -56,6 +66,12 @@ pub struct Claim {
     pub may_wait: bool,
     /// A place with a lock ends when a proposal that names it is accepted.
     pub is_lock: bool,
+}
+
+impl Claim {
+    pub fn weight(&self) -> usize {
+        self.spans.iter().map(Span::weight).sum()
+    }
 }
 
 /// From a projection. Its process numbers places in rising order, and they pass to its next link.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_format::queue::MAX_LOCKED_WEIGHT;
 use daybook_format::{Hash, MAX_BODY_BYTES, Position, Timestamp};
 use daybook_store::StoreError;
 
@@ -82,6 +83,10 @@ pub enum CommitError {
     /// SQLSTATE `55P03`.
     #[error("could not obtain the lock without waiting")]
     Locked,
+
+    /// SQLSTATE `54000`.
+    #[error("a transaction may lock {MAX_LOCKED_WEIGHT} rows, or fewer if their keys are long")]
+    TooManyLocks,
 
     /// SQLSTATE `40003`.
     #[error(

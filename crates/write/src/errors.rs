@@ -30,6 +30,10 @@ pub fn commit_error(error: CommitError) -> SqlError {
             return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
                 .with_hint("Nothing was written. Run the transaction again.");
         }
+        CommitError::TooManyLocks => {
+            return SqlError::limit(error.to_string())
+                .with_hint("Commit more often, or have the table's owner use LOCK TABLE.");
+        }
         CommitError::Locked => SqlState::LOCK_NOT_AVAILABLE,
         CommitError::Unknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };

@@ -9,7 +9,8 @@ use daybook_format::queue::Span;
 /// A place in a line, by its ticket. Holders sort first, and then waiters in order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
-    Holds(u64),
+    /// With the step that claimed it.
+    Holds(u64, u32),
     Waits(u64),
 }
 
@@ -17,7 +18,7 @@ impl Mark {
     pub const FIRST_WAITER: Self = Self::Waits(0);
 
     pub fn ticket(self) -> u64 {
-        let (Self::Holds(ticket) | Self::Waits(ticket)) = self;
+        let (Self::Holds(ticket, _) | Self::Waits(ticket)) = self;
         ticket
     }
 }
@@ -119,7 +120,7 @@ mod tests {
         for _ in 0..2000 {
             let ticket = rng.random_range(0..6);
             if let Some(spans) = held.remove(&ticket) {
-                lines.remove(&spans, Mark::Holds(ticket));
+                lines.remove(&spans, Mark::Holds(ticket, 0));
             } else {
                 let span = |_| {
                     let start = rng.random_range(0..12);
@@ -128,7 +129,7 @@ mod tests {
                     Span { range: KeyRange { start: vec![start], end }, access }
                 };
                 held.insert(ticket, (0..3).map(span).collect());
-                lines.add(&held[&ticket], Mark::Holds(ticket));
+                lines.add(&held[&ticket], Mark::Holds(ticket, 0));
             }
             for key in 0..20 {
                 let reads = |span: &Span| span.access.reads() && span.range.contains(&[key]);

@@ -3,14 +3,18 @@
 //! A first claim is granted once no conflicting one is ahead of it, held or waiting, so each key
 //! is served in order of arrival and first claims never deadlock. A further claim waits only for
 //! holders, since those who wait may be waiting for its own place.
+//!
+//! The leader has one thread, so an idle claim costs it nothing, and a large place goes in pieces.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::FromLog;
 use daybook_format::protocol::LONGEST_WORK;
-use daybook_format::queue::{Claim, Denial, LONGEST_SILENCE, MAX_SPANS, News, Note};
+use daybook_format::queue::{
+    Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, News, Note,
+};
 use daybook_format::{Position, Proposed, Refusal, Time};
 
 use super::certifier::Certifier;
@@ -18,21 +22,32 @@ use super::lines::{Lines, Mark};
 use crate::ClientId;
 use crate::core::Core;
 
-/// Past this many spans in all, a claim ends its place.
-const MAX_QUEUED_SPANS: usize = 1 << 18;
+/// Past this weight in all, a claim needs the room of an idle holder, or else ends its own place.
+const MAX_QUEUED_WEIGHT: usize = 2 * MAX_LOCKED_WEIGHT;
+/// Claims up to this weight have some more room, which large ones cannot take from them.
+const SMALL_WEIGHT: usize = 64;
 const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
 pub type PlaceName = (Position, u64);
 
 #[derive(Debug)]
+struct Held {
+    claim: Claim,
+    step: u32,
+    lease_ends: Time,
+}
+
+#[derive(Debug)]
 struct Place {
     name: PlaceName,
     client: ClientId,
     heard: Time,
-    /// Each with the end of its lease.
-    held: Vec<(Claim, Time)>,
+    /// In order of step.
+    held: Vec<Held>,
     wanted: Option<Claim>,
+    /// Of `held` and `wanted`.
+    weight: usize,
     /// The last step that was asked for, and its denial if it had one.
     step: u32,
     denial: Option<Denial>,
@@ -40,7 +55,11 @@ struct Place {
 
 impl Place {
     fn has_lock(&self) -> bool {
-        self.held.iter().any(|(claim, _)| claim.is_lock)
+        self.held.iter().any(|held| held.claim.is_lock)
+    }
+
+    fn held_by(&self, step: u32) -> Option<&Held> {
+        self.held.binary_search_by_key(&step, |held| held.step).ok().map(|at| &self.held[at])
     }
 }
 
@@ -53,7 +72,12 @@ pub struct Queue {
     /// Each link's highest place. A late copy of a note must not bring an ended one back.
     joined: BTreeMap<Position, u64>,
     lines: Lines,
-    spans: usize,
+    /// Of all of `places`.
+    weight: usize,
+    /// The held claims that may have a waiter: each one's end of lease, ticket and step.
+    due: BTreeSet<(Time, u64, u32)>,
+    /// Claims of ended places that are still in `lines`, where they hold nothing.
+    leaving: VecDeque<(Claim, Mark)>,
     /// The places that hold one claim and wait for another.
     growing: BTreeSet<u64>,
     /// Waiters that a departure may have let through.
@@ -80,13 +104,15 @@ impl Queue {
         match note {
             Note::Leave { .. } => self.remove(ticket),
             Note::Join { step, claim, .. } if is_new || step > place.step => {
-                let spans = claim.spans.len();
-                let fits = spans <= MAX_SPANS && self.spans + spans <= MAX_QUEUED_SPANS;
-                if !fits || place.wanted.is_some() && !place.has_lock() {
+                if claim.spans.len() > MAX_SPANS || place.wanted.is_some() && !place.has_lock() {
                     return self.evict(core, ticket);
                 }
                 place.step = step;
                 self.withdraw(ticket);
+                if !self.make_room(core, ticket, claim.weight()) {
+                    return self.evict(core, ticket);
+                }
+                self.clear_away(claim.spans.len());
                 self.claim(now, ticket, claim);
             }
             Note::Keep { awaited: Some(step), .. } if step > place.step => {
@@ -105,13 +131,30 @@ impl Queue {
 
     fn admit(&mut self, name: PlaceName, client: ClientId) -> u64 {
         self.last_ticket += 1;
-        let (heard, held) = Default::default();
-        let place = Place { name, client, heard, held, wanted: None, step: 0, denial: None };
+        let (heard, held, wanted, denial) = Default::default();
+        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
         self.tickets.insert(name, ticket);
         ticket
+    }
+
+    /// Ends the largest other places that have outstayed all their leases, until `weight` fits.
+    fn make_room(&mut self, core: &mut Core, ticket: u64, weight: usize) -> bool {
+        let reserve = if weight <= SMALL_WEIGHT { MAX_QUEUED_WEIGHT / 4 } else { 0 };
+        while self.weight + weight > MAX_QUEUED_WEIGHT + reserve {
+            let is_idle = |place: &Place| {
+                place.wanted.is_none()
+                    && place.held.last().is_some_and(|last| last.lease_ends <= core.now.time)
+            };
+            let idle = self.places.iter().filter(|&(&it, place)| it != ticket && is_idle(place));
+            let Some((&largest, _)) = idle.max_by_key(|(_, place)| place.weight) else {
+                return false;
+            };
+            self.evict(core, largest);
+        }
+        true
     }
 
     fn claim(&mut self, now: Time, ticket: u64, mut claim: Claim) {
@@ -129,14 +172,24 @@ impl Queue {
             self.answered.insert(ticket);
             return;
         }
-        self.spans += claim.spans.len();
+        place.weight += claim.weight();
+        self.weight += claim.weight();
         if !is_blocked {
             return self.hold(now, ticket, claim);
         }
         self.lines.add(&claim.spans, Mark::Waits(ticket));
         self.growing.extend((!place.held.is_empty()).then_some(ticket));
         self.answered.remove(&ticket);
-        place.wanted = Some(claim);
+        let holders =
+            self.lines.opposed(&claim.spans).flat_map(|it| it.range(..Mark::FIRST_WAITER));
+        for &mark in holders {
+            if let Mark::Holds(holder, step) = mark
+                && let Some(held) = self.places.get(&holder).and_then(|it| it.held_by(step))
+            {
+                self.due.insert((held.lease_ends, holder, step));
+            }
+        }
+        self.places.get_mut(&ticket).expect("a ticket has a place").wanted = Some(claim);
     }
 
     /// Ends a place's wait, and leaves it what it holds. If a late note caused that, and the claim is
@@ -145,16 +198,21 @@ impl Queue {
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         if let Some(claim) = place.wanted.take() {
             place.denial = Some(Denial::Unheard);
+            place.weight -= claim.weight();
+            self.weight -= claim.weight();
             self.growing.remove(&ticket);
             self.release(&claim, Mark::Waits(ticket));
         }
     }
 
     fn hold(&mut self, now: Time, ticket: u64, claim: Claim) {
-        self.lines.add(&claim.spans, Mark::Holds(ticket));
+        let place = self.places.get_mut(&ticket).expect("a ticket has a place");
+        let step = place.step;
+        let lease_ends = now + claim.lease.min(Duration::from_secs(u32::MAX.into()));
+        self.lines.add(&claim.spans, Mark::Holds(ticket, step));
         self.answered.insert(ticket);
-        let ends = now + claim.lease.min(Duration::from_secs(u32::MAX.into()));
-        self.places.get_mut(&ticket).expect("a ticket has a place").held.push((claim, ends));
+        self.due.insert((lease_ends, ticket, step));
+        place.held.push(Held { claim, step, lease_ends });
     }
 
     /// The places that this one must wait for, if it is to have `claim`.
@@ -162,7 +220,8 @@ impl Queue {
         let is_first = self.places[&ticket].held.is_empty();
         let own = if is_first { Mark::Waits(ticket) } else { Mark::FIRST_WAITER };
         let ahead = self.lines.opposed(&claim.spans).flat_map(move |marks| marks.range(..own));
-        ahead.map(|mark| mark.ticket()).filter(move |&other| other != ticket)
+        let ahead = ahead.map(|mark| mark.ticket());
+        ahead.filter(move |other| *other != ticket && self.places.contains_key(other))
     }
 
     fn would_deadlock(&self, ticket: u64, claim: &Claim) -> bool {
@@ -185,12 +244,27 @@ impl Queue {
         let place = self.places.remove(&ticket).expect("a ticket has a place");
         self.tickets.remove(&place.name);
         self.growing.remove(&ticket);
-        place.held.iter().for_each(|(claim, _)| self.release(claim, Mark::Holds(ticket)));
+        self.weight -= place.weight;
+        for Held { claim, step, lease_ends } in place.held {
+            self.due.remove(&(lease_ends, ticket, step));
+            if place.weight <= SMALL_WEIGHT {
+                self.release(&claim, Mark::Holds(ticket, step));
+            } else {
+                self.leaving.push_back((claim, Mark::Holds(ticket, step)));
+            }
+        }
         place.wanted.iter().for_each(|claim| self.release(claim, Mark::Waits(ticket)));
     }
 
+    /// Takes about `spans` of `leaving` out of the lines.
+    fn clear_away(&mut self, mut spans: usize) {
+        while let Some((claim, mark)) = self.leaving.pop_front_if(|_| spans > 0) {
+            spans = spans.saturating_sub(claim.spans.len());
+            self.release(&claim, mark);
+        }
+    }
+
     fn release(&mut self, claim: &Claim, mark: Mark) {
-        self.spans -= claim.spans.len();
         self.lines.remove(&claim.spans, mark);
         self.hopeful.extend(self.lines.fronts(&claim.spans).chain(self.growing.iter().copied()));
     }
@@ -229,7 +303,8 @@ impl Queue {
         }
         let keys = proposal.writes.iter().map(|write| write.key(proposal.body));
         let mut holders = keys.flat_map(|key| self.lines.holders_of(key));
-        if holders.any(|holder| Some(&holder) != own.flatten()) {
+        if holders.any(|holder| Some(&holder) != own.flatten() && self.places.contains_key(&holder))
+        {
             return Err(Refusal::Held);
         }
         Ok(())
@@ -254,6 +329,7 @@ impl Queue {
             }
             self.sweep(core);
         }
+        self.clear_away(MAX_SPANS);
         while let Some(ticket) = self.hopeful.pop_first() {
             let wanted = self.places.get(&ticket).and_then(|place| place.wanted.as_ref());
             if wanted.is_some_and(|claim| self.blockers(ticket, claim).next().is_none())
@@ -267,7 +343,7 @@ impl Queue {
         while let Some(ticket) = self.answered.pop_first() {
             let Some(place) = self.places.get(&ticket) else { continue };
             let answer = match (place.denial, place.held.last()) {
-                (None, Some((claim, _))) => Ok(certifier.grant(&core.storage, claim)),
+                (None, Some(held)) => Ok(certifier.grant(&core.storage, &held.claim)),
                 (denial, _) => Err(denial.unwrap_or(Denial::Taken)),
             };
             tell(core, place.client, place.name, News { step: place.step, answer });
@@ -276,40 +352,40 @@ impl Queue {
 
     fn sweep(&mut self, core: &mut Core) {
         let now = core.now.time;
-        let mut lapsed = Vec::new();
-        for (&ticket, place) in &self.places {
-            let is_wanted = |claim: &Claim| {
-                let opposed = self.lines.opposed(&claim.spans);
-                opposed
-                    .flat_map(|it| it.range(Mark::FIRST_WAITER..))
-                    .any(|it| it.ticket() != ticket)
-            };
-            let over = place.held.iter().filter(|(claim, ends)| now >= *ends && is_wanted(claim));
-            let is_lock_over = over.map(|(claim, _)| claim.is_lock).max();
-            if now.since(place.heard) >= LONGEST_SILENCE {
-                lapsed.push((ticket, false));
-            } else if let Some(is_lock_over) = is_lock_over {
-                lapsed.push((ticket, !is_lock_over && place.has_lock()));
+        // For each place, whether it ends. If not, only its brief claims do.
+        let silent = self.places.iter().filter(|(_, it)| now.since(it.heard) >= LONGEST_SILENCE);
+        let mut lapsed: BTreeMap<_, _> = silent.map(|(&ticket, _)| (ticket, true)).collect();
+        while let Some(&(_, ticket, step)) = self.due.first().filter(|due| due.0 <= now) {
+            self.due.pop_first();
+            reached("log-lease-reviewed");
+            let place = &self.places[&ticket];
+            let claim = &place.held_by(step).expect("a claim that is due is held").claim;
+            let opposed = self.lines.opposed(&claim.spans);
+            if opposed.flat_map(|it| it.range(Mark::FIRST_WAITER..)).any(|it| it.ticket() != ticket)
+            {
+                *lapsed.entry(ticket).or_default() |= claim.is_lock || !place.has_lock();
             }
         }
-        for (ticket, keeps_locks) in lapsed {
-            if keeps_locks && !planted("brief-claim-ends-locks") {
-                reached("log-claim-lapsed");
-                self.keep_only_locks(ticket);
-            } else {
+        for (ticket, ends) in lapsed {
+            if ends || planted("brief-claim-ends-locks") {
                 reached("log-place-lapsed");
                 self.evict(core, ticket);
+            } else {
+                reached("log-claim-lapsed");
+                self.keep_only_locks(ticket);
             }
         }
     }
 
     fn keep_only_locks(&mut self, ticket: u64) {
-        let held = &mut self.places.get_mut(&ticket).expect("a ticket has a place").held;
-        let brief: Vec<_> = held.extract_if(.., |(claim, _)| !claim.is_lock).collect();
-        brief.iter().for_each(|(claim, _)| self.release(claim, Mark::Holds(ticket)));
-        // Claims may overlap, and a place has one mark in a line.
-        for (lock, _) in &self.places[&ticket].held {
-            self.lines.add(&lock.spans, Mark::Holds(ticket));
+        let place = self.places.get_mut(&ticket).expect("a ticket has a place");
+        let brief: Vec<_> = place.held.extract_if(.., |held| !held.claim.is_lock).collect();
+        let weight: usize = brief.iter().map(|held| held.claim.weight()).sum();
+        place.weight -= weight;
+        self.weight -= weight;
+        for Held { claim, step, lease_ends } in brief {
+            self.due.remove(&(lease_ends, ticket, step));
+            self.release(&claim, Mark::Holds(ticket, step));
         }
     }
 }

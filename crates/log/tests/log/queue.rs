@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use daybook_format::probe::take_reached;
 use daybook_format::protocol::{FromLog, ToLog};
-use daybook_format::queue::{Access, Claim, Grant, GrantedRow, News, Note, Span};
+use daybook_format::queue::{Access, Claim, Grant, GrantedRow, MAX_SPANS, News, Note, Span};
 use daybook_format::{KeyRange, Op, Position, Proposal, Refusal};
 use daybook_log::Sizes;
 
@@ -167,4 +168,39 @@ fn a_place_outlasts_the_silence_that_a_large_proposal_causes() {
     assert_eq!(heard(cluster), "1");
     cluster.run(200);
     assert_eq!(heard(cluster), "1 1:ended");
+}
+
+/// A lock on 4,096 rows that no other `batch` has.
+fn many(place: u64, step: u32, batch: u64) -> Note {
+    let names: Vec<_> = (0..MAX_SPANS).map(|row| format!("{batch}-{row}")).collect();
+    let names: Vec<_> = names.iter().map(String::as_str).collect();
+    Note::Join { place, step, claim: Claim { is_lock: true, ..claim(Access::Both, &names) } }
+}
+
+#[test]
+fn idle_locks_are_not_looked_at_until_they_are_wanted() {
+    let (cluster, script) = &mut start(Sizes::default());
+    assert_eq!(say(cluster, script, [many(1, 0, 1)]), "1");
+    assert_eq!(say(cluster, script, [many(1, 1, 2)]), "1");
+    cluster.run(300);
+    take_reached();
+    cluster.run(300);
+    assert!(!take_reached().contains_key("log-lease-reviewed"));
+    say(cluster, script, [join(2, Access::Write, &["2-7"])]);
+    cluster.run(30);
+    assert_eq!(heard(cluster), "1:ended 2");
+    assert_eq!(take_reached().get("log-lease-reviewed"), Some(&1));
+}
+
+#[test]
+fn a_full_queue_takes_small_claims_and_ends_idle_holders_for_large_ones() {
+    let (cluster, script) = &mut start(Sizes::default());
+    say(cluster, script, Vec::from_iter((1..=62).map(|place| many(place, 0, place))));
+    assert_eq!(say(cluster, script, [many(30, 1, 63), many(30, 2, 64)]), "30");
+    assert_eq!(say(cluster, script, [join(63, Access::Both, &["else"])]), "63");
+    assert_eq!(say(cluster, script, [many(64, 0, 65)]), "64:ended");
+    cluster.run(300);
+    assert_eq!(say(cluster, script, [many(65, 0, 65)]), "30:ended 65");
+    assert!(script.propose(cluster, write(script, "64-0", None)).is_ok());
+    assert!(script.propose(cluster, write(script, "1-0", None)).is_err());
 }

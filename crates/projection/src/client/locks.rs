@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::queue::{Access, Claim, Denial, MAX_SPANS, Span};
+use daybook_format::queue::{Access, Claim, Denial, MAX_LOCKED_WEIGHT, MAX_SPANS, Span};
 use daybook_format::{KeyRange, Label, Position, Space};
 use daybook_store::Reader;
 
@@ -55,7 +55,10 @@ impl Attempts {
             self.unlock();
         }
         while let Some(claim) = self.next_claim(run) {
-            let spans = claim.spans.clone();
+            let (spans, weight) = (claim.spans.clone(), claim.weight());
+            if self.queueing.locked_weight + weight > MAX_LOCKED_WEIGHT {
+                return Err(CommitError::TooManyLocks);
+            }
             let grant = match self.claim(claim, self.waits.left).await {
                 Ok(grant) => grant,
                 Err(denial) => {
@@ -69,6 +72,7 @@ impl Attempts {
             };
             reached("lock-taken");
             self.queueing.locked.extend(spans);
+            self.queueing.locked_weight += weight;
             if planted("granted-row-shown") && !grant.rows.is_empty() {
                 self.take_permit(&view, grant);
                 return Ok(false);

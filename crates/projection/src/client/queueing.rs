@@ -24,6 +24,7 @@ pub(super) struct Queueing {
     pub place: Option<u64>,
     /// What `place` holds until the transaction ends. If nothing, it is for one proposal.
     pub locked: BTreeSet<Span>,
+    pub locked_weight: usize,
     /// Whether the client has been shown a result under those locks. Until then they can be retaken.
     pub is_relied_on: bool,
     /// Invariant: kept from joining a group until passing on.
@@ -218,6 +219,7 @@ impl Queueing {
         let (place, is_speculating) = (self.place.take(), std::mem::take(&mut self.is_speculating));
         self.permit = None;
         self.locked.clear();
+        self.locked_weight = 0;
         self.is_relied_on = false;
         // A running group's place is the group's to leave.
         if let Some(place) = place.filter(|_| !is_speculating || self.seat.is_none()) {

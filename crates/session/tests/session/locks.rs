@@ -182,3 +182,23 @@ async fn locks_need_the_privilege_and_the_present() {
         assert_eq!(error.as_ref().map_or("", |error| error.code.as_str()), code, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_transaction_that_locks_too_much_is_refused_and_keeps_what_it_had() {
+    let (_cluster, [mut holder, mut other]) = start().await;
+    // Each of these keys weighs 4.
+    let fill = "CREATE TABLE long (n INT, pad TEXT, PRIMARY KEY (n, pad));
+        INSERT INTO long SELECT n, repeat('x', 1600) FROM generate_series(0, 16383) n";
+    holder.query(fill).await.unwrap();
+    let more = "INSERT INTO long SELECT n, repeat('x', 1600) FROM generate_series(16384, 32768) n";
+    holder.query(more).await.unwrap();
+    say(&mut holder, "BEGIN").await;
+    for first in (0..32768).step_by(4096) {
+        let lock = format!("SELECT FROM long WHERE n >= {first} AND n < {first} + 4096 FOR UPDATE");
+        assert_eq!(say(&mut holder, &lock).await.len(), 4096);
+    }
+    let last = "SELECT n FROM long WHERE n = 32768 FOR UPDATE NOWAIT";
+    assert_eq!(say(&mut holder, &format!("SAVEPOINT s; {last}")).await, ["error 54000"]);
+    assert_eq!(say(&mut other, last).await, ["| 32768"]);
+    assert_eq!(say(&mut holder, "ROLLBACK TO s; COMMIT").await, ["ROLLBACK", "COMMIT"]);
+}

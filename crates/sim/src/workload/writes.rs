@@ -248,7 +248,9 @@ impl Client {
                 }
                 return Outcome::Unknown;
             }
-            Ok(CommitError::TooLarge(_)) => panic!("a small transaction was refused as too large"),
+            Ok(CommitError::TooLarge(_) | CommitError::TooManyLocks) => {
+                panic!("a small transaction was refused as too large")
+            }
             Ok(CommitError::Conflict { .. } | CommitError::Outrun { .. }) => Outcome::Conflict,
             Ok(CommitError::NotWritten(error)) => Outcome::refused(projection, &error, checker),
             Ok(CommitError::Changed) => Outcome::Changed,
