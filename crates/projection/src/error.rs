@@ -63,8 +63,8 @@ pub enum CommitError {
 
     /// SQLSTATE `YD003`. Nothing was written.
     #[error(
-        "others keep changing rows that this transaction read, and it runs too long \
-         ({run_time:.1?}) to make them wait"
+        "others keep changing rows that this transaction read, or the schema, and it runs too \
+         long ({run_time:.1?}) to make them wait"
     )]
     Outrun { run_time: Duration },
 

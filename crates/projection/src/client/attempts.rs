@@ -308,6 +308,7 @@ impl Attempts {
     ) -> Result<Finish, CommitError> {
         let now = self.waits.now();
         self.conflicts += 1;
+        self.note_schema_change(run);
         let trying_for = now.since(*self.first_conflict.get_or_insert(now));
         // The first run's time includes its client's, so only a later one can be called long.
         let is_long = run_time > LONGEST_HELD_RUN;
@@ -319,8 +320,10 @@ impl Attempts {
         if (is_late && self.conflicts >= LEAST_RUNS) || self.waits.left.is_zero() {
             return Err(CommitError::Conflict { conflicts: self.conflicts });
         }
-        if !is_long && !self.must_lock(run) {
-            self.queue(run, run_time, self.conflicts >= QUEUE_AFTER).await?;
+        match is_long {
+            _ if self.must_lock(run) => {}
+            true => self.hold_schema(run, run_time).await?,
+            false => self.queue(run, run_time, self.conflicts >= QUEUE_AFTER).await?,
         }
         Ok(Finish::RunAgain)
     }

@@ -11,6 +11,7 @@ mod queueing;
 mod read;
 mod read_set;
 mod revalidation;
+mod schema_hold;
 mod script;
 mod speculation;
 mod transaction;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
 use daybook_format::queue::{Claim, Denial, Grant, Span};
-use daybook_format::{Position, Proposal, Space, Time};
+use daybook_format::{Position, Proposal, Refusal, Space, Time};
 use daybook_store::{Reader, View};
 
 use super::attempts::Attempts;
@@ -27,6 +27,9 @@ pub(super) struct Queueing {
     pub locked_weight: usize,
     /// Whether the client has been shown a result under those locks. Until then they can be retaken.
     pub is_relied_on: bool,
+    pub has_lost_to_schema: bool,
+    /// Whether `place` holds the schema for a long run, which may be proposed more than once.
+    pub holds_schema: bool,
     /// Invariant: kept from joining a group until passing on.
     seat: Option<Seat>,
     /// For the next run.
@@ -131,7 +134,8 @@ impl Attempts {
             // The next run needs a commit point, and nobody should wait while it asks for one.
             self.fresh_view().await?;
         }
-        let (spans, longest) = (run.spans(rows), self.waits.for_queue());
+        let spans = run.spans(rows).into_iter().chain(self.schema_span(run)).collect();
+        let longest = self.waits.for_queue();
         let Ok(grant) = self.claim_briefly(spans, work, first.is_some(), longest).await else {
             return Ok(());
         };
@@ -191,12 +195,21 @@ impl Attempts {
         let writes = first.map(|first| run.hand_on(first)).unwrap_or_default();
         let verdict = self.waits.verdict(|desk, by| {
             let reply = desk.link().propose(proposal, ack, by);
-            if let Some(now) = now.filter(|_| queueing.locked.is_empty()) {
+            if let Some(now) = now.filter(|_| queueing.locked.is_empty() && !queueing.holds_schema)
+            {
                 queueing.leave(desk, writes, now);
             }
             reply
         });
-        verdict.await
+        let verdict = verdict.await;
+        let is_sent_again = matches!(
+            verdict,
+            Verdict::Refused(Refusal::Conflict { .. } | Refusal::TooOld { .. } | Refusal::Busy)
+        );
+        if self.queueing.holds_schema && !is_sent_again {
+            self.leave_unless_locked();
+        }
+        verdict
     }
 
     pub(super) fn leave_unless_locked(&mut self) {
@@ -220,7 +233,7 @@ impl Queueing {
         self.permit = None;
         self.locked.clear();
         self.locked_weight = 0;
-        self.is_relied_on = false;
+        (self.is_relied_on, self.holds_schema) = (false, false);
         // A running group's place is the group's to leave.
         if let Some(place) = place.filter(|_| !is_speculating || self.seat.is_none()) {
             desk.places().leave(place);

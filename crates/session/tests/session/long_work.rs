@@ -199,3 +199,33 @@ async fn a_lease_is_long_enough_for_a_distant_log() {
     }
     writers.stop().await;
 }
+
+#[tokio::test]
+async fn a_slow_write_commits_beside_endless_changes_of_schema() {
+    let (cluster, mut slow) = start(Duration::from_millis(1)).await;
+    say(&mut slow, "CREATE TABLE own (id SERIAL); SET daybook.wait_limit = '20s'").await;
+    let writers = Writers::start(&cluster, 2, "UPDATE big SET a = a + 1 WHERE k = 1").await;
+    let (mut changer, is_done) = (cluster.session(1, "admin").await, AtomicBool::new(false));
+    let change = async {
+        while !is_done.load(Relaxed) {
+            assert_eq!(say(&mut changer, "SELECT setval('own_id_seq', 1)").await, ["| 1"]);
+        }
+    };
+    let write = async {
+        let mut answers = Vec::new();
+        for sql in [
+            "INSERT INTO answers SELECT 1, pg_sleep(0.3)::text",
+            "LOCK TABLE answers; INSERT INTO answers SELECT 2, pg_sleep(0.3)::text",
+            "UPDATE big SET note = pg_sleep(0.1)::text WHERE kind = 7 AND a < 300",
+            "INSERT INTO answers SELECT 3, pg_sleep(0.03)::text",
+            "INSERT INTO answers SELECT 4, pg_sleep(0.3)::text; CREATE TABLE new (n INT)",
+        ] {
+            answers.extend(say(&mut slow, sql).await.pop());
+        }
+        is_done.store(true, Relaxed);
+        answers
+    };
+    let (answers, ()) = tokio::join!(write, change);
+    assert_eq!(answers, ["INSERT 0 1", "INSERT 0 1", "UPDATE 3", "INSERT 0 1", "CREATE TABLE"]);
+    writers.stop().await;
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_format::queue::{Access, Span};
-use daybook_format::{KeyRange, Space};
+use daybook_format::{KeyRange, Space, key};
 
 use super::Transaction;
 
@@ -24,6 +24,12 @@ impl Transaction {
         }
         all.extend(rows.into_iter().map(|key| (KeyRange::single(&key), Access::Both)));
         few(all)
+    }
+
+    /// What keeps the schema as it is. Two that would change it must not both hold that.
+    pub(in crate::client) fn schema_span(&self) -> Span {
+        let access = if self.own_op(key::SCHEMA).is_some() { Access::Both } else { Access::Read };
+        Span { range: KeyRange::single(key::SCHEMA), access }
     }
 
     /// What lets its proposal past those who hold rows.
