@@ -65,8 +65,8 @@ pub enum Refusal {
     TooOld { oldest: Position },
     /// The leader has no room for it. Try again shortly.
     Busy,
-    /// It writes what another place in the queue holds. Queue behind that.
-    Held,
+    /// Another place in the queue holds the key of this write, counted from 0. Queue behind that.
+    Held { write: u32 },
     /// The place that it names has ended.
     Lapsed,
     /// The body does not decode, or is too large.

@@ -301,13 +301,10 @@ impl Queue {
         if self.lines.is_empty() || planted("held-row-written") {
             return Ok(());
         }
-        let keys = proposal.writes.iter().map(|write| write.key(proposal.body));
-        let mut holders = keys.flat_map(|key| self.lines.holders_of(key));
-        if holders.any(|holder| Some(&holder) != own.flatten() && self.places.contains_key(&holder))
-        {
-            return Err(Refusal::Held);
-        }
-        Ok(())
+        let is_other = |holder| Some(&holder) != own.flatten() && self.places.contains_key(&holder);
+        let mut keys = proposal.writes.iter().map(|write| write.key(proposal.body));
+        let held = keys.position(|key| self.lines.holders_of(key).any(is_other));
+        held.map_or(Ok(()), |write| Err(Refusal::Held { write: write as u32 }))
     }
 
     /// A proposal that names this place has been accepted.

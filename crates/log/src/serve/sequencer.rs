@@ -272,7 +272,7 @@ fn counter(counters: &mut Counters, verdict: Result<(), Refusal>) -> &mut u64 {
         Ok(()) => &mut counters.proposals_accepted,
         Err(Refusal::Conflict { .. }) => &mut counters.refused_conflict,
         Err(Refusal::TooOld { .. }) => &mut counters.refused_too_old,
-        Err(Refusal::Busy | Refusal::Held | Refusal::Lapsed) => &mut counters.refused_busy,
+        Err(Refusal::Busy | Refusal::Held { .. } | Refusal::Lapsed) => &mut counters.refused_busy,
         Err(Refusal::Malformed) => &mut counters.refused_malformed,
     }
 }

@@ -69,7 +69,10 @@ fn claims_that_conflict_are_granted_in_order_and_the_rest_together() {
     assert_eq!(say(cluster, script, [leave(1)]), "2 3");
     assert!(script.propose(cluster, write(script, "row", None)).is_ok());
     assert_eq!(say(cluster, script, [leave(2), leave(3)]), "4 5");
-    assert_eq!(script.propose(cluster, write(script, "row", None)), Err(Refusal::Held));
+    assert_eq!(
+        script.propose(cluster, write(script, "row", None)),
+        Err(Refusal::Held { write: 0 })
+    );
     assert_eq!(say(cluster, script, [leave(4), leave(5)]), "6");
 }
 
@@ -80,7 +83,10 @@ fn a_range_waits_for_the_rows_in_it_and_is_not_overtaken() {
     let notes: Vec<_> = names.map(|(name, place)| join(place, Access::Both, &[name])).collect();
     assert_eq!(say(cluster, script, notes), "1 4");
     assert_eq!(say(cluster, script, [leave(1)]), "2");
-    assert_eq!(script.propose(cluster, write(script, "rx/9", Some(4))), Err(Refusal::Held));
+    assert_eq!(
+        script.propose(cluster, write(script, "rx/9", Some(4))),
+        Err(Refusal::Held { write: 0 })
+    );
     assert!(script.propose(cluster, write(script, "rx/9", Some(2))).is_ok());
     assert_eq!(say(cluster, script, [leave(2)]), "3");
 }
@@ -154,7 +160,7 @@ fn a_lock_outlasts_a_brief_claim_beside_it_and_one_that_was_lost() {
     assert_eq!(heard(cluster), "1 2");
     assert_eq!(say(cluster, script, [Note::Keep { place: 1, awaited: Some(2) }]), "1:unheard");
     say(cluster, script, [leave(3)]);
-    assert_eq!(script.propose(cluster, write(script, "a", None)), Err(Refusal::Held));
+    assert_eq!(script.propose(cluster, write(script, "a", None)), Err(Refusal::Held { write: 0 }));
     assert!(script.propose(cluster, write(script, "a", Some(1))).is_ok());
 }
 

@@ -175,9 +175,11 @@ impl Attempts {
         let ack = if is_awaited { Ack::OnApply } else { self.ack };
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
         let (mut snapshot, mut last_passes) = (proposal.snapshot, 0);
+        let mut held = Vec::new();
         loop {
             // The leader cannot tell from its keys that such a proposal must wait.
-            while run.leaves_rows_behind() && !Box::pin(self.wait_for_holders(run, sending)).await?
+            while run.leaves_rows_behind()
+                && !Box::pin(self.wait_for_holders(run, &held, sending)).await?
             {
                 self.waits.go_on(Awaited::Queue)?;
             }
@@ -228,9 +230,10 @@ impl Attempts {
                     self.wait_out_busy(extra, is_bulk).await;
                     Some(snapshot)
                 }
-                Verdict::Refused(Refusal::Held) if run.has_speculated() => None,
-                Verdict::Refused(Refusal::Held) => {
-                    Box::pin(self.wait_for_holders(run, sending)).await?;
+                Verdict::Refused(Refusal::Held { .. }) if run.has_speculated() => None,
+                Verdict::Refused(Refusal::Held { write }) => {
+                    held.push(write);
+                    Box::pin(self.wait_for_holders(run, &held, sending)).await?;
                     Some(snapshot)
                 }
                 Verdict::Refused(Refusal::Lapsed) => {
@@ -281,10 +284,11 @@ impl Attempts {
     async fn wait_for_holders(
         &mut self,
         run: &Transaction,
+        held: &[u32],
         sending: Duration,
     ) -> Result<bool, CommitError> {
         reached("holder-waited-for");
-        let spans = run.write_spans().into_iter().chain(run.replaced_spans()).collect();
+        let spans = run.held_spans(held).into_iter().chain(run.replaced_spans()).collect();
         match self.claim(self.brief_claim(spans, sending), self.waits.for_queue()).await {
             Ok(grant) if run.puts_back() => Ok(self.await_grant(grant.after).await.is_some()),
             Ok(_) => Ok(true),

@@ -308,7 +308,7 @@ impl Desk {
             match refusal {
                 Refusal::Conflict { .. } => self.conflicts += 1,
                 Refusal::TooOld { .. } => self.backpressure.too_old = Some(now),
-                Refusal::Busy | Refusal::Held | Refusal::Lapsed | Refusal::Malformed => {}
+                Refusal::Busy | Refusal::Held { .. } | Refusal::Lapsed | Refusal::Malformed => {}
             }
             self.link.refused(link, sequence, refusal);
         }

@@ -103,3 +103,18 @@ async fn a_truncate_that_was_undone_waits_for_nobody() {
     let undone = "BEGIN; SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; DELETE FROM u; COMMIT";
     other.query(&format!("SET daybook.wait_limit = '50s'; {undone}")).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_bulk_write_neither_waits_for_nor_ends_a_lock_between_its_rows() {
+    for rows in [1000, 6000] {
+        let (_cluster, [mut bystander, mut holder, mut bulk]) = start().await;
+        bulk.query("INSERT INTO t SELECT generate_series(2001, 12000)").await.unwrap();
+        let odd = "SELECT k FROM t WHERE k IN (1001, 1003, 1005) FOR UPDATE";
+        bystander.query(&format!("BEGIN; {odd}")).await.unwrap();
+        holder.query("BEGIN; SELECT k FROM t WHERE k = 1500 FOR UPDATE").await.unwrap();
+        let even = format!("UPDATE t SET a = 'x' WHERE k % 2 = 0 AND k <= 2 * {rows}");
+        assert_eq!(say(&mut bulk, &even).await, [format!("UPDATE {rows}")]);
+        assert_eq!(say(&mut holder, "COMMIT").await, ["error 40001"]);
+        assert_eq!(say(&mut bystander, "COMMIT").await, ["COMMIT"]);
+    }
+}

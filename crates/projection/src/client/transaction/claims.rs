@@ -9,7 +9,9 @@ use super::Transaction;
 
 /// A claim costs the leader's one thread some microseconds for each span, so past about this many,
 /// neighbours are joined.
-const FEW_SPANS: usize = 256;
+const FEW_SPANS: usize = 1536;
+/// A proposal that has been held this often is among busy lockers, and must keep new ones out.
+const MAX_NAMED_WAITS: usize = 8;
 
 impl Transaction {
     /// What keeps a run like this one from losing, and `rows` for others to update.
@@ -32,8 +34,19 @@ impl Transaction {
         Span { range: KeyRange::single(key::SCHEMA), access }
     }
 
-    /// What lets its proposal past those who hold rows.
-    pub(in crate::client) fn write_spans(&self) -> Vec<Span> {
+    /// What lets its proposal past those who hold rows. `held` are the writes that it has been
+    /// refused for. Joined spans would also wait for the rows between its own, and end their locks.
+    pub(in crate::client) fn held_spans(&self, held: &[u32]) -> Vec<Span> {
+        let keys = &self.writes.by_key;
+        if keys.len() + self.left_behind.len() <= FEW_SPANS || held.len() > MAX_NAMED_WAITS {
+            return self.write_spans();
+        }
+        let named = held.iter().filter_map(|&write| keys.keys().nth(write as usize));
+        let ranges = named.map(|key| KeyRange::single(key)).chain(self.left_behind.iter().cloned());
+        few(ranges.map(|range| (range, Access::Write)).collect())
+    }
+
+    fn write_spans(&self) -> Vec<Span> {
         let ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
