@@ -15,6 +15,8 @@ const MAX_KEYS: usize = 1 << 20;
 const MAX_RANGES: usize = 1 << 10;
 /// Past this many reads, the leader is sent the hash of a key that need only be live, not the key.
 const MAX_LIVE_KEYS: usize = 1 << 14;
+/// No stored key is this long, so a bound that is cut here still has the same keys on each side.
+const MAX_BOUND_BYTES: usize = 16 << 10;
 /// Past this many keys, it is quicker to look at what has been written than at what was read.
 const FEW_KEYS: usize = 1 << 10;
 
@@ -82,13 +84,13 @@ impl ReadSet {
         } else if self.ranges.len() >= MAX_RANGES && space.is_some() {
             self.spaces_add(space);
         } else if self.ranges.last() != Some(range) {
-            self.ranges.push(range.clone());
+            self.ranges.push(cut(range));
         }
     }
 
     pub fn add_watched(&mut self, range: &KeyRange, watch: impl FnOnce() -> Arc<dyn Watch>) {
         match self.watched.len() < MAX_RANGES && only_space(range).is_some() {
-            true => self.watched.push(Watched { range: range.clone(), watch: watch() }),
+            true => self.watched.push(Watched { range: cut(range), watch: watch() }),
             false => self.add_range(range),
         }
     }
@@ -138,7 +140,8 @@ impl ReadSet {
 
     /// Where any write can make the leader refuse these reads, if nothing is rebased.
     pub fn exposed(&self) -> impl Iterator<Item = KeyRange> {
-        self.valued_keys().map(KeyRange::single).chain(self.plain_ranges()).chain(self.coarse())
+        let keys = self.valued_keys().map(|key| cut(&KeyRange::single(key)));
+        keys.chain(self.plain_ranges()).chain(self.coarse())
     }
 
     /// Whether [`ReadSet::written_since`] may take long.
@@ -275,7 +278,33 @@ impl ReadSet {
     }
 }
 
+/// `range`, or a wider one with short bounds. A query's arguments can be of any length.
+fn cut(KeyRange { start, end }: &KeyRange) -> KeyRange {
+    let end = match end.len() > MAX_BOUND_BYTES {
+        true => KeyRange::prefixed(&end[..MAX_BOUND_BYTES]).end,
+        false => end.clone(),
+    };
+    KeyRange { start: start[..start.len().min(MAX_BOUND_BYTES)].to_vec(), end }
+}
+
 /// The space that holds all of `range`, if one does.
 fn only_space(range: &KeyRange) -> Option<Space> {
     Space::of(&range.start).filter(|space| range.end <= space.range().end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_leader_is_sent_short_bounds_that_cover_the_long_ones() {
+        let key = |byte, length| [&b"\0\0\0\x09"[..], &vec![byte; length]].concat();
+        let range = KeyRange { start: key(b'a', 1 << 20), end: key(b'c', 1 << 20) };
+        let mut reads = ReadSet::default();
+        reads.add_range(&range);
+        let [sent] = &reads.for_leader(|_| false).ranges[..] else { panic!("not one range") };
+        assert!(sent.start.len().max(sent.end.len()) <= MAX_BOUND_BYTES);
+        assert!(sent.start <= range.start && range.end <= sent.end);
+        assert!(!sent.contains(&key(b'a', 8 << 10)) && !sent.contains(&key(b'd', 1)));
+    }
 }

@@ -156,3 +156,18 @@ fn random_updates_rebase_to_what_running_them_again_gives() {
     }
     assert!(rebased > cases / 5 && refused > cases / 5, "{rebased} rebased, {refused} refused");
 }
+
+#[test]
+fn a_proposal_carries_only_so_many_old_cells_and_the_other_rows_are_plain_reads() {
+    let purge = |id| format!("UPDATE scans SET image = NULL WHERE id = {id} AND image IS NOT NULL");
+    let all = Vec::from_iter((1..=20).map(purge)).join(";");
+    for (id, is_merged) in [(1, true), (20, false)] {
+        let cluster = Cluster::with(
+            "CREATE TABLE scans (id INT PRIMARY KEY, image TEXT, n INT);
+             INSERT INTO scans SELECT id, repeat('x', 1000000) FROM generate_series(1, 20) id",
+        );
+        let quick = format!("UPDATE scans SET n = 1 WHERE id = {id}");
+        assert_eq!(survives(&cluster, &all, &quick), is_merged);
+        assert_eq!(cluster.ok("SELECT sum(n) FROM scans"), "1");
+    }
+}

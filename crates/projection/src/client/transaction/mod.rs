@@ -25,6 +25,8 @@ use crate::{LastWrite, Lock, TooLarge, WriteError};
 
 /// The most that a write takes in a body besides its key and value.
 const WRITE_FRAME_BYTES: usize = 8;
+/// Once its rebases take this much, with the old cells that they expect, its updates are plain.
+const MAX_REBASE_BYTES: usize = 16 << 20;
 
 /// Reads through [`Reader`] are recorded, and see the transaction's own writes, at
 /// [`Position::UNCOMMITTED`]. `history` and `diff` show committed versions only.
@@ -41,6 +43,8 @@ pub struct Transaction {
     horizon: Position,
     reads: Mutex<ReadSet>,
     writes: Writes,
+    /// Of every rebase that it has had.
+    rebase_bytes: usize,
     speculation: Option<Box<Mutex<Speculation>>>,
     locks: Vec<Lock>,
     /// Rows that it does away with, though it writes none of their keys.
@@ -120,6 +124,7 @@ impl Transaction {
             horizon,
             reads: Mutex::default(),
             writes,
+            rebase_bytes: 0,
             speculation: None,
             locks: Vec::new(),
             left_behind: Vec::new(),
@@ -293,9 +298,11 @@ impl Transaction {
         steps: Vec<Step>,
     ) -> Result<(), TooLarge> {
         let is_plain = self.own_op(&key).or(self.own_op(daybook_format::key::SCHEMA)).is_some();
-        if is_plain || !self.reads.get_mut().rebase(&key) {
+        let bytes = self.rebase_bytes + steps.iter().map(step_size).sum::<usize>();
+        if is_plain || bytes > MAX_REBASE_BYTES || !self.reads.get_mut().rebase(&key) {
             return self.update(key, value);
         }
+        self.rebase_bytes = bytes;
         self.write(key, Pending { rebase: Some(steps), ..Pending::new(Op::Update, value) })
     }
 
@@ -477,6 +484,11 @@ type MakeWatch<'a> = dyn Fn() -> Arc<dyn Watch> + 'a;
 
 fn size(key_bytes: usize, write: &Pending) -> usize {
     key_bytes + write.value.len() + WRITE_FRAME_BYTES
+}
+
+fn step_size(step: &Step) -> usize {
+    let cell = if let Step::Expect { cell: Some(cell), .. } = step { cell.len() } else { 0 };
+    size_of::<Step>() + cell
 }
 
 fn undo_size(key: &[u8], old: Option<&Pending>) -> usize {
