@@ -9,9 +9,10 @@ use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
 use daybook_catalog::RoleId;
+use daybook_format::Timestamp;
 use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
-use daybook_store::Snapshot;
+use daybook_store::{Snapshot, View};
 use daybook_value::{Result, SqlError};
 use daybook_write::WaitBudget;
 use tokio::sync::Notify;
@@ -111,6 +112,12 @@ impl Caller {
     /// Waits for a snapshot, within the statement's wait limit.
     pub async fn snapshot(&self, at: ReadAt) -> Result<Snapshot> {
         self.unless_canceled(self.waits.read(&self.engine.0.projection, at)).await
+    }
+
+    /// Waits in the same way for an entry that is later than `time`, which has passed.
+    pub async fn view_after(&self, time: Timestamp) -> Result<View> {
+        let view = self.waits.wait(|left| self.engine.0.projection.view_after(time, left));
+        self.unless_canceled(view).await
     }
 
     /// `None` if the statement's wait limit passes first.

@@ -76,8 +76,8 @@ impl Attempts {
     /// Starts a run at the applied position, once that has reached `floor`. It may be stale,
     /// so no result may leave before [`crate::Script`] has passed it.
     pub async fn begin(&mut self, floor: Position) -> Result<Transaction, ReadError> {
+        let view = self.waits.at_least(self.floor.max(floor)).await?;
         self.floor = self.floor.max(floor);
-        let view = self.waits.at_least(self.floor).await?;
         self.is_fresh = self.fresh.is_some();
         self.begun = self.waits.now();
         Ok(Transaction::new(view.latest()))

@@ -43,10 +43,25 @@ impl Projection {
         }
     }
 
+    /// A view with an entry later than `time`, which must not be in the future.
+    pub async fn view_after(
+        &self,
+        time: Timestamp,
+        wait_limit: Duration,
+    ) -> Result<View, ReadError> {
+        past(&mut Waits::new(self, wait_limit), time).await
+    }
+
     /// The present, if a majority of the log replicas' clocks agrees on it. Entries that an earlier
     /// release or several wrong clocks dated may be later.
     pub async fn agreed_time(&self, wait_limit: Duration) -> Result<Option<Timestamp>, ReadError> {
         Ok(Waits::new(self, wait_limit).commit_point(None).await?.clock)
+    }
+
+    /// The present by the last such time, and the time that has passed since. It asks nobody.
+    pub fn last_agreed_time(&self) -> Option<Timestamp> {
+        let now = self.0.host.now();
+        self.0.desk.lock().clock(now)
     }
 
     /// Returns once every projection has applied `position`, which has committed, or can no

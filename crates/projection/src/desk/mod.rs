@@ -49,6 +49,8 @@ pub(crate) struct Desk {
     leadership: Leadership,
     commit_points: CommitPoints,
     contacts: Contacts,
+    /// The last time that the log's clocks were heard to agree on, and when that was.
+    clock: Option<(Timestamp, Time)>,
     round_trip: RoundTrip,
     link: Link,
     backpressure: Backpressure,
@@ -81,6 +83,7 @@ impl Desk {
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
             contacts: Contacts::default(),
+            clock: None,
             round_trip: RoundTrip::default(),
             link: Link::new(config.process),
             backpressure: Backpressure::default(),
@@ -116,6 +119,11 @@ impl Desk {
 
     pub fn staleness(&self, now: Time) -> Option<Duration> {
         self.commit_points.complete_at().map(|time| now.since(time))
+    }
+
+    pub fn clock(&self, now: Time) -> Option<Timestamp> {
+        let (clock, heard) = self.clock?;
+        Some(Timestamp(clock.0.saturating_add(now.since(heard).as_micros() as i64)))
     }
 
     pub fn patience(&self) -> Duration {
@@ -374,6 +382,7 @@ impl Desk {
             });
         }
         self.heard_commit(position);
+        self.clock = clock.map(|clock| (clock, now)).or(self.clock);
         self.commit_points.answered(now, ask, (position, clock), unchanged);
         self.take_stock(now);
     }

@@ -100,7 +100,9 @@ fn role(host: &SessionHost<'_>, _: &[Value]) -> Result<Value> {
 
 /// A number that no other table of the cluster has had, or will. NULL if there is no such table.
 fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
-    let catalog = host.job.shared().catalogs.definitions(host.view.snapshot())?;
+    let committed = host.job.shared().catalogs.definitions(host.view.snapshot())?;
+    let is_own = host.catalog.version() == daybook_format::Position::UNCOMMITTED;
+    let catalog = if is_own { host.catalog } else { &committed };
     let table = args[0].as_str().and_then(|name| catalog.table(name));
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
 }

@@ -142,6 +142,7 @@ impl Session {
             return Ok(self.warning(tag, SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.status = TransactionStatus::Open;
+        self.now();
         Ok(Outcome::of(tag))
     }
 

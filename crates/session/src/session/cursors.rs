@@ -102,7 +102,19 @@ impl Session {
 
     /// An error closes the cursor, since rows may have been lost with it.
     pub(super) async fn fetch(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {
-        self.take_rows(name, count, is_move).await.inspect_err(|_| self.close_cursor(name))
+        let fetched = async {
+            let outcome = self.take_rows(name, count, is_move).await?;
+            self.confirm_rows().await.map(|()| outcome)
+        };
+        fetched.await.inspect_err(|_| self.close_cursor(name))
+    }
+
+    /// Call when more rows have been taken from a cursor or a portal, before they leave.
+    pub async fn confirm_rows(&mut self) -> Result<()> {
+        match &mut self.work {
+            Some(work) => work.confirm_rows().await,
+            None => Ok(()),
+        }
     }
 
     async fn take_rows(&mut self, name: &str, count: u64, is_move: bool) -> Result<Outcome> {

@@ -70,7 +70,7 @@ pub struct Session {
     status: TransactionStatus,
     /// `None` until a transaction reads or writes.
     work: Option<Work>,
-    /// What `now()` gives in the transaction, once something has asked.
+    /// What `now()` gives in the transaction, from BEGIN or once something has asked.
     began: Option<Timestamp>,
     /// The status that it had when its commit or rollback began. Only an error leaves this set.
     ending: Option<TransactionStatus>,

@@ -89,7 +89,8 @@ impl Session {
             planned = self.plan_today(&source, false).await;
         }
         if names_position
-            && let Some(past) = self.plan_at_fixed_position(&source, planned.is_ok()).await
+            && let Some(past) =
+                self.plan_at_fixed_position(&source, planned.is_ok(), freshness).await
         {
             planned = past;
         }
@@ -188,6 +189,7 @@ impl Session {
         &mut self,
         source: &Arc<Source>,
         fits_today: bool,
+        freshness: Freshness,
     ) -> Option<Result<Arc<Planned>>> {
         let point = match &source.parsed.at {
             Some(clause) => clause.resolve(&[], &self.context()).ok(),
@@ -199,7 +201,9 @@ impl Session {
             }
             Some(point) => Some(self.plan_at(source, Some(point)).await),
             // A short wait for a table that this projection has not heard of yet.
-            None if !fits_today => self.plan_today(source, false).await.ok().map(Ok),
+            // Unless it is to be described, it can do without the answer.
+            None if !fits_today => Some(self.plan_today(source, false).await)
+                .filter(|planned| planned.is_ok() || freshness == Freshness::Current),
             None => None,
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_catalog::Catalog;
+use daybook_format::Timestamp;
 use daybook_projection::ReadAt;
 use daybook_query::{ClockUse, ReadPoint, Sink};
 use daybook_read_log::wall_clock;
@@ -21,7 +22,7 @@ use crate::stream::{self, Start};
 use crate::{Call, CopyEncoder, Outcome, Reply, Rows, TrueAt};
 
 /// `now()` is the time of the position read. If a query about the present asks for it and the
-/// last entry is older than this, the leader is asked for a new one first.
+/// last entry is older than this by the log's clock, the leader is asked for a new one first.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// A query with its position chosen.
@@ -113,13 +114,15 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
-        let view = query.snapshot.view();
         if query.plan().bound.clock == ClockUse::Asked
             && matches!(point, None | Some(ReadPoint::AtLeast(_)))
-            && wall_clock().0 - view.time().0 > CLOCK_TOLERANCE.as_micros() as i64
         {
-            let later = Box::pin(self.snapshot(Some(ReadPoint::AsOfTime(view.time())))).await?;
-            query = Box::pin(self.query_at(query.job, later.view().latest())).await?;
+            let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
+            let oldest = Timestamp(present.0 - CLOCK_TOLERANCE.as_micros() as i64);
+            if query.snapshot.view().time() < oldest {
+                let later = Box::pin(self.caller().view_after(oldest)).await?;
+                query = Box::pin(self.query_at(query.job, later.latest())).await?;
+            }
         }
         let (position, layout) = (query.snapshot.position(), query.job.layout(&query.planned));
         let mut rows = Rows::default();

@@ -162,12 +162,34 @@ impl RowStream {
         self.next_row(false).await
     }
 
+    /// Whether the next row is yet to come from the query.
+    pub fn is_between_batches(&self) -> bool {
+        self.next == self.rows.len() && self.rest.is_some()
+    }
+
+    /// Waits for that row. Then call [`crate::Session::confirm_rows`].
+    pub async fn next_batch(&mut self) -> Result<()> {
+        self.fill(false).await
+    }
+
     async fn next_row(&mut self, will_share: bool) -> Result<Option<&[Value]>> {
         if mem::take(&mut self.has_paused) {
             self.check_permit().await?;
         }
-        while self.next == self.rows.len() {
-            let Some(rest) = &mut self.rest else { return Ok(None) };
+        if self.is_between_batches() {
+            self.fill(will_share).await?;
+        }
+        if self.next == self.rows.len() {
+            return Ok(None);
+        }
+        self.next += 1;
+        Ok(Some(self.rows.row(self.next - 1)))
+    }
+
+    async fn fill(&mut self, will_share: bool) -> Result<()> {
+        while self.next == self.rows.len()
+            && let Some(rest) = &mut self.rest
+        {
             let (rows, is_last) = rest.next().await?;
             self.check_permit().await?;
             self.rest.take_if(|_| is_last);
@@ -177,8 +199,7 @@ impl RowStream {
             self.shared.extend(will_share.then_some(spent));
             self.next = 0;
         }
-        self.next += 1;
-        Ok(Some(self.rows.row(self.next - 1)))
+        Ok(())
     }
 
     async fn check_permit(&mut self) -> Result<()> {

@@ -130,8 +130,11 @@ impl Work {
         self.position = Some(position);
         let mut finished = Ok(());
         if self.steps.iter().any(has_more) {
-            let filled = self.fill_stamps(position).and_then(|()| self.fill_late_row(position));
-            filled.map_err(|cause| unreadable(position, &cause))?;
+            let filled = async {
+                self.fill_stamps(position)?;
+                self.fill_late_row(position).await
+            };
+            Box::pin(filled).await.map_err(|cause| unreadable(position, &cause))?;
             finished = Box::pin(self.follow_up(position, settings)).await;
         }
         // Without a `COMMIT` to carry the error, it takes the place of the results.
@@ -192,17 +195,16 @@ impl Work {
         Ok(())
     }
 
-    fn fill_late_row(&mut self, position: Position) -> Result<()> {
+    async fn fill_late_row(&mut self, position: Position) -> Result<()> {
         let Some(Ok(effect)) = self.steps.first_mut().map(|step| &mut step.result) else {
             return Ok(());
         };
         let (Some(late), Some(table)) = (effect.late.take(), &mut effect.outcome.table) else {
             return Ok(());
         };
-        let committed = self.caller.engine.0.projection.view().at(position);
-        let committed = committed.map_err(|error| SqlError::internal(error.to_string()))?;
         let mut has_changed = false;
-        for (column, value) in late.values(&committed)? {
+        let (projection, wait_limit) = (&self.caller.engine.0.projection, self.caller.waits.left());
+        for (column, value) in late.values(projection, position, wait_limit).await? {
             has_changed |= table.rows.row(0)[column] != value;
             Arc::make_mut(table).rows.fill_column(column, &value);
         }

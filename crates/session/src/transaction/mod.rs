@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Attempts, LastWrite, ReadAt, Script, Transaction};
+use daybook_projection::{Attempts, LastWrite, ReadAt, ReadError, Script, Transaction};
 use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
@@ -30,12 +30,13 @@ pub use self::schema_errors::Question;
 use self::schema_errors::SchemaErrors;
 use self::streaming::Streaming;
 use crate::caller::Caller;
-use crate::errors::is_transient;
+use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
 use crate::position::Basis;
 use crate::request::Fingerprint;
 use crate::settings::{Scopes, Settings};
+use crate::statement::Action;
 use crate::{Outcome, RowStream, TrueAt};
 
 /// The most that a transaction keeps of its statements and their results.
@@ -219,7 +220,11 @@ impl Work {
             self.check_may_go_on()?;
         }
         self.tried_to_write |= job.call.is_write();
-        self.floor = self.floor.max(floor);
+        if floor > self.floor {
+            // A token that is refused binds no later statement.
+            Box::pin(self.caller.snapshot(ReadAt::AtLeast(floor))).await?;
+            self.floor = floor;
+        }
         self.charge(size_of::<Step>() + job.call.memory_bytes())?;
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
@@ -236,7 +241,13 @@ impl Work {
         if order.fingerprint.is_some() && !self.attempts.is_fresh() && self.has_savepoint() {
             Box::pin(self.confirm()).await?;
         }
-        let result = match self.current().perform(&order, Pace::Brief).transpose() {
+        let mut brief = self.current().perform(&order, Pace::Brief);
+        if brief.as_ref().is_err_and(may_be_outdated) && !self.attempts.is_fresh() {
+            self.run = None;
+            Box::pin(self.fresh_run()).await?;
+            brief = self.current().perform(&order, Pace::Brief);
+        }
+        let result = match brief.transpose() {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
@@ -367,11 +378,32 @@ impl Work {
             self.run_again().await?;
             self.settle().await?;
         }
+        if !matches!(job.call.action(), Action::Command(_)) {
+            self.leave_expired_snapshot(today.view().horizon()).await?;
+        }
         let run = self.current();
         run.txn.raise_horizon(today.view().horizon())?;
         run.today =
             (schema_changed > run.position()).then(|| shared.catalogs.of(&today)).transpose()?;
         Ok(())
+    }
+
+    /// Nothing is answered below the horizon. One that only reads cannot get `40001` for that.
+    async fn leave_expired_snapshot(&mut self, horizon: Position) -> Result<()> {
+        let Some(expired) = self.run.take_if(|run| run.position() < horizon) else { return Ok(()) };
+        match self.run_again().await {
+            Err(error)
+                if ends_transaction(&error) && !self.tried_to_write && !expired.txn.has_locks() =>
+            {
+                let requested = expired.position();
+                self.run = Some(expired).filter(|_| self.seen == self.steps.len());
+                Err(read_error(ReadError::BeforeHorizon { requested, horizon }))
+            }
+            moved => {
+                moved?;
+                self.settle().await
+            }
+        }
     }
 
     /// Confirms the results, for a client that is about to be given them.
@@ -491,6 +523,11 @@ impl Drop for Work {
             runtime.spawn_blocking(move || drop(contents));
         }
     }
+}
+
+/// Whether a transient error depends on the snapshot, so that it may not leave a stale run.
+fn may_be_outdated(error: &SqlError) -> bool {
+    error.code == SqlState::BEYOND_COMMIT || error.code.as_str().starts_with("54")
 }
 
 fn perform_patiently(run: &mut Attempt, order: &Order) -> Result<Effect> {

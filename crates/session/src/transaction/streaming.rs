@@ -2,11 +2,13 @@
 //!
 //! A query borrows the run. If it is unfinished when the next statement comes, as a cursor is, it
 //! keeps that run and the transaction goes on with a copy. Rows that the client takes after that
-//! are not among the copy's reads, so the transaction runs again before it commits.
+//! are not among the copy's reads, so the transaction runs again before it commits. If it has moved
+//! to a later snapshot, it does so before they leave.
 
 use std::sync::Arc;
 
 use daybook_format::Position;
+use daybook_projection::Script;
 use daybook_value::Result;
 
 use super::run::Attempt;
@@ -75,6 +77,20 @@ impl Work {
         };
         step.result = Ok(Effect::of_stream(*last.seen.lock()));
         self.run = Some(take_back(run));
+    }
+
+    /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
+    pub async fn confirm_rows(&mut self) -> Result<()> {
+        let at = self.run.as_ref().or(self.lent.as_deref()).map(Attempt::position);
+        let is_unchecked = |Streaming { place, position, seen }: &Streaming| {
+            let effect = self.steps.get(*place).and_then(|step| step.result.as_ref().ok());
+            at != Some(*position) && effect.is_some_and(|it| it.streamed != Some(*seen.lock()))
+        };
+        if self.streams.iter().any(is_unchecked) {
+            Box::pin(self.run_again()).await?;
+            Box::pin(self.settle()).await?;
+        }
+        Ok(())
     }
 
     /// Makes the steps stand for all that the client has taken. Returns whether the run must be

@@ -23,6 +23,7 @@ mod revocations;
 mod schema_errors;
 mod shared_threads;
 mod shown;
+mod snapshots;
 mod stalled_disk;
 mod stories;
 mod tokens;

@@ -88,8 +88,11 @@ impl Connection {
         let layout = rows.layout().clone();
         let mut sent = 0;
         while limit != Some(sent) {
-            let row = hangup::watch(&self.stream, &self.interrupter, pin!(rows.next())).await?;
-            let Some(row) = row else {
+            if rows.is_between_batches() {
+                hangup::watch(&self.stream, &self.interrupter, pin!(rows.next_batch())).await?;
+                self.session.confirm_rows().await?;
+            }
+            let Some(row) = rows.next().await? else {
                 self.out.command_complete(&rows.tag(sent));
                 return Ok(true);
             };
