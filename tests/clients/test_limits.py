@@ -134,6 +134,6 @@ def test_a_savepoint_past_the_limit_is_refused(capped: str) -> None:
     with psycopg.connect(capped, autocommit=True) as db:
         db.execute("BEGIN")
         db.execute(b"SAVEPOINT s;" * 100_000)
-        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        with pytest.raises(psycopg.errors.TransactionRollback, match="at most 100000 savepoints"):
             db.execute("SAVEPOINT s")
         assert_unharmed(db)

@@ -76,6 +76,7 @@ impl SqlState {
     pub const INVALID_SAVEPOINT_SPECIFICATION: Self = Self(*b"3B001");
     pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
     pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
+    pub const TRANSACTION_ROLLBACK: Self = Self(*b"40000");
     pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
     pub const STATEMENT_COMPLETION_UNKNOWN: Self = Self(*b"40003");
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");

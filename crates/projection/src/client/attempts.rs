@@ -139,6 +139,12 @@ impl Attempts {
         self.advanced(run, &view, run.position())
     }
 
+    /// Whether everything read so far is true at a commit point that is asked for now.
+    pub async fn holds_now(&mut self, run: &Transaction) -> Result<bool, ReadError> {
+        let view = self.waits.fresh(Position::ORIGIN).await?;
+        Ok(self.advanced(run, &view, run.position())?.is_some())
+    }
+
     /// Commits the run's writes or, if it has none, confirms its reads.
     pub async fn finish(
         &mut self,

@@ -1,13 +1,12 @@
 //! What an error does to the session.
 
-use std::mem;
-
 use daybook_value::{SqlError, SqlState};
 
 use super::{Session, TransactionStatus};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::{Fate, Replaces};
 use crate::settings::Scopes;
+use crate::transaction::Work;
 use crate::witness::Refused;
 
 impl Session {
@@ -21,7 +20,7 @@ impl Session {
             self.has_tried_to_write |= self.may_write(script);
         }
         let mut is_in_block = self.status != TransactionStatus::Idle;
-        let mut is_doomed = mem::take(&mut self.has_lost_savepoint);
+        let mut has_lost_end = false;
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             error = aborted.error;
@@ -31,12 +30,13 @@ impl Session {
             if let Some(replaced) = aborted.replaced {
                 self.positions.rewind();
                 if replaced.is_at_fault {
-                    (is_in_block, is_doomed) = (replaced.is_in_block, false);
+                    (is_in_block, self.has_lost_savepoint) = (replaced.is_in_block, false);
                 } else {
                     // The client's later messages are read again, and none of them may take
                     // effect before the one that ends the block.
                     is_in_block |= ending == Some(TransactionStatus::Open);
-                    is_doomed |= replaced.loses_savepoint || ending.is_some();
+                    has_lost_end = ending.is_some();
+                    self.has_lost_savepoint |= replaced.loses_savepoint && !has_lost_end;
                 }
                 if refused.is_none() || !is_transient(&error) {
                     refused = Some(Refused::Call(replaced.call));
@@ -50,7 +50,11 @@ impl Session {
         self.await_retry(&error);
         if is_in_block {
             self.status = TransactionStatus::Failed;
-            if is_doomed || ends_transaction(&error) {
+            if self.has_lost_savepoint && self.work.as_ref().is_some_and(Work::has_answered) {
+                // Its own code would say that the earlier statements stand.
+                error = doom(&error);
+            }
+            if self.has_lost_savepoint || has_lost_end || ends_transaction(&error) {
                 self.work = None;
                 self.doom.get_or_insert_with(|| doom(&error));
             }
@@ -73,7 +77,11 @@ fn doom(cause: &SqlError) -> SqlError {
     }
     let message = "the transaction cannot go on: an error kept its COMMIT, or a command about a \
                    savepoint, from taking effect";
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
-        .with_detail(cause.to_string())
-        .with_hint("Nothing was written. Run the transaction again.")
+    let (code, hint) = match is_transient(cause) && !cause.code.as_str().starts_with("54") {
+        true => {
+            (SqlState::SERIALIZATION_FAILURE, "Nothing was written. Run the transaction again.")
+        }
+        false => (SqlState::TRANSACTION_ROLLBACK, "Nothing was written."),
+    };
+    SqlError::new(code, message).with_detail(cause.to_string()).with_hint(hint)
 }

@@ -172,10 +172,9 @@ impl Session {
     async fn roll_back(&mut self, wanted_commit: bool) -> Result<()> {
         let has_failed = self.status == TransactionStatus::Failed;
         self.ending = Some(std::mem::replace(&mut self.status, TransactionStatus::Idle));
-        // Saying ROLLBACK here would tell the client that nothing was written.
-        let is_doubt = |doom: &SqlError| doom.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
-        if let Some(doubt) = self.doom.take().filter(|doom| wanted_commit && is_doubt(doom)) {
-            return Err(doubt);
+        // Drivers take the tag ROLLBACK for success, and may not have passed the first error on.
+        if let Some(doom) = self.doom.take().filter(|_| wanted_commit) {
+            return Err(doom);
         }
         if !has_failed {
             self.release().await?;

@@ -9,6 +9,7 @@ use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
 use crate::errors::needs_block;
 use crate::statement::Action;
+use crate::transaction::Work;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};
 
 const MAX_CURSORS: usize = 100;
@@ -88,6 +89,7 @@ impl Session {
         let mut rows = self.open_query(sql, call, None, then).await?;
         if with_hold && !is_alone {
             rows = rows.collect(u64::MAX).await?.into();
+            self.work.iter_mut().for_each(Work::note_held_cursor);
         }
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;

@@ -77,7 +77,8 @@ pub struct Session {
     /// Why the transaction cannot go on, even from a savepoint. Invariant: if set, `status` is
     /// `Failed` and there is no `work`.
     doom: Option<SqlError>,
-    /// The error under way has kept a command about a savepoint from taking effect.
+    /// An error has kept a command about a savepoint from taking effect. Drivers send those unasked
+    /// and hide their errors, so every later statement gets the `doom` too.
     has_lost_savepoint: bool,
     /// The transaction uses up the request id and the reason.
     has_tried_to_write: bool,
@@ -263,6 +264,9 @@ impl Session {
         if self.status != TransactionStatus::Failed {
             return Ok(());
         }
+        if let Some(doom) = self.doom.as_ref().filter(|_| self.has_lost_savepoint) {
+            return Err(doom.clone());
+        }
         let message =
             "current transaction is aborted, commands ignored until end of transaction block";
         Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
@@ -431,7 +435,8 @@ impl Session {
             self.scopes.clear_label();
         }
         (self.status, self.began) = (TransactionStatus::Idle, None);
-        (self.ending, self.doom, self.has_queried) = (None, None, false);
+        (self.ending, self.doom) = (None, None);
+        (self.has_lost_savepoint, self.has_queried) = (false, false);
         self.close_portals_from(0);
     }
 

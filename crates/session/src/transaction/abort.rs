@@ -41,11 +41,14 @@ impl Work {
             }
         }
         if are_true && self.attempts.is_fresh() {
-            match self.record_results(false).await {
-                Ok(()) => self.hand_over(released, false),
-                Err(unrecorded) if !is_transient(&error) => error = unrecorded,
-                Err(_) => {}
+            let mut end = self.steps.len();
+            if let Err(unrecorded) = self.record_results(false).await {
+                error = if is_transient(&error) { error } else { unrecorded };
+                // Commands about savepoints show nothing, so they need no record.
+                let held = self.steps[self.seen..].iter();
+                end = self.seen + held.take_while(|step| step.order.changes_savepoints()).count();
             }
+            self.hand_over(released, end, false);
         }
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {
             self.attempts.unlock();

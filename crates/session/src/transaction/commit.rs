@@ -8,7 +8,7 @@ use daybook_format::{Label, Position};
 use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
-use daybook_write::{Stamp, Stopped, commit_error, write_error};
+use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
@@ -110,6 +110,29 @@ impl Work {
         finish.map_err(commit_error)
     }
 
+    /// Call when it has declared a cursor `WITH HOLD`. In autocommit, psqlODBC opens a block for
+    /// one, commits after the next write, and ignores the commit's answer.
+    pub fn note_held_cursor(&mut self) {
+        self.may_commit_unheard = !self.tried_to_write;
+    }
+
+    /// Gives the last statement the error that a commit would get now.
+    pub(super) async fn foresee_commit(&mut self) -> Result<()> {
+        self.fresh_run().await?;
+        let Self { caller, attempts, run, .. } = self;
+        let txn = &run.as_ref().expect("a run has begun").txn;
+        *attempts.wait_left() = caller.waits.left();
+        let holds = async { attempts.holds_now(txn).await.map_err(read_error) };
+        let holds = caller.unless_canceled(holds).await;
+        caller.waits.set_left(*attempts.wait_left());
+        if !holds? {
+            self.run_again().await?;
+            self.settle().await?;
+        }
+        self.may_commit_unheard = false;
+        Ok(())
+    }
+
     /// Commits, and gives the results that have not been seen.
     pub async fn commit_with(
         &mut self,
@@ -140,7 +163,7 @@ impl Work {
         // Without a `COMMIT` to carry the error, it takes the place of the results.
         if finished.is_ok() || self.steps.last().is_some_and(|last| last.order.is_in_block) {
             self.record_results(true).await?;
-            self.hand_over(released, true);
+            self.hand_over(released, self.steps.len(), true);
         }
         finished
     }

@@ -105,6 +105,8 @@ pub struct Work {
     seen_answers: (usize, u128),
     /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
     fence: Option<u32>,
+    /// See [`Work::note_held_cursor`]. Its next write that succeeds clears this.
+    may_commit_unheard: bool,
     /// Its commit has been asked for.
     is_ending: bool,
     /// Invariant: once this is not `Unwritten`, no step runs again.
@@ -154,6 +156,7 @@ impl Work {
             refused_before: None,
             seen_answers: (0, 0),
             fence: None,
+            may_commit_unheard: false,
             is_ending: false,
             fate: Fate::Unwritten,
             transcript_bytes: 0,
@@ -163,6 +166,10 @@ impl Work {
 
     pub fn tried_to_write(&self) -> bool {
         self.tried_to_write
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.seen > 0
     }
 
     pub fn fate(&self) -> Fate {
@@ -229,9 +236,12 @@ impl Work {
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
+        self.reclaim();
         if self.steps.is_empty() && !self.attempts.is_fresh() {
             let txn = self.begin(false).await?;
             self.run = Some(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
+        } else if order.changes_savepoints() && self.run.is_some() {
+            // It reads nothing, and drivers count on its success.
         } else if self.attempts.is_fresh()
             || self.run.as_ref().is_none_or(|run| run.position() < floor)
         {
@@ -267,9 +277,9 @@ impl Work {
             Err(error) if is_transient(error) => return Err(error.clone()),
             Err(_) => self.failure = Some(self.steps.len()),
         }
-        let takes_locks = order.job.call.takes_locks();
+        let (takes_locks, is_write) = (order.job.call.takes_locks(), order.job.call.is_write());
         self.steps.push(Step { order, result });
-        match self.follow_step(takes_locks).await {
+        match self.follow_step(takes_locks, is_write).await {
             Err(error) if is_transient(&error) => {
                 self.take_back_step();
                 Err(error)
@@ -279,7 +289,7 @@ impl Work {
     }
 
     /// Waits for what the last step needs: the client's last write, locks, or a final error.
-    async fn follow_step(&mut self, takes_locks: bool) -> Result<()> {
+    async fn follow_step(&mut self, takes_locks: bool, is_write: bool) -> Result<()> {
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
@@ -287,6 +297,9 @@ impl Work {
         }
         if takes_locks || self.failure.is_some() {
             Box::pin(self.confirm()).await?;
+        }
+        if is_write && self.may_commit_unheard {
+            Box::pin(self.foresee_commit()).await?;
         }
         self.note_catalog();
         Ok(())
@@ -367,7 +380,6 @@ impl Work {
 
     /// Readies the run for a statement that comes after the client has waited for a result.
     async fn catch_up(&mut self, job: &Job) -> Result<()> {
-        self.reclaim();
         let shared = job.shared();
         // This also refuses if the projection has been cut off for too long to know its roles.
         let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
@@ -416,7 +428,7 @@ impl Work {
             return Err(run::stamp_too_early());
         }
         self.record_results(false).await?;
-        self.hand_over(released, false);
+        self.hand_over(released, self.steps.len(), false);
         Ok(())
     }
 
@@ -426,7 +438,7 @@ impl Work {
         let mut has_results = false;
         for step in &self.steps[self.seen..] {
             let Ok(effect) = &step.result else { break };
-            has_results = true;
+            has_results |= !step.order.changes_savepoints();
             if let Some(matched) = effect.matched.filter(|it| it.rows == 0 || !is_kept) {
                 step.order.job.witness_count(matched, self.read_position());
             }
@@ -439,11 +451,13 @@ impl Work {
         Ok(())
     }
 
-    /// Gives the results that have not been seen, up to the first error. They must be final.
-    fn hand_over(&mut self, released: &mut Vec<Outcome>, has_committed: bool) {
-        self.attempts.rely_on_locks();
+    /// Gives the results that have not been seen, up to `end` or the first error. They must be final.
+    fn hand_over(&mut self, released: &mut Vec<Outcome>, end: usize, has_committed: bool) {
+        if end > self.seen || end == self.steps.len() {
+            self.attempts.rely_on_locks();
+        }
         let position = self.shown_position().filter(|_| !has_committed);
-        for step in &self.steps[self.seen..] {
+        for step in &self.steps[self.seen..end] {
             let at = position.and_then(|position| step.true_at(position));
             // A driver's own query does not hide the position of the result before it.
             if let Some(at) = at.filter(|at| at.basis != Basis::Catalog || self.last_read.is_none())

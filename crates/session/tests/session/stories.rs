@@ -63,6 +63,7 @@ stories!(
     changes,
     conflicts,
     expired_spans,
+    lost,
     past,
     past_after_changes,
     past_inserts,

@@ -123,6 +123,15 @@ async fn a_strict_read_that_cannot_be_recorded_fails_and_keeps_its_connection() 
         assert!(ann.script("ROLLBACK").answer().await.ends_with("ready I"), "{script}");
     }
 
+    // It costs no savepoint. If an earlier statement's failure does, the error says so.
+    ann.script("BEGIN; INSERT INTO t VALUES ('new')").answer().await;
+    let answer = ann.script("SAVEPOINT s; SELECT k FROM t").answer().await;
+    assert_eq!(answer, "SAVEPOINT, error YD003, ready E");
+    let answer =
+        ann.script("ROLLBACK TO s; SELECT k FROM t; SAVEPOINT s; SELECT 1 / 0").answer().await;
+    assert!(answer.ends_with("error 40001, ready E"), "{answer}");
+    ann.script("ROLLBACK").answer().await;
+
     tokio::spawn(cluster.engine.clone().housekeep());
     ann.script("SET daybook.wait_limit = '1min'").answer().await;
     assert!(ann.script("FETCH 1 held").answer().await.contains("error 34000"));

@@ -50,7 +50,7 @@ async fn no_error_displaces_the_savepoint_before_it() {
 }
 
 #[tokio::test]
-async fn a_savepoint_that_cannot_take_effect_dooms_the_transaction() {
+async fn nothing_undoes_a_conflict_or_hides_it_from_the_commit() {
     let (cluster, mut a, _holder) = with_locked_table().await;
     a.script("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1)").answer().await;
     // A change of schema makes its next statement run the transaction again.
@@ -60,7 +60,7 @@ async fn a_savepoint_that_cannot_take_effect_dooms_the_transaction() {
     // Not even once all that it saw is true again.
     b.script("DELETE FROM t").answer().await;
     assert_eq!(a.script("ROLLBACK TO s").answer().await, "error 40001, ready E");
-    assert_eq!(a.script("COMMIT").answer().await, "ROLLBACK, ready I");
+    assert_eq!(a.script("COMMIT").answer().await, "error 40001, ready I");
 }
 
 #[tokio::test]

@@ -33,6 +33,7 @@ def check() -> list[str]:
             db.execute("INSERT INTO note VALUES ('no recalls')")
             db.execute("COMMIT")
         except psycopg.errors.SerializationFailure:
+            db.execute("ROLLBACK")
             return []
         return ["both committed, though each saw the state before the other"]
 
