@@ -392,6 +392,12 @@ impl Session {
         Ok(())
     }
 
+    /// Releases between statements, where only a held one can take an error.
+    pub async fn release_for_output(&mut self) -> Result<()> {
+        let released = self.release().await;
+        released.inspect_err(|_| self.work.iter_mut().for_each(Work::note_failed_output))
+    }
+
     /// Releases, and returns the result of the call that has just been held.
     pub async fn release_last(&mut self) -> Result<Outcome> {
         self.release().await?;

@@ -40,14 +40,16 @@ impl Work {
                 Err(_) => {}
             }
         }
+        let must_replace = std::mem::take(&mut self.has_failed_output) && self.failure.is_none();
         if are_true && self.attempts.is_fresh() {
+            let recorded = self.record_results(false).await;
             let mut end = self.steps.len();
-            if let Err(unrecorded) = self.record_results(false).await {
-                error = if is_transient(&error) { error } else { unrecorded };
+            if must_replace || recorded.is_err() {
                 // Commands about savepoints show nothing, so they need no record.
-                let held = self.steps[self.seen..].iter();
+                let held = self.steps[self.seen..end.saturating_sub(1).max(self.seen)].iter();
                 end = self.seen + held.take_while(|step| step.order.changes_savepoints()).count();
             }
+            error = recorded.err().filter(|_| !is_transient(&error)).unwrap_or(error);
             self.hand_over(released, end, false);
         }
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {
@@ -82,6 +84,12 @@ impl Work {
             self.take_refusal_back().await;
         }
         Aborted { error, replaced }
+    }
+
+    /// Call when the error under way has no statement of its own. It then takes the place of a held
+    /// result, even if that could be given by now.
+    pub fn note_failed_output(&mut self) {
+        self.has_failed_output = true;
     }
 
     /// Goes on past a query that has failed, if it is all that the client has not seen. Its error

@@ -107,6 +107,8 @@ pub struct Work {
     fence: Option<u32>,
     /// See [`Work::note_held_cursor`]. Its next write that succeeds clears this.
     may_commit_unheard: bool,
+    /// See [`Work::note_failed_output`].
+    has_failed_output: bool,
     /// Its commit has been asked for.
     is_ending: bool,
     /// Invariant: once this is not `Unwritten`, no step runs again.
@@ -157,6 +159,7 @@ impl Work {
             seen_answers: (0, 0),
             fence: None,
             may_commit_unheard: false,
+            has_failed_output: false,
             is_ending: false,
             fate: Fate::Unwritten,
             transcript_bytes: 0,

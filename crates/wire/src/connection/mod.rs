@@ -211,7 +211,7 @@ impl Connection {
     /// Sends everything, once the results that were held back are known to be true.
     async fn send(&mut self) -> Result<(), Fault> {
         if !self.held.is_empty() {
-            Box::pin(self.session.release()).await?;
+            Box::pin(self.session.release_for_output()).await?;
             self.place_released();
         }
         self.wait_for_records().await.map_err(Fault::Fatal)?;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
-use daybook_session::{Engine, Options};
+use daybook_session::{Engine, Options, Then};
 
 use crate::client::Client;
 use crate::{Cluster, KEY};
@@ -162,4 +162,22 @@ async fn no_pass_is_given_before_its_login_is_synced() {
     disk.fail_next_sync();
     let pass = login.into_pass(std::time::Duration::from_secs(60)).await;
     assert_eq!(pass.err().unwrap().code.as_str(), "YD003");
+}
+
+/// Otherwise it would follow the end of its request, and the client would take it for the next's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_that_fails_at_the_output_replaces_a_result_though_the_record_then_commits() {
+    let (cluster, mut admin) = start(&SimDisk::new(0)).await;
+    let role = "CREATE ROLE ann LOGIN SUPERUSER; ALTER ROLE ann SET daybook.read_log = strict";
+    admin.script(role).answer().await;
+    let mut ann = cluster.engine.begin_login("ann", None).await.unwrap().accept(&[]).unwrap();
+    ann.query("BEGIN; INSERT INTO t VALUES ('b'); SET daybook.wait_limit = 100").await.unwrap();
+    for call in ann.parse_script("SAVEPOINT s; SELECT k FROM t WHERE k = 'a'").await.unwrap() {
+        ann.execute(call, Then::More).await.unwrap();
+    }
+    let error = ann.release_for_output().await.unwrap_err();
+    tokio::spawn(cluster.engine.clone().housekeep());
+    cluster.engine.flush_read_log().await;
+    assert_eq!(ann.abort(error).await.code.as_str(), "YD003");
+    assert_eq!(ann.take_released().len(), 1);
 }
