@@ -1,6 +1,6 @@
 # A projection that was behind refused reads of the past, though their records had committed
 
-**Found by** the `strict` tester, a model. The new default of 0.4.0 caused it.
+**Found by** the `strict` tester, a model. The new default of 0.4.0 caused it. **Partly open.**
 
 **How it showed.** A projection was 9 MB behind on a slow link. A read `AS OF` a position that it had waited 5 s, and was refused.
 
@@ -13,5 +13,5 @@ renewal while that is unapplied, so it waits its turn.
 
 **Cost.** A read with a token may not yet see the record of the read before it. A fresh one does.
 
-**What is left.** The script still fails in some runs. By the code, that is when the feed comes from the leader: the notice then waits behind up to 8 MiB of
+**What is left.** The script still failed in 3 of 21 runs on a busy machine, and some that passed took 2 to 4 s. The cause was not traced. By the code, it may be when the feed comes from the leader: the notice then waits behind up to 8 MiB of
 feed on the same connection. It needs a feed window that follows the link's rate.
