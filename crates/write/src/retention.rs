@@ -162,10 +162,11 @@ pub(crate) async fn step(writer: &Writer, wall: Timestamp) -> Result<()> {
     }
     let label = Label { reason: "retention", ..Label::default() };
     let moving = writer.transact(latest.position(), label, OWN_WAIT_LIMIT, |txn| {
-        let is_unmoved = horizon(txn)? == found;
+        // `latest` may have been from before a restore, if the projection was mending itself.
+        let may_move = horizon(txn)? == found && !is_paused(txn.snapshot())?;
         // An entry that was dated in the future must not take history with it.
         match expired(txn, txn.snapshot(), txn.snapshot().view().time().min(agreed))? {
-            Some(to) if is_unmoved => set_horizon(txn, to),
+            Some(to) if may_move => set_horizon(txn, to),
             _ => Ok(()),
         }
     });

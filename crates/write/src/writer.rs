@@ -7,12 +7,13 @@ use std::time::Duration;
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{Label, Position, Space, Timestamp};
-use daybook_projection::{Projection, Transaction};
+use daybook_projection::{Projection, ReadAt, Transaction};
+use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::ddl::backfill::{self, Build};
 use crate::identity::Reserves;
-use crate::{commit_error, keys, retention, sweep};
+use crate::{commit_error, keys, read_error, retention, sweep};
 
 /// One for each process.
 pub struct Writer {
@@ -86,6 +87,13 @@ pub(crate) struct AfterCommit<'a> {
 }
 
 impl AfterCommit<'_> {
+    /// A state with the statement's entries. The projection's own view may lack them, since one
+    /// that finds damage starts again from an older state.
+    pub async fn latest(&self) -> Result<Snapshot> {
+        let at = ReadAt::AtLeast(self.position);
+        self.writer.projection.read(at, self.wait_limit).await.map_err(read_error)
+    }
+
     pub async fn transact<T>(
         &self,
         work: impl FnMut(&mut Transaction) -> Result<T>,
@@ -138,8 +146,8 @@ impl Writer {
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };
         let mut builds = work.builds;
         if work.has_unlisted_builds {
-            let begun = backfill::begun_at(self, position).map_err(backfill::interrupted)?;
-            builds = begun.ok_or(Stopped::Unknown)?;
+            let begun = after.latest().await.and_then(|it| backfill::begun_at(self, &it, position));
+            builds = begun.map_err(backfill::interrupted)?.ok_or(Stopped::Unknown)?;
         }
         for build in builds {
             after.position = build.finish(position, &after).await?;

@@ -39,8 +39,11 @@ pub(crate) struct Build {
 
 /// The builds of a request whose record does not list them, from its entry at `position`. `None`
 /// if that has expired.
-pub(crate) fn begun_at(writer: &Writer, position: Position) -> Result<Option<Vec<Build>>> {
-    let latest = writer.projection.view().latest();
+pub(crate) fn begun_at(
+    writer: &Writer,
+    latest: &Snapshot,
+    position: Position,
+) -> Result<Option<Vec<Build>>> {
     if position <= latest.horizon() {
         return Ok(None);
     }
@@ -144,13 +147,14 @@ impl Build {
         after: &AfterCommit<'_>,
     ) -> Result<Position, Stopped> {
         let writer = after.writer;
-        let latest = writer.projection.view().latest();
+        let latest = after.latest().await.map_err(interrupted)?;
         let today = writer.catalogs.of(&latest).map_err(interrupted)?;
         if let Some(position) = self.finished_at(begun, &latest, &today).map_err(interrupted)? {
             return Ok(after.position.max(position));
         }
         // `TRUNCATE` cannot move the rows during a build.
         let rows = today.table_by_id(self.table).map_or(self.table, |table| table.space());
+        drop(latest);
         let mut left = Some(rows.range());
         let mut filled = Ok(());
         while let Some(range) = left.take() {
@@ -197,6 +201,9 @@ impl Build {
     ) -> Result<Option<KeyRange>> {
         let catalog = writer.catalogs.of(txn.snapshot())?;
         let (table, index) = self.find(&catalog)?;
+        if Space::of(&range.start) != Some(table.space()) {
+            return Err(SqlError::internal("the table's rows moved during a build"));
+        }
         let mut rows = txn.snapshot().scan(range)?;
         let mut count = 0;
         while let Some(row) = rows.next()? {

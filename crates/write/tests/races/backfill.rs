@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
-use daybook_format::Position;
+use daybook_format::{Position, ProjectionId};
 use daybook_value::SqlState;
 use daybook_write::FollowUp;
 use rand::{Rng, SeedableRng};
@@ -189,4 +190,23 @@ fn past_the_horizon_a_repeat_has_its_own_builds_and_their_outcomes() {
     assert_eq!(cluster.checked_indexes("t"), [false, false, false]);
     repeat(&unfinished).unwrap();
     assert_eq!(cluster.checked_indexes("t"), [true, false, false]);
+}
+
+#[test]
+fn a_projection_whose_view_is_from_before_a_truncate_builds_from_the_rows_of_today() {
+    let cluster = full_table();
+    cluster.nodes[1].run("admin", "SELECT 1 FROM t LIMIT 1").unwrap();
+    cluster.running.starve(Some(ProjectionId(1)));
+    cluster.ok("TRUNCATE t");
+    cluster.ok(&format!("INSERT INTO t SELECT n, 0, -n, 0 FROM generate_series(1, {ROWS}) n"));
+    let mut open = cluster.nodes[0].begin("admin");
+    open.run("CREATE INDEX i ON t (u)").unwrap();
+    let position = open.try_commit().unwrap();
+    let work = open.follow_up.unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.nodes[1].follow_up(work, position, false).unwrap());
+        thread::sleep(Duration::from_millis(300));
+        cluster.running.starve(None);
+    });
+    assert_eq!(cluster.ok("SELECT id FROM t WHERE u = -77"), cluster.ok("SELECT 77"));
 }
