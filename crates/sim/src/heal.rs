@@ -93,11 +93,15 @@ impl World {
         });
         sound.shuffle(&mut self.rng);
         let core = sound.get(..=replicas.len() / 2).filter(|_| self.rng.random_bool(0.7));
-        // Writes are refused until a majority of the clocks agrees. The others stay wrong.
-        let first = Vec::from_iter(&replicas[..=replicas.len() / 2]);
-        for &&index in core.unwrap_or(&first) {
+        // Writes are refused until a majority of the clocks in touch agrees. The others stay wrong.
+        let mut in_touch = core.map_or_else(|| replicas.iter().collect(), <[_]>::to_vec);
+        in_touch.shuffle(&mut self.rng);
+        in_touch.sort_by_key(|&&index| !self.logs[index].machine.has_right_clock());
+        for &index in in_touch.into_iter().take(replicas.len() / 2 + 1) {
             let machine = &mut self.logs[index].machine;
-            (machine.wall_offset_micros, machine.has_time_service) = (0, true);
+            if !machine.has_right_clock() {
+                (machine.wall_offset_micros, machine.has_time_service) = (0, true);
+            }
         }
         if let Some(core) = core {
             let rest = replicas.iter().filter(|index| !core.contains(index));

@@ -7,6 +7,12 @@ use crate::world::EPOCH;
 
 /// How far the leader may stay from the median.
 const TOLERANCE_MICROS: i64 = 100_000;
+/// The leader carries a silent peer's clock forward for five seconds on its own, which drifts.
+const CARRIED_MICROS: i64 = 5_000_000;
+
+fn drift(now: Time) -> i64 {
+    (now.0 as i64).min(CARRIED_MICROS) / 100
+}
 
 pub struct Clocks {
     /// The furthest ahead of true time that each log replica's clock has ever been.
@@ -25,8 +31,7 @@ impl Clocks {
         let true_time = EPOCH.0 + now.0 as i64;
         self.ahead[id.index()] = self.ahead[id.index()].max(wall.0 - true_time);
         self.behind[id.index()] = self.behind[id.index()].max(true_time - wall.0);
-        // The leader carries old readings forward on its own clock, which drifts.
-        let ahead = latest.0 - true_time - TOLERANCE_MICROS - now.0 as i64 / 100;
+        let ahead = latest.0 - true_time - TOLERANCE_MICROS - drift(now);
         let witnesses = self.ahead.iter().filter(|&&furthest| furthest >= ahead).count();
         assert!(
             witnesses >= self.ahead.len().min(2),
@@ -34,9 +39,16 @@ impl Clocks {
         );
     }
 
+    /// Whether two clocks have ever shown errors that are further apart than the tolerance. Until
+    /// then, a leader's word that they disagree excuses nothing.
+    pub fn have_differed(&self) -> bool {
+        let furthest = |errors: &[i64]| errors.iter().copied().max().unwrap_or_default();
+        furthest(&self.ahead) + furthest(&self.behind) > TOLERANCE_MICROS
+    }
+
     /// Call it when a leader dates an entry. `latest` is as above.
     pub fn expect_recent(&self, now: Time, latest: Timestamp) {
-        let early = EPOCH.0 + now.0 as i64 - now.0 as i64 / 100 - latest.0;
+        let early = EPOCH.0 + now.0 as i64 - drift(now) - latest.0;
         let witnesses = |early| self.behind.iter().filter(|&&furthest| furthest >= early).count();
         assert!(witnesses(early) >= 1, "an entry is dated before any clock, {early} µs early");
         assert!(

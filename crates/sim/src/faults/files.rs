@@ -47,13 +47,15 @@ impl World {
         };
         self.note(|| format!("FAULT {slip:?} of {name} at {node:?}"));
         self.mark_damaged(node);
-        self.machine(node).foreign_files.extend(matches!(slip, CopyForeign).then(|| name.clone()));
+        let read = |name: &str| source.read(name).ok().flatten().unwrap_or_default();
+        self.machine(node)
+            .foreign_files
+            .extend(matches!(slip, CopyForeign).then(|| (name.clone(), read(name))));
         if self.rng.random_bool(0.7) {
             let power_lost = self.rng.random();
             self.crash(node, power_lost);
         }
         let disk = self.machine(node).disk.clone();
-        let read = |name: &str| source.read(name).ok().flatten().unwrap_or_default();
         match slip {
             Remove => _ = disk.remove(name),
             Truncate => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use daybook_disk::{Disk, SimDisk};
+use daybook_disk::SimDisk;
 use daybook_format::protocol::{Answer, FromLog};
 use daybook_format::{Body, ClusterId, Incarnation, LogId, Position};
 use daybook_log::{ClientId, Config, Effect, Genesis, Input, Replica, Role, Status, TICK, Trouble};
@@ -113,9 +113,7 @@ impl World {
             (config.timing.heartbeat, config.timing.election) = (TICK, TICK * 6);
             config.timing.ping = TICK;
         }
-        let Machine { disk, foreign_files, has_foreign_file, .. } = &mut log.machine;
-        let names = disk.list().unwrap_or_default();
-        *has_foreign_file = foreign_files.iter().any(|name| names.contains(name));
+        log.machine.has_foreign_file = log.machine.holds_foreign_file();
         let (data, marker) = (Arc::new(log.machine.disk.clone()), Arc::new(log.marker.clone()));
         let replica = Replica::open(config, data, marker, log.machine.clocks(self.now));
         log.replica = Some(replica.map_err(|error| error.to_string())?);
@@ -192,8 +190,9 @@ impl World {
         let after = replica.status();
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
         // With no agreed time, the cluster's own entries take the last one's.
+        let has_no_time = after.troubles.contains(&Trouble::ClocksDisagree);
         let has_dated = after.counters.proposals_accepted > before.counters.proposals_accepted
-            || !after.troubles.contains(&Trouble::ClocksDisagree);
+            || !(has_no_time && self.checker.borrow().clocks.have_differed());
         if after.role == Role::Leader && after.last > before.last && has_dated {
             let checker = self.checker.borrow();
             checker.clocks.expect_recent(self.now, checker.log.latest_time);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_disk::SimDisk;
+use daybook_disk::{Disk, SimDisk};
 use daybook_format::{Now, Time, Timestamp};
 use rand::Rng;
 
@@ -13,6 +13,7 @@ pub const EPOCH: Timestamp = Timestamp(1_767_225_600_000_000);
 
 /// A time service steps a wall clock back once it has drifted this far.
 const TIME_SERVICE_STEP_MICROS: i64 = 50_000;
+const FIRST_OFFSET_MICROS: i64 = 2000;
 
 pub struct Machine {
     pub disk: SimDisk,
@@ -32,8 +33,8 @@ pub struct Machine {
     pub flaky: bool,
     /// The disk has been given wrong bytes at some time.
     pub damaged: bool,
-    /// The names of the files of another cluster that it has been given.
-    pub foreign_files: Vec<String>,
+    /// The files of another cluster that it has been given.
+    pub foreign_files: Vec<(String, Vec<u8>)>,
     /// Whether one of those was on its disk when its process started.
     pub has_foreign_file: bool,
     /// Whether the coming crash of the disk takes the power with it.
@@ -67,9 +68,28 @@ impl Machine {
             kept_down: false,
             heard_until: Time::default(),
             has_time_service: false,
-            wall_offset_micros: rng.random_range(-2000..=2000),
+            wall_offset_micros: rng.random_range(-FIRST_OFFSET_MICROS..=FIRST_OFFSET_MICROS),
             drift_per_million: rng.random_range(-5000..=5000),
         }
+    }
+
+    /// Whether it has a foreign file's bytes, which may since have been renamed, cut or damaged.
+    /// An open segment's name is enough, since that names its cluster.
+    pub fn holds_foreign_file(&self) -> bool {
+        let names = self.disk.list().unwrap_or_default();
+        self.foreign_files.iter().any(|(given, foreign)| {
+            let is_copy = |file: Vec<u8>| {
+                let pairs = || file.iter().zip(foreign).filter(|(a, b)| **a != 0 && **b != 0);
+                pairs().filter(|(a, b)| a == b).count() * 4 > pairs().count() * 3
+            };
+            (given.ends_with(".open") && names.contains(given))
+                || names.iter().filter_map(|name| self.disk.read(name).ok().flatten()).any(is_copy)
+        })
+    }
+
+    /// Whether its wall clock will stay in agreement with every other such.
+    pub fn has_right_clock(&self) -> bool {
+        self.has_time_service && self.wall_offset_micros.abs() <= FIRST_OFFSET_MICROS
     }
 
     /// What this machine's clocks show at a true time.
