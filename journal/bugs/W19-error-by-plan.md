@@ -19,4 +19,4 @@ estimates, and the scripts `answer_or_error_by_replica` and `answer_changes_with
 **Cost.** A computed key is evaluated up to three times for each match, and each row whose key fails costs a pass over the other side.
 
 **Left.** An expression that fails inside a subquery, in an outer join's `ON`, or for every row alike can still be reached by one plan and not
-by another. docs/sql.md says so.
+by another. docs/sql.md says so, and the script `constant_error_by_index` shows it.

@@ -11,9 +11,11 @@ that is not shown to be safe is refused. To spare ordinary questions, more shape
 An `IN` checks its subquery's values, and an `=` with another table's value fails like a cast, on finished rows. Values that come from
 versions' own stamps are exempt, since a retained row may be older than the horizon.
 
+The first version refused `(_until IS NULL) = true` and `to_char(_time, 'Dy') = 'Sat'`, which name no span.
+
 **Tests.** `session/tests/stories/expired_spans.txt`, and the script `expired_span_gives_no_rows`.
 
 **Cost.** Once there is a horizon, a test such as `_time::text LIKE '2027%'` needs a start beside it, also in a stored view.
 
 **Left.** A join's value is checked only when it meets a retained version that passes the other conditions. A range between two columns of
-another table is not checked, and nor is a condition outside a `MATERIALIZED` query.
+another table is not checked, and nor is a condition outside a `MATERIALIZED` query. The script `expired_record_in_join` shows these.

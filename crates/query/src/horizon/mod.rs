@@ -57,6 +57,15 @@ pub(crate) fn expired(which: &str, env: &Env) -> SqlError {
     ))
 }
 
+/// False if it asks of its slots only whether they are NULL.
+fn looks_at_values(expr: &Expr) -> bool {
+    match expr {
+        Expr::IsNull(_) => false,
+        Expr::Slot(_) => true,
+        other => other.children().any(looks_at_values),
+    }
+}
+
 fn both(one: Stretches, other: &Stretches) -> Stretches {
     itertools::iproduct!(one, other).map(|(a, b)| a.max(*b)).collect()
 }
@@ -98,7 +107,14 @@ impl Question<'_> {
                 Ok(all)
             }
             _ if !self.is_of_one_stamp(condition) => open(),
-            (Expr::IsNull(_) | Expr::Subquery { .. }, _) => open(),
+            (Expr::Subquery { .. }, _) => open(),
+            _ if !looks_at_values(condition) => open(),
+            (Expr::Compare { op: Comparison::Eq, left, right } | Expr::Same(left, right), _)
+                if right.slots().is_empty()
+                    && let Ok(Value::Bool(wanted)) = right.eval(&[], self.env) =>
+            {
+                self.stretches(left, negated == wanted)
+            }
             (Expr::Compare { op, left, right }, _) => {
                 self.bound(left, if negated { op.negated() } else { *op }, right)
             }

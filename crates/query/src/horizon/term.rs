@@ -106,7 +106,11 @@ pub(super) fn trend(expr: &Expr, slots: TableSlots) -> Option<Trend> {
                 _ => of(term).and(Some(Trend::Repeats)),
             },
             ("to_char", [term, format]) => {
-                let format = word(format).filter(|it| it.len() >= "YYYY".len())?;
+                let format = word(format)?;
+                let names_year = ["YY", "IY", "J", "CC"].iter().any(|it| format.contains(it));
+                if !names_year {
+                    return of(term).and(Some(Trend::Repeats));
+                }
                 let rest = SORTED_FORMAT.strip_prefix(&format)?;
                 of(term).filter(|_| !rest.starts_with(char::is_alphanumeric))
             }
