@@ -10,6 +10,7 @@
 list that it has, which finds a rival early. It fails on any such refusal, and unless a majority of the log replicas saved a revocation. Run again,
 it sends the saved list. A later list that merely lacks a rival's addition is taken, or split nodes could never agree again.
 
-**Test.** `access/member_change_ignored`, `access/remove_tells_nobody`, and `crates/cluster/tests/network.rs`.
+**Test.** `access/member_change_ignored`, `access/remove_tells_nobody`, `crates/cluster/tests/network.rs` and
+`crates/cli/tests/cluster/revocations.rs`.
 
 **Cost.** `remove` and `replace` exit with 1 while the log is down.

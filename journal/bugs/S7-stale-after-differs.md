@@ -8,6 +8,6 @@
 
 **Fix.** The wait is always ten seconds. The setting can only shorten a node's own answering.
 
-**Test.** `access/stale_after_differs`.
+**Test.** `access/stale_after_differs`, and `crates/cli/tests/cluster/revocations.rs`.
 
 **Cost.** A value above 10000 now counts as 10000, and a lower one no longer shortens the wait.

@@ -17,5 +17,6 @@ mod monitoring;
 mod output;
 mod questions;
 mod read_log;
+mod revocations;
 mod stored;
 mod times;

@@ -1,7 +1,8 @@
 //! Once access has been taken away, no session, cursor or past position shows the value.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use daybook_format::ProjectionId;
 use daybook_session::{Reply, Session, Then};
 
 use crate::{Cluster, say};
@@ -130,4 +131,41 @@ async fn a_locked_out_role_writes_no_entry_takes_no_lock_and_keeps_no_pass() {
     tokio::time::timeout(Duration::from_secs(60), ended).await.expect("the session goes on");
     assert_eq!(say(&mut later, "SELECT 1").await, ["| 1"]);
     assert!(!later.interrupter().is_terminated());
+}
+
+#[tokio::test]
+async fn the_kind_of_statement_decides_whether_it_waits_for_a_projection_that_lags() {
+    const LAG: Duration = Duration::from_millis(300);
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin
+        .query("CREATE TABLE t (k INT); CREATE VIEW v AS SELECT * FROM t; CREATE ROLE r")
+        .await
+        .unwrap();
+    for statement in [
+        "DROP ROLE IF EXISTS gone",
+        "ALTER ROLE r SET daybook.read_log = 'strict'",
+        "REVOKE ALL ON t FROM r",
+        "CREATE OR REPLACE VIEW v AS SELECT * FROM t WHERE k > 0",
+    ] {
+        cluster.running.starve(Some(ProjectionId(1)));
+        admin.query("INSERT INTO t VALUES (1)").await.unwrap();
+        let began = Instant::now();
+        let (took, ()) = tokio::join!(
+            async { admin.query(statement).await.map(|_| began.elapsed()).unwrap() },
+            async {
+                tokio::time::sleep(LAG).await;
+                cluster.running.starve(None);
+            }
+        );
+        assert!(took >= LAG, "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn a_name_whose_password_is_not_proved_is_no_session() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let _stranger = cluster.engines[0].begin_login("a mistyped password", None).await.unwrap();
+    assert_eq!(say(&mut admin, "SELECT usename FROM pg_stat_activity").await, ["| admin"]);
 }
