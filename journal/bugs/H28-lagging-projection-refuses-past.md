@@ -13,5 +13,4 @@ renewal while that is unapplied, so it waits its turn.
 
 **Cost.** A read with a token may not yet see the record of the read before it. A fresh one does.
 
-**What is left.** The script still failed in 3 of 21 runs on a busy machine, and some that passed took 2 to 4 s. The cause was not traced. By the code, it may be when the feed comes from the leader: the notice then waits behind up to 8 MiB of
-feed on the same connection. It needs a feed window that follows the link's rate.
+It had a second cause, in [the feeds](H28-feed-in-the-way.md).

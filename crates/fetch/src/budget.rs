@@ -58,6 +58,18 @@ impl Budget {
         self.round_trip
     }
 
+    /// The round trip without a queue of this fetch's making, or zero.
+    pub fn base(&self) -> Duration {
+        self.base.unwrap_or_default()
+    }
+
+    /// Takes the round trip of a ping, which spares a long path a round at the least budget.
+    pub fn expect(&mut self, round_trip: Duration) {
+        if self.base.is_none() {
+            self.bytes = self.bytes.max(first_bytes(round_trip));
+        }
+    }
+
     /// Takes the quickest round trip of one budget's worth of bytes, and the `rate` at which they came.
     /// The budget grows only if it `was_spent`. Rates are in bytes a second.
     pub fn adjust(&mut self, round_trip: Duration, rate: f64, was_spent: bool, least_rate: f64) {
@@ -86,7 +98,11 @@ impl Budget {
         let harmless = self.proven_rate * (base + HARMLESS_QUEUE).as_secs_f64();
         let harmless = if planted("fetch-yields-to-jitter") { 0.0 } else { harmless };
         self.bytes = yielding.max(pressing).max(harmless).clamp(self.bytes / 2.0, most);
-        let first = if is_first { MOST_FIRST_BYTES.min(FIRST_RATE * seconds) } else { 0.0 };
+        let first = if is_first { first_bytes(round_trip) } else { 0.0 };
         self.bytes = self.bytes.max(first).clamp(LEAST_BYTES, MOST_BYTES);
     }
+}
+
+fn first_bytes(round_trip: Duration) -> f64 {
+    MOST_FIRST_BYTES.min(FIRST_RATE * round_trip.as_secs_f64())
 }

@@ -86,9 +86,9 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
         }
     }
 
-    /// The last one measured, or zero.
+    /// To the last source, without a queue of this fetch's making. Zero until it is measured.
     pub fn round_trip(&self) -> Duration {
-        self.budget.round_trip()
+        self.budget.base()
     }
 
     /// Keeps a stream flowing, and starts one for `want()` if there is none. Call it after each
@@ -147,9 +147,11 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
             (true, false) => self.least_patience,
             (false, _) => self.least_patience * 2,
         };
-        // Answers to pings come steadily whatever the round trip, so that needs no allowance.
-        if now.since(stream.heard_at) >= grace && !is_alive(&source) && sources.iter().any(is_alive)
-        {
+        // Answers to pings come steadily whatever the round trip. But from far away the first
+        // ones all come late, and this source's may be just behind another's.
+        let lead = self.least_patience / 8;
+        let is_outrun = sources.iter().any(|&other| self.pings.has_been_alive(now, other, lead));
+        if now.since(stream.heard_at) >= grace && !is_alive(&source) && is_outrun {
             reached("fetch-source-left-for-a-live-one");
             self.pass_over(source);
         } else if waited(fed_at) >= self.patience
@@ -185,10 +187,16 @@ impl<S: Copy + Ord, W: Clone> Fetch<S, W> {
 
     /// Returns the parcels that this piece completes, in order.
     pub fn take(&mut self, now: Time, from: S, piece: Piece) -> Vec<Bytes> {
-        if self.pings.heard(now, from) {
+        let is_first = self.pings.heard(now, from);
+        if is_first {
             self.failed.remove(&from);
         }
         let stream = self.stream.as_mut().filter(|_| self.source == Some(from));
+        if let Some(stream) =
+            stream.as_ref().filter(|_| is_first && piece.stream == self.ping_number)
+        {
+            self.budget.expect(now.since(stream.began));
+        }
         stream.map_or_else(Vec::new, |it| it.take(now, piece, &mut self.budget, self.least_rate))
     }
 

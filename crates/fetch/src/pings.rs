@@ -14,11 +14,13 @@ const ALIVE_FOR: Duration = Duration::from_millis(100);
 pub struct Pings<S> {
     sent_at: Option<Time>,
     heard_at: BTreeMap<S, Time>,
+    /// When each last ended a silence.
+    woke_at: BTreeMap<S, Time>,
 }
 
 impl<S> Default for Pings<S> {
     fn default() -> Self {
-        Self { sent_at: None, heard_at: BTreeMap::new() }
+        Self { sent_at: None, heard_at: BTreeMap::new(), woke_at: BTreeMap::new() }
     }
 }
 
@@ -44,7 +46,14 @@ impl<S: Copy + Ord> Pings<S> {
     pub fn heard(&mut self, now: Time, source: S) -> bool {
         let was_alive = self.is_alive(now, source);
         self.heard_at.insert(source, now);
+        if !was_alive {
+            self.woke_at.insert(source, now);
+        }
         !was_alive
+    }
+
+    pub fn has_been_alive(&self, now: Time, source: S, time: Duration) -> bool {
+        self.is_alive(now, source) && now.since(self.woke_at[&source]) >= time
     }
 
     pub fn is_alive(&self, now: Time, source: S) -> bool {

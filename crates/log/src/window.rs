@@ -14,6 +14,13 @@ const ROUND_TRIPS_BEHIND: u32 = 4;
 /// A longer round trip is a queue, which a live stream would only lengthen.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+/// The most that a receiver at this distance may lack, and still be sent entries.
+pub fn near_bytes(core: &Core, round_trip: Duration) -> usize {
+    let trail = round_trip.min(LONGEST_ROUND_TRIP) * ROUND_TRIPS_BEHIND;
+    let trail_bytes = core.storage.write_rate.bytes_per_second as f64 * trail.as_secs_f64();
+    core.config.sizes.near_bytes + trail_bytes as usize
+}
+
 #[derive(Debug, Default)]
 pub struct Window {
     sent: Position,
@@ -54,9 +61,7 @@ impl Window {
         let (tail, commit) = (&core.storage.tail, core.storage.commit());
         let is_near = || {
             let behind_bytes = tail.bytes_after(self.sent).saturating_sub(tail.bytes_after(commit));
-            let trail = round_trip.min(LONGEST_ROUND_TRIP) * ROUND_TRIPS_BEHIND;
-            let trail_bytes = core.storage.write_rate.bytes_per_second as f64 * trail.as_secs_f64();
-            behind_bytes <= core.config.sizes.near_bytes + trail_bytes as usize
+            behind_bytes <= near_bytes(core, round_trip)
         };
         let keeps_up = self.is_live && self.flight_bytes < room_bytes;
         self.is_live = self.sent >= commit || (self.sent >= tail.base() && (keeps_up || is_near()));

@@ -29,6 +29,8 @@ pub enum Input {
     },
     /// There is a connection to this replica, until it is said to have broken. Only a hint.
     LogConnected(LogId),
+    /// More has come of a long stretch of this replica's feed. Only a hint.
+    FeedArriving(LogId),
     /// More has come of a long answer from this replica. Only a hint.
     AnswerArriving(LogId),
     /// The connection to this replica broke, so messages may have been lost. Only a hint.
@@ -39,13 +41,17 @@ pub enum Input {
 
 /// A longer message from the log is one large entry, which any other replica would send whole too.
 const ONE_ENTRY_BYTES: usize = 1200 << 10;
+const LONG_STRETCH_BYTES: usize = 32 << 10;
 
 impl Input {
     /// The hint to give, if any, when more has come of a message of `bytes` that is taking a while.
     pub fn arriving(from: LogId, is_bulk: bool, bytes: usize) -> Option<Self> {
-        let hint =
-            if is_bulk { Self::AnswerArriving(from) } else { Self::LogBusy(from, Duration::ZERO) };
-        (bytes >= ONE_ENTRY_BYTES).then_some(hint)
+        match (is_bulk, bytes) {
+            (true, ONE_ENTRY_BYTES..) => Some(Self::AnswerArriving(from)),
+            (false, ONE_ENTRY_BYTES..) => Some(Self::LogBusy(from, Duration::ZERO)),
+            (false, LONG_STRETCH_BYTES..) => Some(Self::FeedArriving(from)),
+            _ => None,
+        }
     }
 
     /// The bytes of entries that it brings. `None` if it never waits for a stretch that another
@@ -57,9 +63,11 @@ impl Input {
             }
             Self::FromLog(_, FromLog::Answer { .. } | FromLog::Far { .. }) => Some(0),
             Self::FromLog(..) | Self::AnswerArriving(_) => None,
-            Self::Tick | Self::LogConnected(_) | Self::LogDisconnected(_) | Self::LogBusy(..) => {
-                Some(0)
-            }
+            Self::Tick
+            | Self::LogConnected(_)
+            | Self::FeedArriving(_)
+            | Self::LogDisconnected(_)
+            | Self::LogBusy(..) => Some(0),
         }
     }
 }
@@ -132,6 +140,7 @@ impl Projection {
             }
             Input::LogBusy(log, limit) => shared.feed.lock().source.allow_silence(log, now + limit),
             Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),
+            Input::FeedArriving(log) => shared.feed.lock().source.hear_bytes(now, log),
             Input::AnswerArriving(log) => shared.desk.lock().contacts().hear_bytes(now, log),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);

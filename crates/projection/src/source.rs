@@ -29,6 +29,8 @@ const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
 /// After a change of leader, the comparison waits for a commit point of the new one's. A deposed
 /// leader that is cut off holds every earlier one.
 const SETTLE: Duration = Duration::from_millis(500);
+/// Two moves within this time suggest that the slow link is this projection's own.
+const RESTLESS: Duration = Duration::from_secs(3);
 
 pub(crate) struct Source {
     logs: u8,
@@ -56,6 +58,11 @@ pub(crate) struct Source {
     /// When it last went back to the preferred source.
     returned_at: Option<Time>,
     probed_at: Time,
+    reviewed_at: Time,
+    /// When it last left a source that was in trouble.
+    moved_at: Option<Time>,
+    /// Until then, arriving bytes are reason enough to stay.
+    stays_until: Time,
     probe: Option<u64>,
     leader: Option<LogId>,
 }
@@ -91,6 +98,9 @@ impl Source {
             return_due: now + RETURN_EVERY,
             returned_at: None,
             probed_at: now,
+            reviewed_at: now,
+            moved_at: None,
+            stays_until: now,
             probe: None,
             leader: None,
         }
@@ -136,6 +146,15 @@ impl Source {
         }
     }
 
+    /// Part of a stretch has come from `log`. If other sources have done no better, each further
+    /// one would only queue the same entries again.
+    pub fn hear_bytes(&mut self, now: Time, log: LogId) {
+        if log == self.current && now < self.stays_until {
+            self.stays_until = now + RESTLESS;
+            self.allow_silence(log, now);
+        }
+    }
+
     pub fn made_progress(&mut self) {
         self.patience = PATIENCE;
     }
@@ -168,6 +187,10 @@ impl Source {
         known: Position,
         ask: u64,
     ) -> Vec<LogId> {
+        // This process has stood still, so the silence was not the source's.
+        if now.since(std::mem::replace(&mut self.reviewed_at, now)) >= MAX_PATIENCE {
+            self.allow_silence(self.current, now);
+        }
         let old_leader = std::mem::replace(&mut self.leader, leader);
         if old_leader != leader {
             self.is_doubted |= old_leader.is_some();
@@ -237,6 +260,9 @@ impl Source {
     pub fn offered(&mut self, now: Time, log: LogId) -> bool {
         if self.is_troubled(now) || matches!(self.race, Race::WonBy(winner, _) if winner == log) {
             reached("source-replaced");
+            if self.moved_at.replace(now).is_some_and(|last| now.since(last) < RESTLESS) {
+                self.stays_until = now + RESTLESS;
+            }
             self.patience = MAX_PATIENCE.min(self.patience * 2);
             if let Some(returned) = self.returned_at.take() {
                 let has_lasted = now.since(returned) >= MAX_RETURN_EVERY;
@@ -271,6 +297,19 @@ mod tests {
     use daybook_format::ProjectionId;
 
     use super::*;
+
+    #[test]
+    fn it_stops_changing_source_when_every_one_is_as_slow() {
+        let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 7), Time(0));
+        let mut moves = 0;
+        for now in (0..1000).map(|tick| Time(tick * 10_000)) {
+            source.hear_bytes(now, source.current());
+            let probed = source.probe(now, Some(LogId(2)), Position::ORIGIN, 1);
+            moves += probed.first().map_or(0, |&log| u32::from(source.offered(now, log)));
+        }
+        // The third is back to the preferred one.
+        assert!((2..=3).contains(&moves), "{moves} moves");
+    }
 
     #[test]
     fn it_does_not_go_to_a_deposed_leader_on_the_strength_of_an_old_commit_point() {

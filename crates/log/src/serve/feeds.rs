@@ -9,7 +9,7 @@ use daybook_format::{Position, Time};
 
 use crate::ClientId;
 use crate::core::Core;
-use crate::window::Window;
+use crate::window::{Window, near_bytes};
 
 /// A feed that hears no `Follow` for this long ends.
 const EXPIRY: Duration = Duration::from_secs(1);
@@ -77,7 +77,12 @@ impl Feed {
         let storage = &core.storage;
         let commit =
             if planted("feed-before-commit") { storage.last() } else { storage.commit_tip() };
-        let room_bytes = core.config.sizes.feed_window_bytes;
+        let mut room_bytes = core.config.sizes.feed_window_bytes;
+        // A leader's verdicts and commit points wait behind its feed. If there is another source,
+        // a backlog is better fetched.
+        if leader.leader == Some(core.config.id) && core.config.replicas > 1 {
+            room_bytes = room_bytes.min(near_bytes(core, self.round_trip));
+        }
         let is_far = self.window.is_far(core, room_bytes, self.round_trip);
         // A stalled follower is sent nothing new, so it should not look like a live source.
         let is_cut_off = core.storage.is_stalled() && leader.leader != Some(core.config.id);

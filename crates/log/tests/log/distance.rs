@@ -45,6 +45,20 @@ fn a_projection_is_fed_once_it_is_as_near_as_a_fetch_can_bring_it() {
     }
 }
 
+#[test]
+fn a_leader_puts_little_of_a_backlog_in_the_way_of_its_answers() {
+    let mut cluster = busy_cluster();
+    let (after, round_trip) = (cluster.history.tip().position, Duration::ZERO);
+    cluster.send(cluster.leader().unwrap(), ToLog::Follow { feed: 1, after, round_trip });
+    cluster.run(900);
+    let fed_bytes = |message: &FromLog| match message {
+        FromLog::Feed { stretch, .. } => stretch.entries.len_bytes(),
+        _ => 0,
+    };
+    assert!((512..1024).contains(&cluster.heard.iter().map(fed_bytes).sum::<usize>()));
+    assert!(matches!(cluster.heard.last(), Some(FromLog::Far { .. })));
+}
+
 /// Such work makes the driver put off elections.
 #[test]
 fn answering_a_query_is_not_work_on_a_large_entry() {

@@ -295,9 +295,9 @@ fn a_feed_stops_at_its_window_and_queries_reach_sealed_entries() {
         after: cluster.history.tip().position,
         round_trip: Default::default(),
     };
-    let (mut fed_bytes, mut is_far) = (0, false);
+    let (mut fed_bytes, mut is_far, follower) = (0, false, cluster.cast()[1]);
     for key in 0..200u8 {
-        cluster.send(script.leader, follow.clone());
+        cluster.send(follower, follow.clone());
         let snapshot = cluster.history.tip().position;
         script.send(cluster, writing(Op::Insert, &full_key(&[key]), &[key; 300], snapshot));
         cluster.run(20);
@@ -311,7 +311,7 @@ fn a_feed_stops_at_its_window_and_queries_reach_sealed_entries() {
     let window = Sizes::tiny().feed_window_bytes;
     assert!((window..window * 3 / 2).contains(&fed_bytes) && is_far, "{fed_bytes} bytes were fed");
 
-    cluster.send(script.leader, ToLog::Unfollow { feed: 1 });
+    cluster.send(follower, ToLog::Unfollow { feed: 1 });
     let mut ask = |after, last| {
         let query = Query::Entries { after: Position::new(after), last: Position::new(last) };
         cluster.send(script.leader, ToLog::Query { ask: 1, query });
