@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_projection::Transaction;
 use daybook_query::{Context, Env, Extensions};
-use daybook_store::Reader;
+use daybook_store::{Cursor, Reader};
 use daybook_value::{Result, Value};
 
 use crate::errors::denied;
@@ -85,10 +85,18 @@ impl Execution<'_> {
     pub(crate) fn for_each_row(
         &self,
         table: &Table,
+        visit: impl FnMut(&[u8], &[Value]) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_rows(table, self.txn.scan(&table.space().range())?, visit)
+    }
+
+    pub(crate) fn visit_rows(
+        &self,
+        table: &Table,
+        mut rows: Box<dyn Cursor>,
         mut visit: impl FnMut(&[u8], &[Value]) -> Result<()>,
     ) -> Result<()> {
         let (env, mut values, mut count) = (self.env(), Vec::new(), 0);
-        let mut rows = self.txn.scan(&table.space().range())?;
         while let Some(row) = rows.next()? {
             count += 1;
             if count % ROWS_PER_CHECK == 0 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Action, Catalog, ForeignKey, Table, encode_key};
 use daybook_format::{KeyRange, Space};
-use daybook_store::Reader;
+use daybook_store::{Reader, Snapshot, Version, Watch};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::holders::{holder, is_held};
@@ -217,7 +217,13 @@ impl Referrer {
         let by_key = child.key.starts_with(places);
         let index = child.valid_indexes().find(|i| !by_key && i.columns.starts_with(places));
         if !by_key && index.is_none() && !parents.is_empty() {
-            return run.for_each_row(child, |key, row| match parent_key(&self.foreign, row) {
+            let watch = || {
+                let (child, foreign) = (Arc::clone(child), self.foreign.clone());
+                Arc::new(Children { child, foreign, parents: parents.keys().cloned().collect() })
+                    as _
+            };
+            let rows = run.txn.scan_watched(&child.space().range(), &watch)?;
+            return run.visit_rows(child, rows, |key, row| match parent_key(&self.foreign, row) {
                 Some(parent) if parents.contains_key(&parent) => visit(key, row, &parent),
                 _ => Ok(()),
             });
@@ -243,5 +249,22 @@ impl Referrer {
             }
         }
         Ok(())
+    }
+}
+
+/// Watches a whole table for the rows that point at some parents.
+struct Children {
+    child: Arc<Table>,
+    foreign: ForeignKey,
+    parents: BTreeSet<Vec<u8>>,
+}
+
+impl Watch for Children {
+    fn notices(&self, key: &[u8], rows: [Option<&Version>; 2], _: &Snapshot) -> bool {
+        rows.into_iter().flatten().any(|stored| {
+            let mut row = Vec::new();
+            self.child.decode(key, &stored.value, None, &mut row).is_err()
+                || parent_key(&self.foreign, &row).is_some_and(|it| self.parents.contains(&it))
+        })
     }
 }

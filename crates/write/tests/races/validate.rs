@@ -70,3 +70,22 @@ fn a_type_does_not_change_while_any_retained_version_lacks_a_value_in_it() {
         assert_eq!(cluster.refusal(alter).to_string(), "22008", "after {later}");
     }
 }
+
+#[test]
+fn a_parent_that_goes_conflicts_only_with_writes_of_its_own_children() {
+    for (parent, quick, expected) in [
+        (2, "UPDATE fills SET n = 6", true),
+        (2, "INSERT INTO fills VALUES (3, 3, 1), (4, NULL, 1)", true),
+        (2, "DELETE FROM fills", true),
+        (2, "INSERT INTO fills VALUES (3, 2, 1)", false),
+        (2, "UPDATE fills SET rx = 2 WHERE id = 1", false),
+        (1, "INSERT INTO fills VALUES (3, 2, 1)", true),
+        (1, "UPDATE fills SET rx = 2 WHERE id = 1", false),
+        (1, "UPDATE fills SET n = 6 WHERE id = 1", false),
+    ] {
+        let cluster = pharmacy();
+        cluster.ok(&format!("{FOREIGN} ON DELETE SET NULL"));
+        let slow = format!("DELETE FROM rx WHERE id = {parent}");
+        assert_eq!(survives(&cluster, &slow, quick), expected, "{slow}, beside {quick}");
+    }
+}
