@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::thread;
 
 use daybook_catalog::{ForeignKey, Table, encode_key};
-use daybook_format::{KeyHash, KeyRange};
+use daybook_format::{KeyHash, KeyRange, Space};
 use daybook_query::{Context, Env, Expr};
 use daybook_store::{Reader, Snapshot, Version, Watch};
 use daybook_value::{Result, SqlError, Value};
@@ -45,6 +45,8 @@ struct Test {
     own_parents: BTreeMap<Vec<u8>, bool>,
     /// The parent's keys that any row was seen to point at.
     referred: KeyFilter,
+    /// Where the committed children of a parent can be looked up by its key, if anywhere.
+    by_parent: Option<Space>,
 }
 
 /// Tests every row. `refuse` words the error for the first, in key order, that breaks the rule.
@@ -62,7 +64,11 @@ pub(super) fn all_rows(
         Rule::Foreign(foreign, _) => (&foreign.columns[..], Some(foreign.parent_key.range())),
     };
     let parent_versions = parents.as_ref().map_or(Ok(0), |parents| txn.estimate(parents))?;
+    let index = table.valid_indexes().find(|index| index.columns.starts_with(places));
+    let by_key = table.key.starts_with(places).then(|| table.space());
+    let is_unwritten = |space: &Space| txn.own_keys(&space.range()).is_empty();
     let test = Arc::new(Test {
+        by_parent: by_key.or(index.map(|index| index.space)).filter(is_unwritten),
         wanted: (0..table.columns.len()).map(|place| places.contains(&place)).collect(),
         table: table.clone(),
         settings: run.context.settings.clone(),
@@ -202,12 +208,21 @@ impl Watch for Test {
 struct Parents(Arc<Test>);
 
 impl Watch for Parents {
-    fn notices(&self, key: &[u8], [_, new]: [Option<&Version>; 2], _: &Snapshot) -> bool {
-        new.is_none() && self.0.referred.may_have(key)
+    /// A parent that was not there before had no children then, and newer ones are tested anyway.
+    fn notices(&self, key: &[u8], [old, new]: [Option<&Version>; 2], later: &Snapshot) -> bool {
+        let has_children = |space: Space| {
+            let prefix = [&space.prefix(), &key[Space::PREFIX_BYTES..]].concat();
+            let children = later.scan(&KeyRange::prefixed(&prefix));
+            !matches!(children.and_then(|mut it| Ok(it.next()?.is_some())), Ok(false))
+        };
+        old.is_some()
+            && new.is_none()
+            && self.0.referred.may_have(key)
+            && self.0.by_parent.is_none_or(has_children)
     }
 }
 
-/// A Bloom filter with a word for each key. A false match costs the statement another run.
+/// A Bloom filter with a word for each key, where a key sets five bits in each of three words.
 struct KeyFilter(Vec<AtomicU64>);
 
 impl KeyFilter {
@@ -215,19 +230,33 @@ impl KeyFilter {
         Self((0..(count + 1024).min(MAX_FILTER_WORDS)).map(|_| AtomicU64::new(0)).collect())
     }
 
-    fn word_and_bits(&self, key: &[u8]) -> (&AtomicU64, u64) {
-        let hash = KeyHash::of(key).get();
-        let bits = (0..5).fold(0, |bits, number| bits | 1 << (hash >> (6 * number) & 63));
-        (&self.0[(hash >> 32) as usize % self.0.len()], bits)
+    fn words_and_bits(&self, key: &[u8]) -> impl Iterator<Item = (&AtomicU64, u64)> {
+        let again = |hash: &KeyHash| Some(KeyHash::of(&hash.get().to_le_bytes()));
+        std::iter::successors(Some(KeyHash::of(key)), again).take(3).map(|hash| {
+            let hash = hash.get();
+            let bits = (0..5).fold(0, |bits, number| bits | 1 << (hash >> (6 * number) & 63));
+            (&self.0[(hash >> 32) as usize % self.0.len()], bits)
+        })
     }
 
     fn add(&self, key: &[u8]) {
-        let (word, bits) = self.word_and_bits(key);
-        word.fetch_or(bits, Relaxed);
+        self.words_and_bits(key).for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
     }
 
     fn may_have(&self, key: &[u8]) -> bool {
-        let (word, bits) = self.word_and_bits(key);
-        word.load(Relaxed) & bits == bits
+        self.words_and_bits(key).all(|(word, bits)| word.load(Relaxed) & bits == bits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_million_other_keys_all_miss_the_filter() {
+        let (filter, own) = (KeyFilter::for_keys(100_000), 0..100_000_u64);
+        own.clone().for_each(|n| filter.add(&n.to_be_bytes()));
+        let found = (0..1_100_000_u64).filter(|n| filter.may_have(&n.to_be_bytes()));
+        assert!(found.eq(own));
     }
 }

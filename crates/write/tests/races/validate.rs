@@ -89,3 +89,20 @@ fn a_parent_that_goes_conflicts_only_with_writes_of_its_own_children() {
         assert_eq!(survives(&cluster, &slow, quick), expected, "{slow}, beside {quick}");
     }
 }
+
+#[test]
+fn a_deleted_parent_that_matches_the_filter_is_a_conflict_only_if_it_has_children() {
+    const INDEX: &str = "CREATE INDEX ON fills (rx)";
+    let own_child = format!("INSERT INTO fills VALUES (9, 1, 1); {FOREIGN}");
+    for (slow, fills, expected) in
+        [(FOREIGN, "true", true), (FOREIGN, "id = 1", false), (&own_child, "true", false)]
+    {
+        let cluster = pharmacy();
+        cluster.ok(INDEX);
+        let mut open = cluster.begin();
+        slow.split(';').for_each(|sql| drop(open.run(sql).unwrap()));
+        cluster.ok(&format!("DELETE FROM fills WHERE {fills}"));
+        cluster.ok("DELETE FROM rx WHERE id = 1");
+        assert_eq!(open.try_commit().is_some(), expected, "{slow}, without fills where {fills}");
+    }
+}
