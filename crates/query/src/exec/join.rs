@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::merge::Merge;
 use super::records::{Entry, Records, values_in};
 use super::sort::Pile;
+use super::watch::Sieve;
 use super::{Flow, Halt, Out, Row, Stream, open_for, parallel};
 use crate::env::Mode;
 use crate::expr::all_true;
@@ -36,9 +37,12 @@ pub(super) fn open<'a>(
         (Method::Hash { outer_keys, inner_keys }, _) => {
             let table =
                 Table::build(&super::open(&join.inner, row, env)?, inner_keys, join, row, env)?;
+            let entries = table.shards.iter().flat_map(|shard| &shard.entries);
+            let sieve = Sieve::of(join, outer_keys, entries.map(|it| table.pile.record(it).key));
             Stream::new(outer.parts, move |part, row, out| {
                 let mut key = Vec::new();
-                (outer.run)(part, row, &mut |row| {
+                let earlier = std::mem::replace(&mut row.sieve, sieve.clone());
+                let flow = (outer.run)(part, row, &mut |row| {
                     let (matches, failed) = match table.find(outer_keys, &mut key, row, env) {
                         Err(_) if !join.guards.is_empty() => (table.all(), &[][..]),
                         matches => (matches?, &table.failed[..]),
@@ -53,7 +57,9 @@ pub(super) fn open<'a>(
                                 found(row)
                             })
                     })
-                })
+                });
+                row.sieve = earlier;
+                flow
             })
         }
         (Method::Merge, Some(scan)) => Stream::new(outer.parts, move |part, row, out| {

@@ -28,6 +28,7 @@ mod watch;
 mod window;
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -58,6 +59,8 @@ pub(crate) struct Row {
     /// The next check comes when `ticks` has none of these bits.
     tick_mask: u32,
     checked: Option<Instant>,
+    /// What a join will keep of the scan that it is running.
+    sieve: Option<Arc<watch::Sieve>>,
 }
 
 /// Rows that take longer than this from one check to the next are each checked.
@@ -72,6 +75,7 @@ impl Row {
             ticks: 0,
             tick_mask: 7,
             checked: None,
+            sieve: None,
         }
     }
 

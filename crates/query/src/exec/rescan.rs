@@ -108,7 +108,7 @@ impl Rescan {
 }
 
 /// `None` if a value is NULL, which nothing equals.
-fn key_of(sides: &[Expr], row: &[Value], env: &Env) -> Result<Option<Vec<u8>>> {
+pub(super) fn key_of(sides: &[Expr], row: &[Value], env: &Env) -> Result<Option<Vec<u8>>> {
     let mut bytes = Vec::new();
     for side in sides {
         match &*side.value(row, env)? {

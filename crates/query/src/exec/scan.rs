@@ -311,6 +311,17 @@ impl ScanPlan {
         row: &[Value],
         env: &Env,
     ) -> Result<Box<dyn Cursor>> {
+        self.cursor_for(None, range, row, env)
+    }
+
+    /// `only` is the row, if the cursor serves no other outer values than its present ones.
+    fn cursor_for(
+        &self,
+        only: Option<&Row>,
+        range: &KeyRange,
+        row: &[Value],
+        env: &Env,
+    ) -> Result<Box<dyn Cursor>> {
         Ok(match &self.scan.versions {
             Versions::Live if let Some(span) = self.path.span => {
                 env.reader.scan_after(range, span.after)?
@@ -319,7 +330,7 @@ impl ScanPlan {
                 env.reader.scan(range)?
             }
             Versions::Live => {
-                let watch = || ScanWatch::of(&self.scan, &self.filter, &self.used, env);
+                let watch = || ScanWatch::of(self, &self.used, only, env);
                 env.reader.scan_watched(range, &watch)?
             }
             Versions::History if self.scan.table.moved_to.is_some() => {
@@ -344,7 +355,8 @@ impl ScanPlan {
         if is_whole_key && self.scan.versions == Versions::Live {
             return self.fetch(&range.start, row, env, out);
         }
-        self.each_version(range, row, env, |version, until, row| {
+        let cursor = self.cursor_for(Some(row), range, row, env)?;
+        self.each_version(cursor, row, |version, until, row| {
             self.offer(version, until, row, env, out)
         })
     }
@@ -355,19 +367,19 @@ impl ScanPlan {
             return by_key.run(row, visit);
         }
         let ranges = self.path.ranges(row, env)?;
-        ranges.iter().try_for_each(|range| self.each_version(range, row, env, &mut *visit))
+        ranges.iter().try_for_each(|range| {
+            self.each_version(self.cursor(range, row, env)?, row, &mut *visit)
+        })
     }
 
-    /// Visits each version in `range`, with the position of its key's next one if that is wanted.
+    /// Visits each version of a cursor, with the position of its key's next one if that is wanted.
     #[inline]
     fn each_version(
         &self,
-        range: &KeyRange,
+        mut cursor: Box<dyn Cursor>,
         row: &mut Row,
-        env: &Env,
         mut visit: impl FnMut(&VersionRef, Option<Position>, &mut Row) -> Flow,
     ) -> Flow {
-        let mut cursor = self.cursor(range, row, env)?;
         if !self.wants_until {
             while let Some(version) = cursor.next()? {
                 visit(&version, None, row)?;

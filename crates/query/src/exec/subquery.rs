@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use daybook_value::{Result, SqlError, SqlState, Value};
 
+use super::watch::are_small;
 use super::{Halt, Row, project};
 use crate::expr::{SubqueryKind, sorted_set};
 use crate::plan::{Planned, Planner};
@@ -19,7 +20,25 @@ pub(crate) struct SubqueryCache(OnceLock<Box<boxcar::Vec<Cached>>>);
 struct Cached {
     id: u64,
     planned: OnceLock<Result<Planned>>,
-    answer: OnceLock<Result<Answer>>,
+    answer: OnceLock<Result<Arc<Answer>>>,
+    /// The same, if it is small enough to outlive the execution.
+    kept: Arc<OnceLock<Arc<Answer>>>,
+}
+
+/// An uncorrelated subquery's answer, if its execution comes to have one, for use afterwards.
+pub(super) struct KeptAnswer(Arc<Subquery>, Arc<OnceLock<Arc<Answer>>>);
+
+impl KeptAnswer {
+    pub fn of(query: &Arc<Subquery>, env: &Env) -> Self {
+        Self(Arc::clone(query), Arc::clone(&query.cached(env).kept))
+    }
+
+    /// Gives the answer to a new execution. Returns false if there is none.
+    pub fn restore(&self, env: &Env) -> bool {
+        self.1.get().is_some_and(|answer| {
+            self.0.cached(env).answer.get_or_init(|| Ok(Arc::clone(answer))).is_ok()
+        })
+    }
 }
 
 enum Answer {
@@ -33,6 +52,16 @@ enum Answer {
     },
 }
 
+impl Answer {
+    fn is_small(&self) -> bool {
+        match self {
+            Self::Value(value) => are_small([value]),
+            Self::Set(set) => are_small(&set[..]),
+            Self::Rows { whole, partial } => are_small(whole.iter().chain(partial).flatten()),
+        }
+    }
+}
+
 impl Subquery {
     fn cached<'e>(&self, env: &'e Env) -> &'e Cached {
         let all = env.subqueries.0.get_or_init(Box::default);
@@ -43,6 +72,7 @@ impl Subquery {
                 id: self.id,
                 planned: OnceLock::new(),
                 answer: OnceLock::new(),
+                kept: Arc::default(),
             })]
         })
     }
@@ -56,8 +86,15 @@ impl Subquery {
     }
 
     fn only_answer<'e>(&self, env: &'e Env) -> Result<&'e Answer> {
-        let run = || self.answer(&[], env);
-        self.cached(env).answer.get_or_init(run).as_ref().map_err(Clone::clone)
+        let cached = self.cached(env);
+        let run = || {
+            let answer = Arc::new(self.answer(&[], env)?);
+            if answer.is_small() {
+                cached.kept.get_or_init(|| Arc::clone(&answer));
+            }
+            Ok(answer)
+        };
+        cached.answer.get_or_init(run).as_deref().map_err(Clone::clone)
     }
 
     pub(crate) fn estimated_rows(&self, env: &Env) -> Result<f64> {

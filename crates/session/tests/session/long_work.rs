@@ -229,3 +229,44 @@ async fn a_slow_write_commits_beside_endless_changes_of_schema() {
     assert_eq!(answers, ["INSERT 0 1", "INSERT 0 1", "UPDATE 3", "INSERT 0 1", "CREATE TABLE"]);
     writers.stop().await;
 }
+
+#[tokio::test]
+async fn a_scan_that_is_filtered_by_another_table_runs_again_only_if_it_could_differ() {
+    let (cluster, mut scanner) = start(Duration::ZERO).await;
+    let other = &mut cluster.session(1, "admin").await;
+    let queries = [
+        ("big WHERE kind + 0 = (SELECT min(kind) FROM kinds)", true),
+        ("big WHERE kind + 0 IN (SELECT kind FROM kinds)", true),
+        ("big WHERE kind + 0 = ANY (ARRAY(SELECT kind FROM kinds))", true),
+        ("big JOIN kinds ON big.kind + 0 = kinds.kind + 0", true),
+        ("kinds JOIN big ON big.kind + 0 = kinds.kind + 0", true),
+        ("big JOIN kinds ON big.kind + 0 = kinds.kind", true),
+        ("big JOIN kinds USING (kind) WHERE kinds.kind + 0 < 8", true),
+        ("kinds, LATERAL (SELECT a FROM big WHERE big.kind = kinds.kind OFFSET 0) it", true),
+        ("big LEFT JOIN kinds ON big.kind + 0 = kinds.kind + 0", false),
+        ("big WHERE NOT EXISTS (SELECT FROM kinds WHERE kinds.kind + 0 = big.kind)", false),
+    ];
+    let changes = [
+        "UPDATE big SET a = a + 1 WHERE k = 50",
+        "UPDATE big SET a = a + 1 WHERE k = 7",
+        "UPDATE big SET a = a + 1 WHERE k = 8",
+        "UPDATE big SET kind = 58 - kind WHERE k = 51",
+        "UPDATE big SET kind = 58 - kind WHERE k = 51",
+        "INSERT INTO kinds VALUES (3)",
+        "DELETE FROM kinds WHERE kind = 3",
+    ];
+    for (from, ignores_others) in queries {
+        let query = format!("SELECT sum(a)::text FROM {from}");
+        for (n, change) in changes.into_iter().enumerate() {
+            let begin = format!("BEGIN; INSERT INTO answers VALUES ({n}, ({query}))");
+            scanner.query(&begin).await.unwrap();
+            other.query(change).await.unwrap();
+            let reruns = cluster.engines[0].stats().reruns;
+            assert_eq!(say(&mut scanner, "COMMIT").await, ["COMMIT"]);
+            let has_run_again = cluster.engines[0].stats().reruns > reruns;
+            assert!(n > 0 || has_run_again != ignores_others, "{query}");
+            let stored = say(other, "DELETE FROM answers RETURNING answer").await;
+            assert_eq!(stored, say(other, &query).await, "{query}, beside {change}");
+        }
+    }
+}
