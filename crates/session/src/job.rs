@@ -253,6 +253,7 @@ impl Job {
         work: impl FnOnce(&mut Execution<'_>) -> Result<T>,
     ) -> Result<T> {
         self.caller.check_role(target.catalog)?;
+        target.drawn.enter(self.number, target.pace == Pace::Brief);
         let budget = &Budget::new(self, target.pace);
         let Some(past) = target.past else {
             return self.write_with(budget, target, params, None, work);

@@ -37,9 +37,17 @@ struct Block {
 /// The values that one client transaction has drawn, so that running it again draws the same.
 #[derive(Debug, Default)]
 pub struct Drawn {
-    draws: Mutex<BTreeMap<Space, Draws>>,
+    draws: Mutex<Statements>,
     /// What its current run has left for the commit.
     pub deferred: Deferred,
+}
+
+#[derive(Debug, Default)]
+struct Statements {
+    /// By counter and statement, since a later run may leave a statement out, or draw less in it.
+    all: BTreeMap<(Space, u64), Draws>,
+    current: u64,
+    is_brief: bool,
 }
 
 #[derive(Debug, Default)]
@@ -50,12 +58,18 @@ struct Draws {
 
 impl Drawn {
     pub fn has_drawn(&self, counter: Space) -> bool {
-        self.draws.lock().contains_key(&counter)
+        self.draws.lock().all.range((counter, 0)..=(counter, u64::MAX)).next().is_some()
+    }
+
+    /// Call before a statement runs. One that `is_brief` fails if it needs more than it has drawn.
+    pub fn enter(&self, statement: u64, is_brief: bool) {
+        let mut draws = self.draws.lock();
+        (draws.current, draws.is_brief) = (statement, is_brief);
     }
 
     /// Call before each new run of the transaction.
     pub fn rewind(&self) {
-        self.draws.lock().values_mut().for_each(|draws| draws.used = 0);
+        self.draws.lock().all.values_mut().for_each(|draws| draws.used = 0);
         self.deferred.reset();
     }
 }
@@ -132,8 +146,12 @@ pub fn last_reserved(reader: &dyn Reader, identity: Identity) -> Result<Option<i
 
 fn shared(run: &Execution<'_>, catalog: &Catalog, counter: Space, largest: u64) -> Result<u64> {
     let mut drawn = run.drawn.draws.lock();
-    let draws = drawn.entry(counter).or_default();
+    let Statements { current, is_brief, .. } = *drawn;
+    let draws = drawn.all.entry((counter, current)).or_default();
     if draws.used == draws.ordinals.len() {
+        if is_brief {
+            return Err(not_reserved("this run may not wait"));
+        }
         let block = Arc::clone(run.writer.reserves.0.lock().entry(counter).or_default());
         let (left, started) = (run.waits.left(), Instant::now());
         let still_left = || left.saturating_sub(started.elapsed());

@@ -34,3 +34,6 @@ pub use plan::{Plan, is_insert, is_write};
 pub use run::{Execution, Moved, Outcome};
 pub use wait_budget::WaitBudget;
 pub use writer::{FollowUp, SettingCheck, Stopped, Writer};
+
+/// The one volatile function that never waits, and gives a later run the same values.
+pub const RANDOM_UUID: &str = "gen_random_uuid";

@@ -132,6 +132,11 @@ impl Plan {
         matches!(&self.work, Work::Rows(dml) if dml.is_direct())
     }
 
+    /// The same for a later run, which has drawn its values. It fails if it needs others.
+    pub fn is_direct_again(&self) -> bool {
+        matches!(&self.work, Work::Rows(dml) if dml.is_direct_again())
+    }
+
     /// Whether its count of rows depends on the rows that its table has.
     pub fn counts_stored_rows(&self) -> bool {
         matches!(&self.work, Work::Rows(dml) if dml.counts_stored_rows())

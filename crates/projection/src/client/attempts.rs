@@ -202,6 +202,9 @@ impl Attempts {
             proposal.snapshot = snapshot;
             let holds_at = match self.send(run, proposal, ack).await {
                 Verdict::Committed(position, time) => {
+                    if run.has_speculated() {
+                        reached("speculative-run-committed");
+                    }
                     self.commit_time = Some(time);
                     return Ok(Finish::Committed(position));
                 }

@@ -48,10 +48,7 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
             Ok(Value::Int(crate::version::version_at(host.view.snapshot())?.0.into()))
         })
     },
-    SessionFunction {
-        may_block: true,
-        ..function("gen_random_uuid", &[], Type::Uuid, random_uuid)
-    },
+    function(daybook_write::RANDOM_UUID, &[], Type::Uuid, random_uuid),
     function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
         let identity = args[0].as_int().and_then(|oid| host.schema().identity(oid));
         identity.iter().for_each(|it| host.view.depend_on_counter(it.counter));

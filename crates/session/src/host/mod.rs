@@ -140,7 +140,7 @@ impl Extensions for OwnNames {
             id: id as u32,
             parameters: function.parameters.to_vec(),
             result: function.result,
-            volatile: function.may_block,
+            volatile: function.may_block || function.name == daybook_write::RANDOM_UUID,
         })
     }
 }

@@ -508,11 +508,13 @@ impl Work {
 
     /// Long work is done on a fresh snapshot, so that it is seldom done twice.
     async fn perform_long(&mut self, order: &Order) -> Result<(Effect, Option<RowStream>)> {
-        self.is_long = true;
+        let was_long = std::mem::replace(&mut self.is_long, true);
         self.confirm().await?;
         let call = &order.job.call;
         if call.is_write() || call.locks_rows() || order.fingerprint.is_some() {
-            return Ok((self.lend(order.clone(), perform_patiently).await?, None));
+            let effect = self.lend(order.clone(), perform_patiently).await?;
+            self.is_long = was_long || !effect.only_draws;
+            return Ok((effect, None));
         }
         self.start_stream(&order.job).await
     }

@@ -41,6 +41,8 @@ pub struct Effect {
     pub binding: Option<Box<Binding>>,
     /// It is a query such as drivers send unasked.
     pub is_drivers: bool,
+    /// It is a write that needs a thread only to draw values, which a later run has.
+    pub only_draws: bool,
     pub matched: Option<Matched>,
 }
 
@@ -193,7 +195,7 @@ impl Attempt {
             Action::Planned(source) => {
                 let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
                 match &planned.plan {
-                    Plan::Write(plan) if pace == Pace::Brief && !plan.is_direct() => Ok(None),
+                    Plan::Write(plan) if pace == Pace::Brief && !self.is_direct(plan) => Ok(None),
                     Plan::Write(plan) => {
                         let Some(arguments) = job.arguments(&planned, &job.context(), pace)? else {
                             return Ok(None);
@@ -250,6 +252,10 @@ impl Attempt {
                 self.mark(command, order).map(|outcome| Some(outcome.into()))
             }
         }
+    }
+
+    fn is_direct(&self, plan: &daybook_write::Plan) -> bool {
+        if self.txn.is_speculative() { plan.is_direct_again() } else { plan.is_direct() }
     }
 
     fn plan(&self, order: &Order, source: &Source, pace: Pace) -> Result<Option<Arc<Planned>>> {
@@ -361,6 +367,7 @@ impl Attempt {
             streamed: None,
             binding,
             is_drivers: false,
+            only_draws: plan.is_direct_again() && !plan.is_direct(),
             matched,
         })
     }

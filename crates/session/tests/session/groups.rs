@@ -33,6 +33,10 @@ async fn start() -> (Cluster, Session) {
 
 /// Runs `script(number)` for every number, and sorts the answers by position.
 async fn race(cluster: &Cluster, script: fn(usize) -> String) -> Vec<Told> {
+    race_to(cluster, "speculative-read", script).await
+}
+
+async fn race_to(cluster: &Cluster, probe: &str, script: fn(usize) -> String) -> Vec<Told> {
     let mut sessions = Vec::new();
     for client in 0..CLIENTS {
         sessions.push(cluster.session(client, "admin").await);
@@ -51,7 +55,7 @@ async fn race(cluster: &Cluster, script: fn(usize) -> String) -> Vec<Told> {
     }
     let mut told: Vec<_> = clients.join_all().await.into_iter().flatten().collect();
     told.sort_by_key(|told| told.position);
-    assert!(take_reached().contains_key("speculative-read"), "no group formed");
+    assert!(take_reached().contains_key(probe), "no group formed");
     told
 }
 
@@ -171,4 +175,24 @@ async fn the_read_log_has_a_position_at_which_each_speculative_read_is_true() {
         let again = say(&mut admin, &format!("SELECT n FROM t AS OF POSITION {at}")).await;
         assert_eq!(again, lines[..1]);
     }
+}
+
+#[tokio::test]
+async fn transactions_that_draw_an_identity_and_a_uuid_form_groups() {
+    let (cluster, mut admin) = start().await;
+    let table =
+        "CREATE TABLE drawn (id SERIAL PRIMARY KEY, u UUID UNIQUE DEFAULT gen_random_uuid(),
+        number INT)";
+    admin.query(table).await.unwrap();
+    let told = race_to(&cluster, "speculative-run-committed", |number| {
+        format!(
+            "UPDATE t SET n = n + 1 WHERE k = 1 RETURNING n;
+             INSERT INTO drawn (number) VALUES ({number}) RETURNING id, u"
+        )
+    });
+    let mut told = told.await;
+    assert!(told.iter().zip(1..).all(|(told, n)| told.lines[0] == format!("| {n}")));
+    told.sort_by_key(|told| told.number);
+    let saved = say(&mut admin, "SELECT id, u FROM drawn ORDER BY number").await;
+    assert_eq!(saved, Vec::from_iter(told.iter().map(|told| told.lines[1].clone())));
 }

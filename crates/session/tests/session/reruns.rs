@@ -138,3 +138,21 @@ async fn a_copy_keeps_the_columns_that_it_invited() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_statement_keeps_its_identity_values_when_an_earlier_one_is_left_out() {
+    let cluster = Cluster::start();
+    let (a, b) = (&mut cluster.session(0, "admin").await, &mut cluster.session(1, "admin").await);
+    let tables = "CREATE TABLE fill (id SERIAL, note TEXT);
+        CREATE TABLE counter (id INT PRIMARY KEY, n INT); INSERT INTO counter VALUES (1, 1)";
+    a.query(tables).await.unwrap();
+    a.query("BEGIN; SAVEPOINT s").await.unwrap();
+    let too_large = "INSERT INTO fill (note) VALUES ('a'), (repeat('x', 1000000000))";
+    assert_eq!(say(a, too_large).await, ["error 54000"]);
+    let shown = say(a, "ROLLBACK TO s; INSERT INTO fill (note) VALUES ('b') RETURNING id").await;
+    assert_ne!(shown[1], "| 1");
+    a.query("UPDATE counter SET n = n * 2 WHERE id = 1").await.unwrap();
+    b.query("UPDATE counter SET n = n + 1 WHERE id = 1").await.unwrap();
+    assert_eq!(say(a, "COMMIT").await, ["COMMIT"]);
+    assert_eq!(say(b, "SELECT id FROM fill").await, shown[1..]);
+}

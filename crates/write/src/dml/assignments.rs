@@ -35,6 +35,15 @@ impl Fill {
         !matches!(self, Self::Identity(_)) && self.as_expr().is_none_or(is_brief)
     }
 
+    /// Whether it is brief in a later run, which has its identity value and makes the same UUID.
+    pub fn is_brief_again(&self) -> bool {
+        let may_block = |term: &Expr| match term {
+            Expr::Host { name, function, .. } => function.volatile && &**name != crate::RANDOM_UUID,
+            _ => false,
+        };
+        self.as_expr().is_none_or(|expr| !expr.may_be_slow() && !expr.any(may_block))
+    }
+
     #[inline]
     pub fn eval(
         &self,

@@ -18,6 +18,8 @@ use crate::{Execution, names};
 const DIRECT_ROWS: usize = 16;
 
 pub(super) struct Insert {
+    /// Whether a first run may have to wait for its values.
+    pub draws: bool,
     source: Source,
     pub layout: Layout,
     slots: TableSlots,
@@ -88,11 +90,15 @@ pub(super) fn bind(insert: &ast::Insert, scope: &mut Scope<'_, '_>) -> Result<Dm
     drop(present);
     let privileges =
         Privileges::INSERT | on_conflict.as_ref().map_or(Privileges::empty(), |on| on.privileges);
-    let is_direct = matches!(&source, Source::Values(rows)
-        if rows.len() <= DIRECT_ROWS && rows.iter().flatten().all(Fill::is_brief))
-        && layout.defaults.iter().all(|(_, fill)| fill.is_brief())
-        && on_conflict.as_ref().is_none_or(|on| on.is_brief);
-    let verb = Verb::Insert(Box::new(Insert { source, layout, slots, on_conflict }));
+    let all_fills = |test: fn(&Fill) -> bool| {
+        matches!(&source, Source::Values(rows)
+            if rows.len() <= DIRECT_ROWS && rows.iter().flatten().all(test))
+            && layout.defaults.iter().all(|(_, fill)| test(fill))
+    };
+    let is_direct =
+        all_fills(Fill::is_brief_again) && on_conflict.as_ref().is_none_or(|on| on.is_brief);
+    let draws = !all_fills(Fill::is_brief);
+    let verb = Verb::Insert(Box::new(Insert { source, layout, slots, on_conflict, draws }));
     Ok(Dml { rules, returning, privileges, is_direct, verb })
 }
 

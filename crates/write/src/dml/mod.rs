@@ -50,6 +50,7 @@ pub(crate) struct Dml {
     returning: Returning,
     /// What the statement needs on its table.
     privileges: Privileges,
+    /// Leaving aside what an insert draws.
     is_direct: bool,
     verb: Verb,
 }
@@ -118,6 +119,10 @@ impl Dml {
     }
 
     pub fn is_direct(&self) -> bool {
+        self.is_direct && !matches!(&self.verb, Verb::Insert(insert) if insert.draws)
+    }
+
+    pub fn is_direct_again(&self) -> bool {
         self.is_direct
     }
 

@@ -20,6 +20,11 @@ impl Transaction {
         }
     }
 
+    /// Whether it is a run in the queue, which is thrown away if any statement fails.
+    pub fn is_speculative(&self) -> bool {
+        self.speculation.is_some()
+    }
+
     /// Whether it has read a row that has not committed. If so, all that it gave is true only if
     /// it commits, and then of the position before its own.
     pub fn has_speculated(&self) -> bool {
