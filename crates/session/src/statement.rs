@@ -206,12 +206,6 @@ impl Call {
         self.locks_rows() || matches!(self.action(), Action::Command(Command::Lock(_)))
     }
 
-    pub(crate) fn has_nowait(&self) -> bool {
-        let Action::Planned(source) = self.action() else { return false };
-        matches!(&source.parsed.statement, ast::Statement::Query(query)
-            if query.locks.iter().any(|lock| lock.nonblock.is_some()))
-    }
-
     pub(crate) fn is_write(&self) -> bool {
         match self.action() {
             Action::Planned(source) => source.is_write,

@@ -97,7 +97,6 @@ impl Session {
         if self.status == TransactionStatus::Idle && !self.is_in_script {
             return Err(needs_block("LOCK TABLE"));
         }
-        self.release().await?;
         let as_of = self.settings().as_of;
         if lock.mode != LockMode::Nothing {
             self.check_writable(as_of.is_some())?;

@@ -302,10 +302,7 @@ impl Session {
         if call.is_write() || call.locks_rows() {
             self.check_writable(is_past)?;
         }
-        if call.has_nowait() {
-            // Its refusal must not be taken for the error of an earlier statement.
-            Box::pin(self.release()).await?;
-        } else if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
+        if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
             return match is_alone || self.settings().request_id.is_empty() {
                 true => Box::pin(self.read(call, point)).await,
                 false => Box::pin(self.read_in_request(call, point)).await,

@@ -1,6 +1,6 @@
 //! A lock is taken, holds off every writer, and lasts. A merged update passes every test.
 
-use daybook_session::Session;
+use daybook_session::{Session, Then};
 
 use crate::{Cluster, say};
 
@@ -116,5 +116,20 @@ async fn a_bulk_write_neither_waits_for_nor_ends_a_lock_between_its_rows() {
         assert_eq!(say(&mut bulk, &even).await, [format!("UPDATE {rows}")]);
         assert_eq!(say(&mut holder, "COMMIT").await, ["error 40001"]);
         assert_eq!(say(&mut bystander, "COMMIT").await, ["COMMIT"]);
+    }
+}
+
+#[tokio::test]
+async fn a_lock_in_one_piece_shows_no_earlier_result_before_the_commit() {
+    for lock in ["LOCK TABLE u", "LOCK u IN ACCESS SHARE MODE", "SELECT FROM u FOR UPDATE NOWAIT"] {
+        let (_cluster, [mut session, mut other, _]) = start().await;
+        for sql in ["BEGIN", "UPDATE t SET a = concat(a, 'x') WHERE k = 1 RETURNING a", lock] {
+            let call = session.parse_script(sql).await.unwrap().remove(0);
+            session.execute(call, Then::More).await.unwrap();
+        }
+        assert_eq!(session.take_released().len(), 0, "{lock}");
+        other.query("UPDATE t SET a = 'y' WHERE k = 1").await.unwrap();
+        session.query("COMMIT").await.unwrap();
+        assert_eq!(say(&mut other, "SELECT a FROM t WHERE k = 1").await, ["| yx"]);
     }
 }
