@@ -6,6 +6,8 @@ use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
+use crate::serve::Bequest;
+
 /// A projection or a tool, under any number that the driver likes. Each has at most one feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
@@ -70,6 +72,7 @@ pub(crate) enum Says {
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
         last: Position,
+        locks: Vec<Bequest>,
     },
     /// From the leader: I have stopped leading.
     Resigned,

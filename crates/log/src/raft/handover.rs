@@ -11,6 +11,7 @@ use super::progress::Report;
 use super::streak::Streak;
 use crate::core::{Core, Latencies};
 use crate::message::Says;
+use crate::serve::Sequencer;
 
 #[derive(Debug)]
 pub struct Handover {
@@ -90,6 +91,7 @@ impl Handover {
         core: &mut Core,
         live: impl Iterator<Item = Report>,
         is_retiring: bool,
+        sequencer: &mut Sequencer,
     ) -> bool {
         let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
         let is_struggling =
@@ -130,7 +132,8 @@ impl Handover {
                 .is_none_or(|(to, held, due)| (to == member.id && held < durable) || now >= due)
         {
             attempt.ordered = Some((member.id, durable, now + core.latencies.exchange()));
-            core.say(member.id, Says::TakeOver { last });
+            let locks = sequencer.bequeath(core);
+            core.say(member.id, Says::TakeOver { last, locks });
         }
         true
     }

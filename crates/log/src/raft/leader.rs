@@ -51,7 +51,7 @@ pub struct Leader {
     followers: Vec<Progress>,
     asks: VecDeque<Ask>,
     appender: Appender,
-    sequencer: Sequencer,
+    pub sequencer: Sequencer,
     pub handover: Handover,
     pub grace_until: Time,
     /// For each blank disk that has answered, the first round that was sent after that.
@@ -241,7 +241,10 @@ impl Leader {
         core.confirm_if_ready(core.held());
         self.sequencer.announce_commits(core);
         self.answer_asks(core);
-        self.sequencer.advance_queue(core);
+        // A lock that was granted now might not reach the heir.
+        if !self.handover.is_under_way() {
+            self.sequencer.advance_queue(core);
+        }
         if core.now.time >= self.heartbeat_at {
             self.fresh_round();
         }
@@ -258,7 +261,8 @@ impl Leader {
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let live = reports.filter(|report| now.since(report.heard_at) < patience);
         self.handover.review(core, live.clone());
-        self.handover.advance(core, live, is_retiring) && self.is_in_touch(core)
+        self.handover.advance(core, live, is_retiring, &mut self.sequencer)
+            && self.is_in_touch(core)
     }
 
     /// The draft goes out when the last batch has committed, or else in the first step that

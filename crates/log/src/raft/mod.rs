@@ -37,7 +37,7 @@ pub use leader::Leader;
 use crate::core::{Core, Latencies, Member, ignores_incarnations, is_clearly_slower};
 use crate::hard_state::HardState;
 use crate::message::{Ping, Says};
-use crate::serve::KeyTable;
+use crate::serve::{Bequest, KeyTable};
 use crate::storage::vote::Vote;
 use crate::{LogError, Measurements, Role, Trouble};
 use election::{Cause, Election, Voter};
@@ -55,6 +55,8 @@ pub struct Raft {
     pub leader: Option<Box<Leader>>,
     /// The leader has it, while there is one.
     key_table: KeyTable,
+    /// The last leader's locks, while this replica stands as its heir.
+    inheritance: Vec<Bequest>,
     follower: Follower,
     election: Election,
     /// Stopping: it will not lead again.
@@ -74,6 +76,7 @@ impl Raft {
         Self {
             leader: None,
             key_table: KeyTable::new(&core.config.sizes),
+            inheritance: Vec::new(),
             follower: Follower::default(),
             election: Election::new(core),
             is_retiring: false,
@@ -178,7 +181,7 @@ impl Raft {
             // The heir skips the pre-vote, which followers of a live leader would refuse. It must
             // have the leader's whole log, or a follower that had more would refuse its vote, and
             // the term would be spent for nothing.
-            Says::TakeOver { last }
+            Says::TakeOver { last, locks }
                 if self.leader.is_none()
                     && (core.storage.last_term, core.storage.last().position) == (term, last)
                     && !self.is_retiring
@@ -187,6 +190,7 @@ impl Raft {
             {
                 reached("log-took-over");
                 self.stand(core);
+                self.inheritance = locks;
                 if planted("heir-needs-no-vote") {
                     self.lead(core, &[]);
                 }
@@ -293,6 +297,7 @@ impl Raft {
     /// term's leader says nothing about the next one's.
     fn enter_term(&mut self, core: &mut Core, term: Term) {
         self.slowness.end_term(core);
+        self.inheritance.clear();
         self.shuns_until = Time::default();
         core.me.vote = Vote { term, choice: None };
         self.step_down(core);
@@ -303,7 +308,8 @@ impl Raft {
     fn lead(&mut self, core: &mut Core, voters: &[Voter]) {
         core.storage.catch_up.aim(None);
         let table = std::mem::take(&mut self.key_table);
-        self.leader = Some(Box::new(Leader::new(core, voters, table)));
+        let leader = self.leader.insert(Box::new(Leader::new(core, voters, table)));
+        leader.sequencer.inherit(core, std::mem::take(&mut self.inheritance));
     }
 
     fn step_down(&mut self, core: &mut Core) {

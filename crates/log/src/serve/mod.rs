@@ -12,4 +12,5 @@ mod sequencer;
 pub use certifier::KeyTable;
 pub use feeds::Feeds;
 pub use loans::Loans;
+pub use queue::Bequest;
 pub use sequencer::{Appender, Sequencer};

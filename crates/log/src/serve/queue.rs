@@ -16,6 +16,7 @@ use daybook_format::queue::{
     Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, News, Note,
 };
 use daybook_format::{Position, Proposed, Refusal, Time};
+use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
 use super::lines::{Lines, Mark};
@@ -26,10 +27,21 @@ use crate::core::Core;
 const MAX_QUEUED_WEIGHT: usize = 2 * MAX_LOCKED_WEIGHT;
 /// Claims up to this weight have some more room, which large ones cannot take from them.
 const SMALL_WEIGHT: usize = 64;
+/// The most that an heir is sent. It takes them in while every writer waits.
+const MAX_BEQUEATHED_WEIGHT: usize = 2 * MAX_SPANS;
 const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
 pub type PlaceName = (Position, u64);
+
+/// A place's locks, as a leader passes them to its heir.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    pub process: u64,
+    pub name: PlaceName,
+    /// Each with its step, and what is left of its lease.
+    locks: Vec<(u32, Claim)>,
+}
 
 #[derive(Debug)]
 struct Held {
@@ -41,8 +53,11 @@ struct Held {
 #[derive(Debug)]
 struct Place {
     name: PlaceName,
-    client: ClientId,
+    /// `None` for an inherited place, until its projection speaks of it.
+    client: Option<ClientId>,
     heard: Time,
+    /// The step of its last lock in the first bequest. An heir may yet lead with no later one.
+    bequeathed: Option<u32>,
     /// In order of step.
     held: Vec<Held>,
     wanted: Option<Claim>,
@@ -95,12 +110,12 @@ impl Queue {
         let is_new = std::mem::replace(highest, place.max(*highest)) < place;
         let ticket = match (self.tickets.get(&name), &note) {
             (Some(&ticket), _) => ticket,
-            (None, Note::Join { step: 0, .. }) if is_new => self.admit(name, client),
+            (None, Note::Join { step: 0, .. }) if is_new => self.admit(name),
             (None, Note::Leave { .. }) => return,
-            (None, _) => return tell(core, client, name, ENDED),
+            (None, _) => return tell(core, Some(client), name, ENDED),
         };
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
-        place.heard = now;
+        (place.heard, place.client) = (now, Some(client));
         match note {
             Note::Leave { .. } => self.remove(ticket),
             Note::Join { step, claim, .. } if is_new || step > place.step => {
@@ -129,10 +144,11 @@ impl Queue {
         }
     }
 
-    fn admit(&mut self, name: PlaceName, client: ClientId) -> u64 {
+    fn admit(&mut self, name: PlaceName) -> u64 {
         self.last_ticket += 1;
-        let (heard, held, wanted, denial) = Default::default();
-        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
+        let (client, heard, bequeathed, held, wanted, denial) = Default::default();
+        let place =
+            Place { name, client, heard, bequeathed, held, wanted, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
@@ -292,6 +308,41 @@ impl Queue {
         self.joined.extend(highest.map(|highest| (link, highest)));
     }
 
+    /// The locks to pass on. `process_of` gives a link's process.
+    pub fn bequeath(
+        &mut self,
+        now: Time,
+        process_of: impl Fn(Position) -> Option<u64>,
+    ) -> Vec<Bequest> {
+        let mut room = MAX_BEQUEATHED_WEIGHT;
+        let bequest = |place: &mut Place| {
+            let process = process_of(place.name.0)?;
+            let locks = place.held.iter().filter(|held| held.claim.is_lock);
+            let last = locks.clone().next_back()?.step;
+            room = room.checked_sub(place.weight)?;
+            place.bequeathed.get_or_insert(last);
+            let rest = |it: &Held| {
+                (it.step, Claim { lease: it.lease_ends.since(now), ..it.claim.clone() })
+            };
+            Some(Bequest { process, name: place.name, locks: locks.map(rest).collect() })
+        };
+        self.places.values_mut().filter_map(bequest).collect()
+    }
+
+    pub fn inherit(&mut self, now: Time, Bequest { name, locks, .. }: Bequest) {
+        reached("log-locks-inherited");
+        let highest = self.joined.entry(name.0).or_default();
+        *highest = name.1.max(*highest);
+        let ticket = self.admit(name);
+        for (step, claim) in locks {
+            let place = self.places.get_mut(&ticket).expect("a ticket has a place");
+            (place.heard, place.step) = (now, step);
+            place.weight += claim.weight();
+            self.weight += claim.weight();
+            self.hold(now, ticket, claim);
+        }
+    }
+
     /// Refuses a proposal whose place has ended, or that writes what another place holds.
     pub fn check(&self, link: Position, proposal: &Proposed<'_>) -> Result<(), Refusal> {
         let own = proposal.place.map(|place| self.tickets.get(&(link, place)));
@@ -339,6 +390,14 @@ impl Queue {
         }
         while let Some(ticket) = self.answered.pop_first() {
             let Some(place) = self.places.get(&ticket) else { continue };
+            // An heir that obeyed a late order would vouch for this place without its newest lock.
+            let is_beyond_bequest = |held: &Held| {
+                held.claim.is_lock && place.bequeathed.is_some_and(|it| it < held.step)
+            };
+            if place.held.last().is_some_and(is_beyond_bequest) {
+                self.evict(core, ticket);
+                continue;
+            }
             let answer = match (place.denial, place.held.last()) {
                 (None, Some(held)) => Ok(certifier.grant(&core.storage, &held.claim)),
                 (denial, _) => Err(denial.unwrap_or(Denial::Taken)),
@@ -387,6 +446,8 @@ impl Queue {
     }
 }
 
-fn tell(core: &mut Core, client: ClientId, (link, place): PlaceName, news: News) {
-    core.out.client(client, FromLog::Place { link, place, news });
+fn tell(core: &mut Core, client: Option<ClientId>, (link, place): PlaceName, news: News) {
+    if let Some(client) = client {
+        core.out.client(client, FromLog::Place { link, place, news });
+    }
 }

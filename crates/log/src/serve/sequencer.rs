@@ -14,7 +14,7 @@ use rand_chacha::ChaCha12Rng;
 
 use super::brake::Brake;
 use super::certifier::{Certifier, KeyTable};
-use super::queue::Queue;
+use super::queue::{Bequest, Queue};
 use crate::core::Core;
 use crate::storage::Storage;
 use crate::{ClientId, Counters};
@@ -114,6 +114,20 @@ impl Sequencer {
 
     pub fn is_unchanged(&self, storage: &Storage, footprint: &Footprint) -> bool {
         self.certifier.is_unchanged(storage, footprint)
+    }
+
+    pub fn bequeath(&mut self, core: &Core) -> Vec<Bequest> {
+        let by_link: BTreeMap<_, _> =
+            self.processes.iter().map(|(&process, &(_, link))| (link, process)).collect();
+        self.queue.bequeath(core.now.time, |link| by_link.get(&link).copied())
+    }
+
+    /// The places keep the names of their old links, and pass to the next that each process opens.
+    pub fn inherit(&mut self, core: &Core, bequests: Vec<Bequest>) {
+        for bequest in bequests {
+            self.processes.insert(bequest.process, (0, bequest.name.0));
+            self.queue.inherit(core.now.time, bequest);
+        }
     }
 
     pub fn advance_queue(&mut self, core: &mut Core) {

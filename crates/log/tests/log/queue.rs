@@ -6,7 +6,7 @@ use daybook_format::probe::take_reached;
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::queue::{Access, Claim, Grant, GrantedRow, MAX_SPANS, News, Note, Span};
 use daybook_format::{KeyRange, Op, Position, Proposal, Refusal};
-use daybook_log::Sizes;
+use daybook_log::{Input, Sizes};
 
 use crate::cluster::Cluster;
 use crate::proposals::{Script, full_key, start, writing};
@@ -209,4 +209,52 @@ fn a_full_queue_takes_small_claims_and_ends_idle_holders_for_large_ones() {
     assert_eq!(say(cluster, script, [many(65, 0, 65)]), "30:ended 65");
     assert!(script.propose(cluster, write(script, "64-0", None)).is_ok());
     assert!(script.propose(cluster, write(script, "1-0", None)).is_err());
+}
+
+fn lock(place: u64, step: u32, name: &str) -> Note {
+    let lease = Duration::from_millis(600);
+    Note::Join {
+        place,
+        step,
+        claim: Claim { is_lock: true, lease, ..claim(Access::Both, &[name]) },
+    }
+}
+
+#[test]
+fn locks_pass_to_an_heir_with_their_leases_and_are_lost_with_a_leader() {
+    for is_planned in [true, false] {
+        let (cluster, old) = &mut start(Sizes::default());
+        let notes = [lock(1, 0, "a"), lock(2, 0, "b"), join(3, Access::Both, &["c"])];
+        assert_eq!(say(cluster, old, notes), "1 2 3");
+        cluster.run(300);
+        match is_planned {
+            true => cluster.give(old.leader, Input::HandOver),
+            false => cluster.kill(old.leader),
+        }
+        cluster.until("another leads", 5000, |it| it.leader().is_some_and(|new| new != old.leader));
+        let new = &mut Script::new(cluster);
+        assert_eq!(new.propose(cluster, write(new, "c", Some(3))), Err(Refusal::Lapsed));
+        if !is_planned {
+            assert_eq!(new.propose(cluster, write(new, "a", Some(1))), Err(Refusal::Lapsed));
+            continue;
+        }
+        assert_eq!(new.propose(cluster, write(new, "a", None)), Err(Refusal::Held { write: 0 }));
+        assert!(new.propose(cluster, write(new, "a", Some(1))).is_ok());
+        let notes = [Note::Keep { place: 2, awaited: None }, lock(4, 0, "b")];
+        assert_eq!(say(cluster, new, notes), "");
+        cluster.run(330);
+        assert_eq!(heard(cluster), "2:ended 4");
+    }
+}
+
+#[test]
+fn a_place_that_an_heir_may_still_inherit_gets_no_more_locks() {
+    let (cluster, script) = &mut start(Sizes::default());
+    assert_eq!(say(cluster, script, [lock(1, 0, "a")]), "1");
+    let heir = cluster.cast()[1];
+    cluster.machines[heir].is_paused = true;
+    cluster.give(script.leader, Input::HandOverTo(cluster.machines[heir].id));
+    cluster.run(700);
+    assert_eq!(cluster.leader(), Some(script.leader));
+    assert_eq!(say(cluster, script, [lock(1, 1, "b")]), "1:ended");
 }

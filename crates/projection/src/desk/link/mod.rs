@@ -164,7 +164,7 @@ impl Link {
     }
 
     /// Stops using the link. What was sent over it is settled once the next link is applied, and
-    /// its places pass to that one if the term is the same.
+    /// its places pass to that one if the term is the same. After a handover, its locks do.
     pub fn abandon(&mut self) {
         self.name.count += u64::from(self.usable);
         (self.usable, self.open_sent) = (false, None);
@@ -202,7 +202,7 @@ impl Link {
         if self.opened.is_some_and(|opened| opened.term < header.term) {
             self.settle_all(Verdict::Lost);
             self.abandon();
-            self.places.end_all();
+            self.places.end_term();
             self.opened = None;
         }
         match header.kind {

@@ -76,6 +76,14 @@ impl Places {
         self.notes.clear();
     }
 
+    /// The next leader may have inherited the locks. If it has not, it says that they have ended.
+    pub(super) fn end_term(&mut self) {
+        self.notes.retain(|note| matches!(note, Note::Leave { .. }));
+        let ended = self.live.extract_if(.., |_, live| !live.has_lock);
+        let asking = ended.filter(|(_, live)| live.asks_for_lock);
+        self.notes.extend(asking.map(|(place, _)| Note::Leave { place }));
+    }
+
     pub(super) fn expire(&mut self, now: Time) {
         self.live.retain(|&place, live| {
             let is_over = live.waiter.take_if(|it| !it.is_waiting(now)).is_some();

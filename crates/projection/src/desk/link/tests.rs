@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use daybook_format::Reads;
+use daybook_format::queue::{Claim, Grant};
 
 use super::*;
 
@@ -92,4 +93,18 @@ fn the_next_link_is_taken_even_if_it_opens_before_the_last_is_given_up() {
     let mut new = send(&mut link);
     apply(&mut link, 12, 2, Kind::Transaction { link: Position::new(11), sequence: 2 });
     assert_eq!(verdict(&mut new), Some(Verdict::Committed(Position::new(12), Timestamp(0))));
+}
+
+#[test]
+fn only_places_with_locks_outlast_a_term() {
+    let mut link = opened();
+    let places = [true, false].map(|is_lock| {
+        let (place, (spans, lease, applied)) = (link.places().open(), Default::default());
+        let claim = Claim { spans, lease, applied, wants_rows: false, may_wait: true, is_lock };
+        let _reply = link.places().claim(place, claim, Time(100));
+        link.heard_of_place(OPENED_AT, place, News { step: 0, answer: Ok(Grant::default()) });
+        place
+    });
+    apply(&mut link, 11, 3, Kind::Mark);
+    assert_eq!(places.map(|place| link.places().is_live(place)), [true, false]);
 }
