@@ -5,7 +5,6 @@ use std::sync::Arc;
 use daybook_copy::CopyOptions;
 use daybook_format::Position;
 use daybook_lock::Mutex;
-use daybook_query::ast;
 use daybook_value::{Result, Type, Value};
 
 use crate::arguments::{Arguments, Origin};

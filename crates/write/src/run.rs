@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_catalog::{Catalog, RoleId, Table};
 use daybook_projection::Transaction;
 use daybook_query::{Context, Env, Extensions};
-use daybook_store::{Cursor, Reader};
+use daybook_store::Cursor;
 use daybook_value::{Result, Value};
 
 use crate::errors::denied;
@@ -81,15 +81,7 @@ impl Execution<'_> {
         Err(denied(format!("permission denied: only a superuser may {action}")))
     }
 
-    /// Visits every row of a table with its key. The transaction then depends on all of them.
-    pub(crate) fn for_each_row(
-        &self,
-        table: &Table,
-        visit: impl FnMut(&[u8], &[Value]) -> Result<()>,
-    ) -> Result<()> {
-        self.visit_rows(table, self.txn.scan(&table.space().range())?, visit)
-    }
-
+    /// Visits the rows of a table that a cursor gives, each with its key.
     pub(crate) fn visit_rows(
         &self,
         table: &Table,
