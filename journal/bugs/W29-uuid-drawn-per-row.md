@@ -6,10 +6,12 @@
 
 **Cause.** A loop join runs its inner side for each outer row.
 
-**Fix.** The binder keeps the rows of a joined item that draws values, as it does for a `WITH` query that is used twice. An item that reads
-another's row, or lies within a subquery that could, is left alone: keeping it would give one value where each row should have its own.
+**Fix.** The planner lets a joined item that draws values lead the join, or else hashes it, which runs it once for each run of the join. Items written after
+a lateral one that draws stay after it. A full join has two copies of each item, so there the binder keeps its rows.
+
+**What failed.** The first fix kept every such item's rows in the binder. That missed items within a subquery (`uuid_drawn_per_row_in_subquery`), and caused R22.
 
 **Test.** `crates/write/tests/scripts/draws.test`.
 
-**Cost.** Such an item is computed whole and held in memory, so no condition of the join narrows it. Inside a subquery that can see an outer
-row, the plan still decides how often a joined item draws: one such `LATERAL` gave three values on one table, and one on another.
+**Cost.** Such an item is held in memory unless it leads. In a full join inside a subquery that can see an outer row, the two copies still draw apart, so a condition
+on the drawn value itself could judge a row twice.

@@ -1,6 +1,7 @@
 //! Everything that is defined at one position.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -220,13 +221,16 @@ impl Catalog {
         self.access.iter().map(|(&id, access)| (id, access.as_ref()))
     }
 
-    /// The spaces that were given out, and are no table's or index's now. None will be again.
-    pub fn unused_spaces(&self) -> impl Iterator<Item = Space> {
+    /// The runs of spaces that were given out, and are no table's or index's now, in order. None
+    /// will be again.
+    pub fn unused_spaces(&self) -> Vec<Range<u32>> {
         let indexes = self.tables().flat_map(|table| &table.indexes).map(|index| index.space);
         let used: BTreeSet<Space> =
             self.tables().map(|table| table.space()).chain(indexes).collect();
-        let issued = (0..self.issued.spaces).map(|number| Space(spaces::FIRST_USER.0 + number));
-        issued.filter(move |space| !used.contains(space))
+        let (first, used) = (spaces::FIRST_USER.0, used.iter().map(|space| space.0));
+        let starts = [first].into_iter().chain(used.clone().map(|space| space + 1));
+        let ends = used.chain([first + self.issued.spaces]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|run| !run.is_empty()).collect()
     }
 
     pub fn new_space(&mut self) -> Space {

@@ -17,6 +17,9 @@ pub struct Identity {
     /// It was declared as `serial`, or by a default of `nextval`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_serial: bool,
+    /// It came from a sequence with no `OWNED BY`, so `TRUNCATE` does not restart it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unowned: bool,
     pub start: i64,
     /// Above zero.
     pub increment: i64,

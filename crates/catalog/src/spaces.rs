@@ -23,7 +23,7 @@ pub const RETENTION: Space = Space(6);
 pub const LOG: Space = Space(7);
 /// Holds no keys. Names the schema `public` in grants.
 pub const PUBLIC_SCHEMA: Space = Space(8);
-/// How far expired request ids, and the keys of each dropped table or index, have been deleted.
+/// How far expired request ids have been deleted, and when the keys of dropped tables last were.
 pub const SWEEPS: Space = Space(9);
 /// Each role's password, if it has been changed.
 pub const PASSWORDS: Space = Space(16);

@@ -9,6 +9,8 @@ pub struct Decoder<'a> {
     rest: &'a [u8],
     /// Whether more data follows this decoder's.
     is_followed: bool,
+    /// Whether lines end in a carriage return alone, once one has ended.
+    ends_in_return: Option<bool>,
     options: &'a CopyOptions,
     columns: &'a [Column],
     context: &'a Context,
@@ -41,6 +43,7 @@ impl<'a> Decoder<'a> {
         Ok(Self {
             rest: data,
             is_followed: false,
+            ends_in_return: None,
             options,
             columns,
             context,
@@ -67,6 +70,8 @@ impl<'a> Decoder<'a> {
                 data.split_at(row_end(data, piece_bytes, options).unwrap_or(data.len()));
             decoders.push(Self {
                 is_followed: !data.is_empty(),
+                // Pieces are cut at line feeds.
+                ends_in_return: (!decoders.is_empty()).then_some(false),
                 ..Self::new(piece, options, columns, context)?
             });
         }
@@ -189,6 +194,13 @@ impl<'a> Decoder<'a> {
             [b'\r' | b'\n', ..] => (1, true),
             _ => (1, false),
         };
+        let is_return = data[end..end + separator] == *b"\r";
+        if ends_line && separator > 0 && *self.ends_in_return.get_or_insert(is_return) != is_return
+        {
+            return Err(malformed("a line ends in another way than the first").with_hint(
+                "Within a value, write \\r or \\n, or in CSV, put the value in quotes.",
+            ));
+        }
         self.rest = &data[end + separator..];
         Ok(Field { raw: &data[..end], is_escaped, ends_line })
     }

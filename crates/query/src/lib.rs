@@ -30,8 +30,8 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Binder, Bound, ClockUse, ColumnUse, RelationUse, Typed, is_catalog_name, is_value_word,
-    type_from,
+    Binder, Bound, ClockUse, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name,
+    is_value_word, type_from,
 };
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};

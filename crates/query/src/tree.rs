@@ -382,6 +382,18 @@ impl Node {
         std::iter::from_fn(move || pending.pop().inspect(|node| pending.extend(node.inputs())))
     }
 
+    /// Whether a second run may give other values.
+    pub fn draws(&self) -> bool {
+        self.nodes().flat_map(Self::exprs).flat_map(Expr::terms).any(|term| match term {
+            Expr::Host { function, .. } => function.volatile,
+            Expr::Subquery { query, .. } if !query.free.is_empty() => {
+                query.outputs.iter().any(Expr::is_volatile)
+                    || crate::with_stack(|| query.node.draws())
+            }
+            _ => false,
+        })
+    }
+
     /// The slots that it or anything below it fills.
     pub fn filled(&self) -> Slots {
         let mut filled = Slots::new();

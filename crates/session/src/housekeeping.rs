@@ -1,5 +1,5 @@
 //! What a projection does unasked: committing its read log, moving the retention horizon, and
-//! deleting old request ids.
+//! deleting old request ids and the keys of dropped tables.
 //!
 //! Every projection does each. The work is in ordinary transactions, so two at once is harmless.
 
@@ -37,6 +37,16 @@ impl Engine {
                 }
             }
         };
+        let leftovers = async {
+            loop {
+                sleep(RETENTION_INTERVAL).await;
+                if self.0.projection.status().state == State::Serving
+                    && let Err(error) = self.delete_leftovers().await
+                {
+                    tracing::debug!(%error, "the keys of dropped tables were not deleted");
+                }
+            }
+        };
         let sweeps = async {
             loop {
                 sleep(MEAN_SWEEP_INTERVAL.mul_f64(rand::random_range(0.0..2.0))).await;
@@ -46,7 +56,16 @@ impl Engine {
             }
         };
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
-        tokio::join!(read_log, retention, sweeps, self.end_locked_out_sessions());
+        tokio::join!(read_log, retention, leftovers, sweeps, self.end_locked_out_sessions());
+    }
+
+    async fn delete_leftovers(&self) -> Result<()> {
+        let engine = self.clone();
+        let finding = tokio::task::spawn_blocking(move || engine.0.writer.find_leftovers());
+        match finding.await.map_err(|error| SqlError::internal(error.to_string()))?? {
+            Some(leftovers) => self.0.writer.delete_leftovers(leftovers).await,
+            None => Ok(()),
+        }
     }
 
     /// Deletes the records of request ids that have expired, and counts them.

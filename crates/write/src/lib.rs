@@ -32,6 +32,7 @@ pub use errors::{commit_error, read_error, write_error};
 pub use identity::{Drawn, key as counter_key, last_reserved};
 pub use plan::{Plan, is_insert, is_write};
 pub use run::{Execution, Moved, Outcome};
+pub use sweep::Leftovers;
 pub use wait_budget::WaitBudget;
 pub use writer::{FollowUp, SettingCheck, Stopped, Writer};
 

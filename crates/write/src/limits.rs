@@ -11,6 +11,8 @@ pub const MAX_KEY_COLUMNS: usize = 32;
 pub const MAX_INDEXES: usize = 64;
 /// Tables and views together.
 pub const MAX_RELATIONS: usize = 10_000;
+/// The last space that has an OID: its number, and then one byte, in 32 bits.
+pub const MAX_SPACE: usize = (1 << 24) - 1;
 pub const MAX_ROLES: usize = 100_000;
 pub const MAX_NAME_BYTES: usize = 63;
 /// An encoded key or index entry.

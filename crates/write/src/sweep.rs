@@ -4,68 +4,110 @@
 //! cluster has a horizon, its keys are deleted a batch at a time. No query sees those deletes:
 //! positions that have the table are earlier. The disk is freed when the horizon passes them.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::VecDeque;
+use std::ops::Range;
 
-use daybook_catalog::spaces;
+use daybook_catalog::{Catalog, spaces};
+use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position, Space};
-use daybook_projection::Transaction;
-use daybook_store::{Reader, Snapshot};
+use daybook_store::Reader;
 use daybook_value::Result;
 
 use crate::errors::write_error;
 use crate::{Writer, keys};
 
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_KEY_BYTES: usize = 256 << 10;
+const BATCH_READ_BYTES: usize = 64 << 20;
 
-/// Deletes one batch, if there is anything to delete.
-pub(crate) async fn step(writer: &Writer, wait_limit: Duration) -> Result<()> {
-    let latest = writer.projection.view().latest();
-    if latest.horizon() == Position::ORIGIN || unswept(writer, &latest)?.is_empty() {
-        return Ok(());
+/// How far this process has looked. Its size follows the tables that exist, not those that have.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// Of the catalog that `unused` is from.
+    version: Option<Position>,
+    unused: Vec<Range<u32>>,
+    /// The parts of those spaces that may still have keys. Nothing writes there any more.
+    left: VecDeque<KeyRange>,
+}
+
+/// Keys to delete.
+pub struct Leftovers {
+    seen_at: Position,
+    keys: Vec<Vec<u8>>,
+}
+
+impl Writer {
+    /// The next batch. This may read for long, so call it where it holds up nothing.
+    pub fn find_leftovers(&self) -> Result<Option<Leftovers>> {
+        let mut progress = self.sweep.lock();
+        let latest = self.projection.view().latest();
+        if latest.horizon() == Position::ORIGIN {
+            return Ok(None);
+        }
+        progress.follow(&*self.catalogs.of(&latest)?);
+        let keys = progress.next_keys(&latest)?;
+        Ok((!keys.is_empty()).then(|| Leftovers { seen_at: latest.position(), keys }))
     }
-    let label = Label { reason: "retention", ..Label::default() };
-    let sweeping = writer.transact(latest.position(), label, wait_limit, |txn| {
-        for (space, rest) in unswept(writer, txn.snapshot())? {
-            // Writing the progress reads it, so of two projections only one sweeps a batch.
-            let resume = delete_some(txn, &rest)?;
-            keys::set(txn, progress_key(space), Some(resume))?;
-            if txn.written_bytes() >= BATCH_BYTES {
-                break;
+
+    /// Does nothing if any projection has deleted a batch since these were found.
+    pub async fn delete_leftovers(&self, Leftovers { seen_at, keys }: Leftovers) -> Result<()> {
+        let label = Label { reason: "retention", ..Label::default() };
+        let mark = [spaces::SWEEPS.prefix(); 2].concat();
+        let sweeping = self.transact(seen_at, label, OWN_WAIT_LIMIT, |txn| {
+            if txn.get(&mark)?.is_some_and(|last| last.position > seen_at) {
+                return Ok(());
+            }
+            keys::set(txn, mark.clone(), Some(seen_at.get().to_be_bytes().to_vec()))?;
+            // No history will show these deletes, so they need not carry the rows into the log again.
+            keys.iter().try_for_each(|key| txn.delete(key.clone(), Vec::new()).map_err(write_error))
+        });
+        sweeping.await.map(drop)
+    }
+}
+
+impl Progress {
+    /// Adds the spaces that have fallen out of use.
+    fn follow(&mut self, catalog: &Catalog) {
+        if self.version.replace(catalog.version()) == Some(catalog.version()) {
+            return;
+        }
+        let known = std::mem::replace(&mut self.unused, catalog.unused_spaces());
+        let mut known = known.into_iter().peekable();
+        let mut add = |start, end| {
+            let [start, end] = [start, end].map(|space| Space(space).prefix().to_vec());
+            self.left.extend((start < end).then_some(KeyRange { start, end }));
+        };
+        // Runs only grow, so each old one lies within a new one.
+        for run in &self.unused {
+            let mut start = run.start;
+            while let Some(old) = known.next_if(|old| old.end <= run.end) {
+                add(start, old.start);
+                start = old.end;
+            }
+            add(start, run.end);
+        }
+    }
+
+    /// It moves on only to the first key that it finds, since the batch may not commit.
+    fn next_keys(&mut self, reader: &dyn Reader) -> Result<Vec<Vec<u8>>> {
+        let (mut keys, mut key_bytes, mut read_bytes, mut place) = (Vec::new(), 0, 0, 0);
+        while let Some(range) = self.left.get_mut(place) {
+            let mut rows = reader.scan(range)?;
+            while let Some(row) = rows.next()? {
+                if keys.is_empty() {
+                    range.start = row.key.to_vec();
+                }
+                keys.push(row.key.to_vec());
+                (key_bytes, read_bytes) = (key_bytes + row.key.len(), read_bytes + row.value.len());
+                if key_bytes >= BATCH_KEY_BYTES || read_bytes >= BATCH_READ_BYTES {
+                    return Ok(keys);
+                }
+            }
+            if keys.is_empty() {
+                self.left.pop_front();
+            } else {
+                place += 1;
             }
         }
-        Ok(())
-    });
-    sweeping.await.map(drop)
-}
-
-/// Its value is the key to go on from, or empty once the space is.
-fn progress_key(space: Space) -> Vec<u8> {
-    [spaces::SWEEPS.prefix(), space.prefix()].concat()
-}
-
-fn unswept(writer: &Writer, snapshot: &Snapshot) -> Result<BTreeMap<Space, KeyRange>> {
-    let catalog = writer.catalogs.of(snapshot)?;
-    let mut left: BTreeMap<_, _> = catalog.unused_spaces().map(|s| (s, s.range())).collect();
-    let mut marks = snapshot.scan(&spaces::SWEEPS.range())?;
-    while let Some(mark) = marks.next()? {
-        let Some(space) = Space::of(&mark.key[Space::PREFIX_BYTES..]) else { continue };
-        if let Some(rest) = left.remove(&space).filter(|_| !mark.value.is_empty()) {
-            left.insert(space, KeyRange { start: mark.value.to_vec(), ..rest });
-        }
+        Ok(keys)
     }
-    Ok(left)
-}
-
-/// Returns the new progress. Nothing writes to the range any more, so the scan is not recorded.
-fn delete_some(txn: &mut Transaction, range: &KeyRange) -> Result<Vec<u8>> {
-    let mut rows = txn.snapshot().scan(range)?;
-    while let Some(row) = rows.next()? {
-        if txn.written_bytes() >= BATCH_BYTES {
-            return Ok(row.key.to_vec());
-        }
-        // No history will show this delete, so it need not carry the row into the log again.
-        txn.delete(row.key.to_vec(), Vec::new()).map_err(write_error)?;
-    }
-    Ok(Vec::new())
 }

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
-use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, ReadAt, Transaction};
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
 
 use crate::ddl::backfill::{self, Build};
 use crate::identity::Reserves;
@@ -22,6 +22,7 @@ pub struct Writer {
     pub(crate) reserves: Reserves,
     /// For the transactions that this crate starts itself.
     pub(crate) catalogs: CatalogCache,
+    pub(crate) sweep: Mutex<sweep::Progress>,
     pub(crate) check_setting: SettingCheck,
 }
 
@@ -113,6 +114,7 @@ impl Writer {
             key,
             reserves: Reserves::default(),
             catalogs: CatalogCache::default(),
+            sweep: Mutex::default(),
             check_setting: |_, _| Err(SqlError::unsupported("ALTER ROLE ... SET")),
         }
     }
@@ -162,13 +164,11 @@ impl Writer {
         keys::write_catalog(txn, &old, &mended).map(drop)
     }
 
-    /// Moves the horizon if the retention period has passed over more history, and works at
-    /// what dropped tables have left. Call it about once
+    /// Moves the horizon if the retention period has passed over more history. Call it about once
     /// a second. `wall`, this machine's clock, can only hold expiry back: the log's clock decides
     /// what may expire.
     pub async fn step_retention(&self, wall: Timestamp) -> Result<()> {
-        retention::step(self, wall).await?;
-        sweep::step(self, OWN_WAIT_LIMIT).await
+        retention::step(self, wall).await
     }
 
     /// Runs `work` as a transaction of its own at `floor` or later, as often as it takes.

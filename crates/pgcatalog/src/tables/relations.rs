@@ -1,6 +1,9 @@
 //! Tables, views and indexes, with their columns and constraints.
 
+use std::ops::ControlFlow;
+
 use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing};
+use daybook_query::{ast, identifier, is_value_word, parse_expr};
 use daybook_value::Value;
 
 use super::roles::acl;
@@ -182,6 +185,22 @@ fn attnums(table: &Table, places: &[usize]) -> Value {
     array(places.iter().map(|&place| attnum(&table.columns[place])))
 }
 
+/// The columns that a check reads, in the order written. NULL if there are none.
+fn columns_in(table: &Table, check: &str) -> Value {
+    let Ok(test) = parse_expr(check) else { return Value::Null };
+    let mut places = Vec::new();
+    let _ = ast::visit_expressions(&test, |part| {
+        if let ast::Expr::Identifier(name) = part
+            && !is_value_word(name)
+            && let Some(place) = table.place(&identifier(name)).filter(|it| !places.contains(it))
+        {
+            places.push(place);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    if places.is_empty() { Value::Null } else { attnums(table, &places) }
+}
+
 fn index_row(table: &Table, index: &Index) -> Row {
     let places = || index.columns.iter();
     row![
@@ -209,9 +228,10 @@ fn constraint_row(schema: Schema, table: &Table, (oid, constraint): (Oid, Constr
             let (oid, columns) = (index_oid(table.id, index.space), attnums(table, &index.columns));
             (row![&*index.name, kind, oid, columns, Value::Null], not_foreign)
         }
-        Constraint::Check(check) => {
-            (row![&*check.name, "c", 0, Value::Null, &*check.expression], not_foreign)
-        }
+        Constraint::Check(check) => (
+            row![&*check.name, "c", 0, columns_in(table, &check.expression), &*check.expression],
+            not_foreign,
+        ),
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
             let target = schema.parent(key).map(|(parent, places)| attnums(parent, places));

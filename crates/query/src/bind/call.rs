@@ -211,12 +211,12 @@ impl Binder<'_> {
 
     fn null_if(&mut self, left: &Typed, right: &Typed) -> Result<Typed> {
         let (_, [ty, _]) = super::compare::resolve_test("=", left.ty, right.ty)?;
-        // The result has the type that `=` gives its left side, unless that only widens an integer.
-        let ty = if ty == left.ty.base() || ty.is_integer() && left.ty.is_integer() {
-            left.ty
-        } else {
-            ty
-        };
+        // The result has the type that `=` gives its left side. PostgreSQL has an `=` for any two
+        // integers, floats, or dates and timestamps, so those keep their own.
+        let is_kept = ty == left.ty.base()
+            || ty.is_integer() && left.ty.is_integer()
+            || super::coerce::widens(left.ty, ty);
+        let ty = if is_kept { left.ty } else { ty };
         let result = self.copy(left)?;
         let result = self.coerce(result, ty, Coercion::Implicit)?;
         let equal = self.compare(Comparison::Eq, left.clone(), right.clone())?;

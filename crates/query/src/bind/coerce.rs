@@ -7,7 +7,7 @@ use daybook_value::{
 use sqlparser::ast;
 
 use super::scope::Column;
-use super::{Binder, ClockUse, Query, Typed};
+use super::{Binder, ClockUse, Purpose, Query, Typed};
 use crate::Expr;
 
 impl Typed {
@@ -32,6 +32,16 @@ pub(super) fn shared_type(construct: &str, types: &[Type]) -> Result<Type> {
         }
         _ => common_type(construct, types).map(Type::base),
     }
+}
+
+/// Whether `to` is a wider float than `from`, or a wider kind of date.
+pub(super) fn widens(from: Type, to: Type) -> bool {
+    matches!(
+        (from, to),
+        (Type::Float4, Type::Float8)
+            | (Type::Date, Type::Timestamp(_))
+            | (Type::Date | Type::Timestamp(_), Type::TimestampTz(_))
+    )
 }
 
 /// Refuses a type that cannot be sorted or grouped.
@@ -81,6 +91,13 @@ impl Binder<'_> {
         if let Some(constant) = expr.as_const()
             && !to.element().unwrap_or(to).is_oid()
         {
+            self.refuse_new(
+                self.purpose == Purpose::NewDefinition
+                    && from == Type::Unknown
+                    && cast.dependence_for(constant) == Dependence::Clock,
+                "a constant such as 'now' or 'today' in a definition",
+                "Write now() or current_date for the time of each use, or else give the date.",
+            )?;
             let is_instant = matches!(to.element().unwrap_or(to), Type::TimestampTz(_));
             let is_fixed = is_instant && cast.zone.is_some();
             let known = if is_fixed { Dependence::Settings } else { Dependence::Immutable };

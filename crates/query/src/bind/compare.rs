@@ -3,7 +3,7 @@
 use daybook_value::{Coercion, Function, Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
-use super::coerce::{shared_type, types_of};
+use super::coerce::shared_type;
 use super::{Binder, Typed, unsupported};
 use crate::{Comparison, Expr, Test, identifier};
 
@@ -167,19 +167,23 @@ impl Binder<'_> {
             return parts.collect::<Result<_>>().map(Expr::Or);
         }
         let input = self.bind_expr(input)?;
-        let items = list.iter().map(|item| self.bind_expr(item)).collect::<Result<Vec<_>>>()?;
-        let types = [vec![input.ty], types_of(&items)].concat();
-        let is_fixed = items.len() > 1 && items.iter().all(|item| item.expr.slots().is_empty());
-        if is_fixed
+        let mut items = list.iter().map(|item| self.bind_expr(item)).collect::<Result<Vec<_>>>()?;
+        // The items that read no column share a type.
+        let is_fixed = |item: &Typed| item.expr.slots().is_empty();
+        let fixed = items.iter().filter(|item| is_fixed(item)).map(|item| item.ty);
+        let types: Vec<_> = [input.ty].into_iter().chain(fixed).collect();
+        let mut parts = Vec::new();
+        if types.len() > 2
             && let Ok(ty) = shared_type("IN", &types).map(Type::base)
             && ty.array().is_some()
         {
+            let fixed = items.extract_if(.., |item| is_fixed(item)).collect();
             let (test, [input_type, item_type]) = self.test("=", input.ty, ty)?;
+            let input = if items.is_empty() { input.clone() } else { self.copy(&input)? };
             let input = self.coerce(input, input_type, Coercion::Implicit)?;
-            let items = self.coerce_all(items, std::iter::repeat(item_type))?;
-            return Ok(quantified(test, false, input, array_of(items)));
+            let fixed = self.coerce_all(fixed, std::iter::repeat(item_type))?;
+            parts.push(quantified(test, false, input, array_of(fixed)));
         }
-        let mut parts = Vec::new();
         for item in items {
             let input = self.copy(&input)?;
             parts.push(self.compare(Comparison::Eq, input, item)?);

@@ -12,7 +12,7 @@ use sqlparser::ast;
 use super::coerce::{check_ordered, shared_type};
 use super::query::{keeps_duplicates, slots_in};
 use super::scope::{Column, rename};
-use super::{Binder, Query, refuse};
+use super::{Binder, Purpose, Query, refuse};
 use crate::expr::SubqueryKind;
 use crate::tree::{Generator, Node, Source};
 use crate::{Expr, Slot, identifier};
@@ -35,6 +35,8 @@ enum Meaning {
     },
     /// Within its own recursive part, the name means the last round's rows.
     Work { slot: Slot, columns: Vec<Column>, used: bool },
+    /// Under `RECURSIVE`, a name hides a table even before it is defined.
+    Undefined,
 }
 
 /// Copies syntax on a stack deep enough for the longest chain of operators.
@@ -45,6 +47,10 @@ pub(super) fn copy_syntax<T: Clone>(syntax: &T) -> T {
 impl Binder<'_> {
     pub(super) fn bind_with(&mut self, with: &ast::With) -> Result<()> {
         let ast::With { with_token: _, recursive, cte_tables } = with;
+        if *recursive && self.purpose() != Purpose::StoredDefinition {
+            let names = cte_tables.iter().map(|cte| identifier(&cte.alias.name));
+            self.ctes.extend(names.map(|name| Cte { name, meaning: Meaning::Undefined }));
+        }
         let first = self.ctes.len();
         for cte in cte_tables {
             let ast::Cte { alias, query: _, from, materialized, closing_paren_token: _ } = cte;
@@ -111,6 +117,10 @@ impl Binder<'_> {
                 });
                 self.ctes.extend(later);
                 query.map(Some)
+            }
+            Meaning::Undefined => {
+                Err(SqlError::unsupported(format_args!("using the WITH query \"{name}\" here"))
+                    .with_hint("Define it earlier, or use it on the right of its own UNION."))
             }
             Meaning::Work { used: true, .. } => {
                 let message = format!(

@@ -142,10 +142,14 @@ impl Binder<'_> {
                 let one = E::value(ast::Value::Number("1".to_owned(), false));
                 let from = substring_from.as_deref().or(substring_for.is_some().then_some(&one));
                 let args = [Some(&**expr), from, substring_for.as_deref()];
-                self.call_of(
-                    if *shorthand { "substr" } else { "substring" },
-                    args.into_iter().flatten(),
-                )
+                let args = self.bind_exprs(args.into_iter().flatten())?;
+                let is_pattern = |arg: &Typed| arg.ty == Type::Unknown && arg.expr != Expr::NULL;
+                self.refuse_new(
+                    !shorthand && args.len() == 3 && args[1..].iter().all(is_pattern),
+                    "substring with a pattern and its escape",
+                    "For a start and a length, cast one of them to integer, or use substr.",
+                )?;
+                self.builtin(if *shorthand { "substr" } else { "substring" }, args)
             }
             E::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let characters =

@@ -56,6 +56,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn join_tree(&mut self, item: &ast::TableWithJoins) -> Result<(Node, Scope)> {
+        let is_full = |it: &ast::Join| matches!(it.join_operator, ast::JoinOperator::FullOuter(_));
+        let before = self.in_full_join;
+        self.in_full_join |= item.joins.iter().any(is_full);
+        let bound = self.joins(item);
+        self.in_full_join = before;
+        bound
+    }
+
+    fn joins(&mut self, item: &ast::TableWithJoins) -> Result<(Node, Scope)> {
         let (mut node, mut scope) = self.joined_factor(&item.relation)?;
         for join in &item.joins {
             use ast::JoinOperator as J;
@@ -208,12 +217,12 @@ impl Binder<'_> {
         Ok(Node::Append { slots, branches: vec![matched, unmatched] })
     }
 
-    /// A join may run an item again for each row of the others. So one that draws values is run
+    /// A full join has two copies of each item. So one that draws values is run
     /// once and kept, unless it depends on a row or is inside a query that may.
     fn joined_factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {
         let was_volatile = std::mem::take(&mut self.is_volatile);
         let bound = self.factor(factor);
-        let draws = self.is_volatile;
+        let draws = self.is_volatile && self.in_full_join;
         self.is_volatile |= was_volatile;
         let (node, scope) = bound?;
         let is_derived = !matches!(factor, ast::TableFactor::NestedJoin { .. })

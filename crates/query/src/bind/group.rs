@@ -37,6 +37,7 @@ impl Binder<'_> {
         for item in items.iter().flat_map(super::compare::fields) {
             // Unlike in ORDER BY, a column of the input wins over an output of the same name.
             let is_input = matches!(item, ast::Expr::Identifier(name) if find(&self.level().scope.columns, &identifier(name))?.is_some());
+            self.refuse_bracketed_name(item, outputs)?;
             let key = match if is_input { None } else { output_named(item, outputs, "GROUP BY")? } {
                 Some(place) => {
                     self.settle_columns(&mut outputs[place..=place])?;
@@ -66,6 +67,20 @@ impl Binder<'_> {
             keys.push(key);
         }
         Ok((!items.is_empty()).then_some(keys))
+    }
+
+    /// PostgreSQL takes it for the input's column. In stored views it is the output's.
+    fn refuse_bracketed_name(&mut self, item: &ast::Expr, outputs: &[Column]) -> Result<()> {
+        let ast::Expr::Nested(inner) = item else { return Ok(()) };
+        let ast::Expr::Identifier(name) = &**inner else {
+            return crate::with_stack(|| self.refuse_bracketed_name(inner, outputs));
+        };
+        let (name, inputs) = (identifier(name), &self.level().scope.columns);
+        let differ = inputs.iter().filter(|input| input.name == name).any(|input| {
+            outputs.iter().any(|output| output.name == name && output.value != input.value)
+        });
+        let form = "grouping by a name in brackets that is both an input and another output";
+        self.refuse_new(differ, form, "Leave out the brackets, or give the output's number.")
     }
 
     /// Groups `input`, and rewrites the expressions `above` to read the groups' slots.

@@ -83,6 +83,19 @@ pub struct Binder<'a> {
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
+    /// Whether the item being bound is on a side of a full join.
+    in_full_join: bool,
+    purpose: Purpose,
+}
+
+/// What the text being bound is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Statement,
+    /// A view, check or default that is about to be stored.
+    NewDefinition,
+    /// One that has been, and must still bind, whatever has been refused since.
+    StoredDefinition,
 }
 
 struct OpenView {
@@ -247,7 +260,26 @@ impl<'a> Binder<'a> {
             histories: Vec::new(),
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
+            in_full_join: false,
+            purpose: Purpose::Statement,
         }
+    }
+
+    #[must_use]
+    pub fn with_purpose(self, purpose: Purpose) -> Self {
+        Self { purpose, ..self }
+    }
+
+    fn purpose(&self) -> Purpose {
+        if self.views.is_empty() { self.purpose } else { Purpose::StoredDefinition }
+    }
+
+    /// Refuses a form that PostgreSQL reads in another way, unless it is stored already.
+    fn refuse_new(&self, is_found: bool, form: &str, hint: &str) -> Result<()> {
+        if is_found && self.purpose() != Purpose::StoredDefinition {
+            return Err(SqlError::unsupported(form).with_hint(hint));
+        }
+        Ok(())
     }
 
     /// Binds a query that stands alone: it does not see the tables in scope.
@@ -275,16 +307,22 @@ impl<'a> Binder<'a> {
         Ok(scan.slots)
     }
 
-    /// The same, for columns that can only be named with the alias, as in `excluded.drug`.
+    /// The same, for a second row of a table, as in `excluded.drug`. A bare name could mean either,
+    /// except that of a hidden column.
     pub fn add_qualified_table(&mut self, table: &Arc<Table>, alias: &str) -> Result<TableSlots> {
-        let (scan, scope) = self.scan(table, alias, Versions::Live)?;
-        self.level().scope.extend(Scope { columns: Vec::new(), ..scope })?;
+        let (scan, mut scope) = self.scan(table, alias, Versions::Live)?;
+        scope.columns.retain(|column| !column.hidden);
+        self.level().scope.extend(scope)?;
         Ok(scan.slots)
     }
 
-    /// Takes the alias of [`Binder::add_qualified_table`] out of scope again.
+    /// Takes the table of [`Binder::add_qualified_table`] out of scope again.
     pub fn remove_qualified_table(&mut self, alias: &str) {
-        self.level().scope.tables.retain(|table| table.name != alias);
+        let Scope { tables, columns } = &mut self.level().scope;
+        for table in tables.extract_if(.., |table| table.name == alias) {
+            let own = slots_of(table.columns.iter().map(|column| &column.value.expr));
+            columns.retain(|column| !column.value.expr.reads_any(&own));
+        }
     }
 
     /// Makes a statement's WITH queries visible to all that is bound later.

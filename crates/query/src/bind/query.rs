@@ -51,6 +51,11 @@ impl Binder<'_> {
             }) => items,
             Some(other) => return Err(unsupported(other)),
         };
+        self.refuse_new(
+            comes_before_inner_limit(query),
+            "ORDER BY or OFFSET after brackets that hold a LIMIT",
+            "Put the clauses together, or make the inner query an item of FROM.",
+        )?;
         with_stack(|| {
             let outer_ctes = self.ctes.len();
             with.iter().try_for_each(|with| self.bind_with(with))?;
@@ -329,6 +334,25 @@ impl Binder<'_> {
         });
         fresh.collect()
     }
+}
+
+/// PostgreSQL joins the clauses after brackets to those inside, and so applies these ones first.
+fn comes_before_inner_limit(outer: &ast::Query) -> bool {
+    let offsets = |query: &ast::Query| {
+        matches!(query.limit_clause, Some(ast::LimitClause::LimitOffset { offset: Some(_), .. }))
+    };
+    let (mut sorts, mut skips) = (outer.order_by.is_some(), offsets(outer));
+    let mut body = &*outer.body;
+    while let ast::SetExpr::Query(inner) = body {
+        // It refuses a clause that is given twice.
+        sorts &= inner.order_by.is_none();
+        skips &= !offsets(inner);
+        if (sorts || skips) && (inner.limit_clause.is_some() || inner.fetch.is_some()) {
+            return true;
+        }
+        body = &inner.body;
+    }
+    false
 }
 
 pub(super) fn keeps_duplicates(quantifier: ast::SetQuantifier) -> Result<bool> {

@@ -91,6 +91,8 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     nested::refuse_by_opening(&tokens)?;
     respell::role_statement(&mut tokens);
     respell::is_null(&mut tokens);
+    respell::not_exists(&mut tokens);
+    respell::refuse_unicode_names(&tokens)?;
     respell::select_before_conflict(&mut tokens);
     respell::refuse_other_comments(&tokens)?;
     respell::refuse_dropped_words(&tokens)?;

@@ -62,6 +62,50 @@ pub(super) fn is_null(tokens: &mut Vec<TokenWithSpan>) {
     }
 }
 
+/// Makes `NOT EXISTS (...) IS NULL` a `NOT (EXISTS (...)) IS NULL`, and so for other operators. The
+/// parser would apply `NOT` first.
+pub(super) fn not_exists(tokens: &mut Vec<TokenWithSpan>) {
+    let binds_tighter = |next: &TokenWithSpan| match &next.token {
+        Token::Word(_) => {
+            ["is", "notnull", "in", "between", "not"].iter().any(|it| is_word(next, it))
+        }
+        other => !matches!(other, Token::Comma | Token::RParen | Token::RBracket),
+    };
+    let (mut open, mut added) = (Vec::new(), std::collections::BTreeMap::new());
+    for (place, token) in tokens.iter().enumerate() {
+        if token.token == Token::LParen {
+            open.push(place);
+        } else if token.token == Token::RParen
+            && let Some(start) = open.pop()
+            && let [.., not, exists] = &tokens[..start]
+            && is_word(not, "not")
+            && is_word(exists, "exists")
+            && tokens.get(place + 1).is_some_and(binds_tighter)
+        {
+            added.extend([(start - 1, Token::LParen), (place, Token::RParen)]);
+        }
+    }
+    if !added.is_empty() {
+        for (place, token) in std::mem::take(tokens).into_iter().enumerate() {
+            tokens.extend(added.remove(&place).map(TokenWithSpan::wrap).into_iter().chain([token]));
+        }
+    }
+}
+
+/// Refuses `U&"\0061"`, in which the parser would see the operator `&`.
+pub(super) fn refuse_unicode_names(tokens: &[TokenWithSpan]) -> Result<()> {
+    let is_one = |three: &[TokenWithSpan]| {
+        three[1].token == Token::Ampersand
+            && is_word(&three[0], "u")
+            && matches!(&three[2].token, Token::Word(name) if name.quote_style.is_some())
+            && three.windows(2).all(|pair| pair[0].span.end == pair[1].span.start)
+    };
+    if tokens.windows(3).any(is_one) {
+        return Err(SqlError::unsupported("a name with Unicode escapes"));
+    }
+    Ok(())
+}
+
 /// Refuses other dialects' column options, which the parser reads and leaves out of its tree.
 pub(super) fn refuse_dropped_words(tokens: &[TokenWithSpan]) -> Result<()> {
     const DROPPED: [&str; 3] = ["auto_increment", "autoincrement", "identity"];

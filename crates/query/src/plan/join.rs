@@ -76,7 +76,7 @@ impl Planner<'_> {
         slots: &Slots,
         ordered: bool,
     ) -> Result<Graph> {
-        let mut relations = Vec::new();
+        let mut relations = Vec::<Relation>::new();
         for (index, Member { node, kind, on, ordinal }) in members.into_iter().enumerate() {
             let (mut on, last) = sorter.sort_out(on);
             let lateral = sorter.members_of(&node.free(&[]));
@@ -86,6 +86,9 @@ impl Planner<'_> {
                     .flat_map(|edge| edge.members.clone())
                     .chain(sorter.members_of(&slots_of(&last))),
             );
+            // A lateral member would draw again for each row of whatever came before it.
+            after.extend((0..index).filter(|&it| relations[it].draws && relations[it].is_lateral));
+            let draws = matches!(kind, JoinKind::Inner | JoinKind::Left) && node.draws();
             after.retain(|&other| other != index);
             let own_edges = if kind == JoinKind::Inner { &mut edges } else { &mut on };
             let local: Vec<_> = own_edges
@@ -115,6 +118,7 @@ impl Planner<'_> {
                 filled,
                 after,
                 is_lateral,
+                draws,
                 local,
                 on,
                 last,

@@ -40,6 +40,8 @@ pub(super) struct Relation {
     /// The members that must come before it.
     pub after: Vec<usize>,
     pub is_lateral: bool,
+    /// A second run would give other values.
+    pub draws: bool,
     /// The conditions on its slots alone.
     pub local: Vec<Expr>,
     /// The rest of an outer, semi or anti join's own conditions: early ones, and last ones.
@@ -95,6 +97,8 @@ struct Progress {
     rows: f64,
     /// Slots that are all equal, and that the rows rise in.
     leading: Vec<Slot>,
+    /// They cannot give more than one row.
+    is_single: bool,
 }
 
 /// An equality between the outer rows and the member being added.
@@ -170,12 +174,18 @@ impl Graph {
     fn grow(&self, first: usize, contenders: usize) -> Progress {
         let count = self.relations.len();
         let leading = self.relations[first].alone.order.first().copied().into_iter().collect();
-        let mut progress =
-            Progress { joined: vec![false; count], choices: Vec::new(), rows: 1.0, leading };
+        let mut progress = Progress {
+            joined: vec![false; count],
+            choices: Vec::new(),
+            rows: 1.0,
+            leading,
+            is_single: true,
+        };
         let mut next = Some(self.turn(&progress, first));
         while let Some(choice) = next {
             progress.joined[choice.member] = true;
             progress.rows = choice.rows;
+            progress.is_single &= self.relations[choice.member].is_single();
             for edge in &self.edges {
                 if progress.has(&edge.members)
                     && let Expr::Compare { op: Comparison::Eq, left, right } = &edge.condition
@@ -270,6 +280,12 @@ impl Graph {
     }
 }
 
+impl Relation {
+    fn is_single(&self) -> bool {
+        self.node.nodes().all(|node| matches!(node, Node::Join(_) | Node::Compute { .. }))
+    }
+}
+
 impl Progress {
     fn has(&self, members: &[usize]) -> bool {
         members.iter().all(|&member| self.joined[member])
@@ -296,11 +312,13 @@ fn access(
         let cost = alone.cost
             + strain * alone.rows * cost::HASH_BUILD
             + outer_rows * (cost::HASH_PROBE + fan_out * cost::ROW);
-        options.push((
-            Access::Hash { outer_keys, inner_keys },
-            keys.iter().map(|key| key.place).collect(),
-            cost,
-        ));
+        let ensured = keys.iter().map(|key| key.place).collect();
+        let hash = (Access::Hash { outer_keys, inner_keys }, ensured, cost);
+        if relation.draws && !progress.is_single {
+            // Every other way would run it again for each outer row.
+            return hash;
+        }
+        options.push(hash);
     }
     if let Some((step, _)) = relation
         .driven

@@ -408,6 +408,9 @@ fn fetch(words: &mut Words<'_>, is_move: bool) -> Result<Command> {
         Some(all) if all.is("all") => Some(u64::MAX),
         next => next.and_then(|number| number.text.parse().ok()),
     };
+    if count == Some(0) && !is_move {
+        return Err(SqlError::unsupported("fetching a cursor's current row again"));
+    }
     count.inspect(|_| _ = words.advance());
     words.eat_any(&["from", "in"]);
     Ok(Command::Fetch { name: words.name()?, count: count.unwrap_or(1), is_move })

@@ -12,6 +12,7 @@ mod like;
 mod math;
 mod number_format;
 mod pattern;
+mod pattern_syntax;
 mod quote;
 pub(crate) mod resolve;
 mod set;

@@ -2,7 +2,6 @@
 //! look-around are refused.
 
 use std::cell::{OnceCell, RefCell};
-use std::fmt::Write;
 use std::rc::Rc;
 
 use regex_automata::meta::Regex;
@@ -11,10 +10,11 @@ use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
 use super::like::escape_character;
+use super::pattern_syntax::{Translation, invalid, translate};
 use super::resolve::params::*;
 use super::{ScalarFn, Scalars};
 use crate::value::check_size;
-use crate::{Result, SqlError, SqlState, Value};
+use crate::{Result, SqlError, Value};
 
 /// How many compiled patterns each thread keeps.
 const CACHED_PATTERNS: usize = 16;
@@ -59,6 +59,7 @@ pub(super) fn register(r: &mut Scalars) {
 struct Pattern {
     source: String,
     flags: String,
+    translation: Translation,
     /// Finds where the first match starts.
     first: Regex,
     /// From that start, finds the longest match, as POSIX wants. Compiled on first use.
@@ -72,9 +73,11 @@ impl Pattern {
             if let Some(known) = recent.iter().find(|p| p.source == source && p.flags == flags) {
                 return Ok(known.clone());
             }
-            let first = compile(source, flags, MatchKind::LeftmostFirst)?;
+            let translation = read(source, flags)?;
+            let first = compile(&translation, MatchKind::LeftmostFirst)?;
             let (source, flags) = (source.to_owned(), flags.to_owned());
-            let pattern = Rc::new(Self { source, flags, first, longest: OnceCell::new() });
+            let pattern =
+                Rc::new(Self { source, flags, translation, first, longest: OnceCell::new() });
             recent.truncate(CACHED_PATTERNS - 1);
             recent.insert(0, pattern.clone());
             Ok(pattern)
@@ -85,16 +88,15 @@ impl Pattern {
     fn matches<'a>(&'a self, text: &'a str) -> Result<impl Iterator<Item = Captures> + 'a> {
         let longest = match self.longest.get() {
             Some(longest) => longest,
-            None if translate(&self.source)?.is_lazy => {
-                self.longest.get_or_init(|| self.first.clone())
-            }
+            None if self.translation.is_lazy => self.longest.get_or_init(|| self.first.clone()),
             None => {
-                let compiled = compile(&self.source, &self.flags, MatchKind::All)?;
+                let compiled = compile(&self.translation, MatchKind::All)?;
                 self.longest.get_or_init(|| compiled)
             }
         };
-        let mut from = Some(0);
+        let (mut from, searched) = (Some(0), self.translation.text_to_search(text)?);
         Ok(std::iter::from_fn(move || {
+            let text = &*searched;
             let start = self.first.find(Input::new(text).range(from?..))?.start();
             let mut captures = longest.create_captures();
             longest
@@ -110,29 +112,22 @@ impl Pattern {
     }
 }
 
-fn invalid(problem: impl std::fmt::Display) -> SqlError {
-    SqlError::new(
-        SqlState::INVALID_REGULAR_EXPRESSION,
-        format!("invalid regular expression: {problem}"),
-    )
-}
-
-fn compile(source: &str, flags: &str, kind: MatchKind) -> Result<Regex> {
+fn read(source: &str, flags: &str) -> Result<Translation> {
     if source.len() > MAX_PATTERN_BYTES {
         return Err(SqlError::limit(format!(
             "a pattern may have at most {MAX_PATTERN_BYTES} bytes"
         )));
     }
-    let mut options = syntax::Config::new().dot_matches_new_line(true);
+    let mut ignores_case = false;
     for flag in flags.chars() {
-        options = match flag {
-            'i' | 'c' => options.case_insensitive(flag == 'i'),
+        ignores_case = match flag {
+            'i' | 'c' => flag == 'i',
             'b' | 'e' | 'm' | 'n' | 'p' | 'q' | 'w' | 'x' => {
                 return Err(SqlError::unsupported(format_args!(
                     "regular expression option {flag}"
                 )));
             }
-            's' | 't' => options,
+            's' | 't' => ignores_case,
             _ => {
                 return Err(SqlError::invalid_parameter(format!(
                     "invalid regular expression option: \"{flag}\""
@@ -140,116 +135,22 @@ fn compile(source: &str, flags: &str, kind: MatchKind) -> Result<Regex> {
             }
         };
     }
-    let mut builder = Regex::builder();
+    translate(source, ignores_case)
+}
+
+fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
+    let (mut builder, options) =
+        (Regex::builder(), syntax::Config::new().dot_matches_new_line(true));
     builder.syntax(options).configure(Regex::config().match_kind(kind));
-    builder.build(&translate(source)?.syntax).map_err(|error| match error.syntax_error() {
+    builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
         Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
         None => invalid("it is too complex"),
     })
 }
 
-struct Translation {
-    syntax: String,
-    is_lazy: bool,
-}
-
-/// Rewrites PostgreSQL's syntax where the library's differs.
-fn translate(source: &str) -> Result<Translation> {
-    let (mut out, mut is_lazy, mut rest) = (String::new(), false, source.chars());
-    // Where the open bracket expression's members start in `out`.
-    let mut members = None;
-    while let Some(character) = rest.next() {
-        let ahead = rest.as_str();
-        match (character, members) {
-            ('\\', _) => translate_escape(rest.next(), &mut out)?,
-            ('[', None) => {
-                out.push('[');
-                out.extend(ahead.starts_with('^').then(|| rest.next()).flatten());
-                members = Some(out.len());
-            }
-            (']', Some(start)) if start < out.len() => {
-                out.push(']');
-                members = None;
-            }
-            ('[', Some(_)) if ahead.starts_with([':', '.', '=']) => {
-                let (class, after) =
-                    ahead.split_once(']').ok_or_else(|| invalid("brackets [] not balanced"))?;
-                out.push_str(class_members(class)?);
-                rest = after.chars();
-            }
-            ('[' | ']' | '&' | '~', Some(_)) => out.extend(['\\', character]),
-            ('{', None) if !ahead.starts_with(|c: char| c.is_ascii_digit()) => out.push_str("\\{"),
-            ('(', None)
-                if ahead.starts_with('?')
-                    && !ahead.starts_with("?:")
-                    && !ahead.starts_with("?i)") =>
-            {
-                return Err(SqlError::unsupported(
-                    "look-around or an embedded option in a regular expression",
-                ));
-            }
-            _ => {
-                is_lazy |=
-                    members.is_none() && "*+?}".contains(character) && ahead.starts_with('?');
-                out.push(character);
-            }
-        }
-    }
-    Ok(Translation { syntax: out, is_lazy })
-}
-
-/// The members of classes, as in the locale C.UTF-8: a space that does not break is no space, and
-/// the digits of other scripts are letters.
-const SPACE: &str = r"[\s--[\x{85}\x{a0}\x{2007}\x{202f}]]";
-const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
-
-fn class_members(class: &str) -> Result<&'static str> {
-    Ok(match class {
-        ":alpha:" => r"\p{Alphabetic}[\p{Nd}--0-9]",
-        ":alnum:" => r"\p{Alphabetic}\p{Nd}",
-        ":upper:" => r"\p{Uppercase}\p{Lt}",
-        ":lower:" => r"\p{Lowercase}\x{1c5}\x{1c8}\x{1cb}\x{1f2}",
-        ":digit:" => "0-9",
-        ":xdigit:" => "0-9a-fA-F",
-        ":space:" => SPACE,
-        ":blank:" => r" \t",
-        ":word:" => WORD,
-        ":punct:" => r"[^\p{Alphabetic}\p{Nd}\p{Cc}\p{Cn}\s]\x{a0}\x{2007}\x{202f}",
-        ":cntrl:" => r"\p{Cc}",
-        ":print:" => r"[^\p{Cc}\p{Cn}\p{Zl}\p{Zp}]",
-        ":ascii:" => "[:ascii:]",
-        _ => return Err(SqlError::unsupported(format_args!("[{class}] in a regular expression"))),
-    })
-}
-
-fn translate_escape(escaped: Option<char>, out: &mut String) -> Result<()> {
-    let escaped = escaped.ok_or_else(|| invalid("invalid escape \\ sequence"))?;
-    match escaped {
-        'd' => out.push_str("[0-9]"),
-        'D' => out.push_str("[^0-9]"),
-        'y' => out.push_str(r"\b"),
-        'Y' => out.push_str(r"\B"),
-        'm' => out.push_str(r"\b{start}"),
-        'M' => out.push_str(r"\b{end}"),
-        'Z' => out.push_str(r"\z"),
-        'b' => out.push_str(r"\x08"),
-        'B' => out.push_str(r"\\"),
-        's' => out.extend(["[", SPACE, "]"]),
-        'S' => out.extend(["[^", SPACE, "]"]),
-        'w' => out.extend(["[", WORD, "]"]),
-        'W' => out.extend(["[^", WORD, "]"]),
-        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' => out.extend(['\\', escaped]),
-        '0'..='9' | 'c' | 'e' | 'x' => {
-            return Err(SqlError::unsupported(format_args!("\\{escaped} in a regular expression")));
-        }
-        _ if escaped.is_ascii_alphabetic() => return Err(invalid("invalid escape \\ sequence")),
-        _ => write!(out, "\\x{{{:x}}}", u32::from(escaped)).expect("writing to memory cannot fail"),
-    }
-    Ok(())
-}
-
 fn is_match(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
-    Ok(Pattern::get(pattern, flags.unwrap_or(""))?.first.is_match(text))
+    let pattern = Pattern::get(pattern, flags.unwrap_or(""))?;
+    Ok(pattern.first.is_match(&*pattern.translation.text_to_search(text)?))
 }
 
 /// The first match's groups, or the whole match if the pattern has none.

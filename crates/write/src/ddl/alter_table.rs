@@ -1,5 +1,7 @@
 //! `ALTER TABLE`: its operations, one after another.
 
+use std::collections::BTreeSet;
+
 use daybook_catalog::{Relation, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
@@ -42,7 +44,7 @@ impl Editor<'_, '_> {
         // An index that is built after the commit could not take other operations back with it.
         self.run.alone &=
             operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
-        operations.iter().try_for_each(|operation| self.alter(id, operation))
+        in_order(operations).try_for_each(|operation| self.alter(id, operation))
     }
 
     fn alter(&mut self, id: Space, operation: &Op) -> Result<()> {
@@ -175,6 +177,29 @@ impl Editor<'_, '_> {
         self.catalog.put_relation(table);
         Ok(())
     }
+}
+
+/// As in PostgreSQL, what a statement drops is what was there before it, so that goes first.
+fn in_order(operations: &[Op]) -> impl Iterator<Item = &Op> {
+    use ast::AlterColumnOperation::{DropDefault, DropNotNull};
+    let added = operations.iter().filter_map(|operation| match operation {
+        Op::AddColumn { column_def, .. } => Some(identifier(&column_def.name)),
+        Op::RenameColumn { new_column_name, .. } => Some(identifier(new_column_name)),
+        _ => None,
+    });
+    let added: BTreeSet<_> = added.collect();
+    let is_added = |name| added.contains(&identifier(name));
+    let (first, rest): (Vec<_>, Vec<_>) =
+        operations.iter().partition(|operation| match operation {
+            Op::DropConstraint { .. } => true,
+            // Another column may have to wait, since no table is ever without one.
+            Op::DropColumn { column_names, .. } => column_names.iter().any(is_added),
+            Op::AlterColumn { column_name, op: DropDefault | DropNotNull } => {
+                !is_added(column_name)
+            }
+            _ => false,
+        });
+    first.into_iter().chain(rest)
 }
 
 fn key_is_fixed(change: &str) -> SqlError {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Table};
-use daybook_query::{Binder, Extensions, identifier, is_value_word, parse_expr};
+use daybook_query::{Binder, Extensions, Purpose, identifier, is_value_word, parse_expr};
 use daybook_value::{Result, Type, quote_identifier};
 use sqlparser::ast::{self, AccessExpr, Expr, VisitMut, VisitorMut};
 
@@ -18,7 +18,7 @@ pub(super) fn stored(
     written: &Expr,
 ) -> Result<String> {
     // As written first, since it may name some other table.
-    bound(catalog, extensions, table, written)?;
+    bound(catalog, extensions, table, written, Purpose::NewDefinition)?;
     stored_text(&unqualified(written.clone()), parse_expr)
 }
 
@@ -59,7 +59,8 @@ pub(super) fn with_types_kept(
         *constant = Expr::value(ast::Value::Placeholder(format!("${}", number + 1)));
         Ok(())
     })?;
-    let [old, new] = [before, after].map(|table| bound(catalog, extensions, table, &probe));
+    let [old, new] = [before, after]
+        .map(|table| bound(catalog, extensions, table, &probe, Purpose::StoredDefinition));
     let (old, new) = (old?, new?);
     each_constant(&mut test, |number, constant| {
         if let (Some(&Some(old)), Some(&Some(new))) = (old.get(number), new.get(number)) {
@@ -104,8 +105,9 @@ fn bound(
     extensions: &dyn Extensions,
     table: &Table,
     test: &Expr,
+    purpose: Purpose,
 ) -> Result<Vec<Option<Type>>> {
-    let mut binder = Binder::new(catalog, extensions, Vec::new());
+    let mut binder = Binder::new(catalog, extensions, Vec::new()).with_purpose(purpose);
     binder.add_table(&Arc::new(table.clone()), &table.name)?;
     binder.condition(test)?;
     Ok(binder.parameter_types().to_vec())

@@ -186,6 +186,7 @@ impl Editor<'_, '_> {
         if let Some(name) = sequences::named_by_default(default) {
             return self.take_sequence(column, name);
         }
+        self.definition_binder().expr_as(default, column.ty)?;
         column.default = Some(stored_text(default, parse_expr)?);
         column.default_zone = self.zone();
         bind_default(&self.catalog, self.run.extensions, column).map(drop)
@@ -213,13 +214,21 @@ impl Editor<'_, '_> {
         self.check_free(&name)?;
         let (always, is_serial) = (kind == Numbering::Always, kind == Numbering::Serial);
         let counter = self.new_counter()?;
-        let identity = Identity { counter, always, is_serial, start, increment, restart: None };
+        let identity = Identity {
+            counter,
+            always,
+            is_serial,
+            start,
+            increment,
+            restart: None,
+            is_unowned: false,
+        };
         (column.identity, column.sequence, column.not_null) = (Some(identity), Some(name), true);
         Ok(())
     }
 
     pub(super) fn new_counter(&mut self) -> Result<Space> {
-        let counter = self.catalog.new_space();
+        let counter = self.new_space()?;
         identity::create(self.run.txn, counter)?;
         Ok(counter)
     }

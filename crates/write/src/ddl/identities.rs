@@ -53,6 +53,8 @@ impl Editor<'_, '_> {
         };
         match change {
             Change::Restart(next) => {
+                let check = |it| super::sequences::check_bounds(identity.start, column.ty, it, it);
+                next.map_or(Ok(()), check)?;
                 (identity.counter, identity.restart) = (self.new_counter()?, next)
             }
             Change::Generate { always } => identity.always = always,

@@ -144,7 +144,7 @@ impl Editor<'_, '_> {
         wanted: Wanted,
     ) -> Result<()> {
         limits::check(table.indexes.len() + 1, MAX_INDEXES, "a table", "indexes")?;
-        let space = self.catalog.new_space();
+        let space = self.new_space()?;
         table.indexes.push(Index {
             space,
             name,

@@ -29,7 +29,7 @@ use std::fmt::Display;
 
 use daybook_catalog::{Catalog, Privileges, Relation, Table, spaces};
 use daybook_format::Space;
-use daybook_query::{Carried, is_catalog_name};
+use daybook_query::{Binder, Carried, Purpose, is_catalog_name};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, Statement};
 
@@ -218,9 +218,20 @@ impl Editor<'_, '_> {
         self.check_free(name)?;
         let count = self.catalog.relations().count() + 1;
         limits::check(count, MAX_RELATIONS, "a cluster", "tables and views")?;
-        let id = self.catalog.new_space();
+        let id = self.new_space()?;
         self.catalog.access_mut(id).owner = self.run.role;
         Ok(id)
+    }
+
+    fn new_space(&mut self) -> Result<Space> {
+        let space = self.catalog.new_space();
+        let parts = "tables, views, indexes and sequence restarts in its whole life";
+        limits::check(space.0 as usize, limits::MAX_SPACE, "a cluster", parts).map(|()| space)
+    }
+
+    fn definition_binder(&self) -> Binder<'_> {
+        Binder::new(&self.catalog, self.run.extensions, Vec::new())
+            .with_purpose(Purpose::NewDefinition)
     }
 
     fn rename_relation(&mut self, relation: &Relation, new: &ast::ObjectName) -> Result<()> {

@@ -6,7 +6,7 @@
 use daybook_catalog::{Column, Identity, Relation, Sequence, Table};
 use daybook_format::Space;
 use daybook_query::{Carried, identifier};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, SequenceOptions};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -114,6 +114,29 @@ fn change(parser: &mut Parser<'_>) -> Result<Change, ParserError> {
     })
 }
 
+impl Found {
+    fn check_bounds(&self, given: i64, next: i64) -> Result<()> {
+        match self {
+            Self::Unused(sequence) => check_bounds(sequence.start, Type::Int8, given, next),
+            Self::InUse(table, place) => {
+                let column = &table.columns[*place];
+                check_bounds(column.identity.map_or(1, |it| it.start), column.ty, given, next)
+            }
+        }
+    }
+}
+
+/// The least is tested on the `next` value, so that `setval(s, 0)` can start a count at 1.
+pub(super) fn check_bounds(start: i64, ty: Type, given: i64, next: i64) -> Result<()> {
+    let (least, greatest) = (start.min(1), ty.integer_range().map_or(i64::MAX, |range| range.1));
+    if next < least || given > greatest {
+        let message =
+            format!("value {given} is out of the sequence's bounds ({least}..{greatest})");
+        return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+    }
+    Ok(())
+}
+
 impl Editor<'_, '_> {
     pub(super) fn create_sequence(
         &mut self,
@@ -148,7 +171,10 @@ impl Editor<'_, '_> {
     pub(super) fn change_sequence(&mut self, name: &str, change: Change) -> Result<()> {
         match (change, self.own_sequence(name)?) {
             (Change::Type, _) => Ok(()),
-            (Change::Restart(value), found) => self.restart(found, value),
+            (Change::Restart(value), found) => {
+                value.map_or(Ok(()), |next| found.check_bounds(next, next))?;
+                self.restart(found, value)
+            }
             (Change::Owner(owner), Found::Unused(sequence)) => {
                 self.change_owner(&sequence.into(), &owner)
             }
@@ -166,9 +192,12 @@ impl Editor<'_, '_> {
                 self.catalog.put_relation(Sequence { owned_by, ..sequence });
                 Ok(())
             }
-            (Change::OwnedBy(column), Found::InUse(table, place)) => {
+            (Change::OwnedBy(column), Found::InUse(mut table, place)) => {
                 let (other, other_place) = self.column_named(&column)?;
-                refuse_if((other.id, other_place) != (table.id, place), "moving a sequence")
+                refuse_if((other.id, other_place) != (table.id, place), "moving a sequence")?;
+                table.columns[place].identity.as_mut().expect("it is in use").is_unowned = false;
+                self.catalog.put_relation(*table);
+                Ok(())
             }
             (Change::Owner(ast::Owner::Ident(owner)), Found::InUse(table, _))
                 if self.role(&owner)?.id == self.catalog.owner(table.id) =>
@@ -232,11 +261,19 @@ impl Editor<'_, '_> {
             !column.ty.is_integer(),
             "nextval as the default of a column that is no integer",
         )?;
-        let Sequence { id, name, start, increment, restart, owned_by: _ } = sequence;
+        let Sequence { id, name, start, increment, restart, owned_by } = sequence;
+        let is_unowned = owned_by.is_none();
         self.catalog.remove_relation(id);
         let counter = self.new_counter()?;
-        let identity =
-            Identity { counter, always: false, is_serial: true, start, increment, restart };
+        let identity = Identity {
+            counter,
+            always: false,
+            is_serial: true,
+            is_unowned,
+            start,
+            increment,
+            restart,
+        };
         (column.identity, column.sequence, column.default) = (Some(identity), Some(name), None);
         Ok(())
     }
@@ -250,7 +287,8 @@ impl Editor<'_, '_> {
         let Identity { start, increment, .. } = identity;
         let restart =
             last_reserved(&*self.run.txn, identity)?.map(|it| it.saturating_add(increment));
-        let (id, owned_by) = (self.catalog.new_space(), Some((table.id, column.cell)));
+        let owned_by = (!identity.is_unowned).then_some((table.id, column.cell));
+        let id = self.new_space()?;
         self.catalog.access_mut(id).owner = self.catalog.owner(table.id);
         self.catalog.put_relation(Sequence { id, name, start, increment, restart, owned_by });
         Ok(())
@@ -285,10 +323,9 @@ impl Editor<'_, '_> {
             }
         };
         let next = value.checked_add(if is_called { increment } else { 0 });
-        self.restart(
-            found,
-            Some(next.ok_or_else(|| SqlError::invalid_parameter("no value is left"))?),
-        )
+        let next = next.ok_or_else(|| SqlError::invalid_parameter("no value is left"))?;
+        found.check_bounds(value, next)?;
+        self.restart(found, Some(next))
     }
 
     fn restart(&mut self, found: Found, next: Option<i64>) -> Result<()> {

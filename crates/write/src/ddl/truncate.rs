@@ -44,14 +44,15 @@ impl Editor<'_, '_> {
             refuse_if(is_building, "TRUNCATE while one of the table's indexes is being built")?;
             // The first is not recorded, so that a busy table's writers cannot get in the way.
             if is_large(self.run.txn.snapshot(), &table)? || is_large(self.run.txn, &table)? {
-                self.leave_rows_behind(table);
+                self.leave_rows_behind(table)?;
                 table = self.table(id);
             } else {
                 self.delete_all(table.space())?;
                 table.indexes.iter().try_for_each(|index| self.delete_all(index.space))?;
             }
             if *identity == Some(ast::TruncateIdentityOption::Restart) {
-                for identity in table.columns.iter_mut().filter_map(|c| c.identity.as_mut()) {
+                let identities = table.columns.iter_mut().filter_map(|c| c.identity.as_mut());
+                for identity in identities.filter(|identity| !identity.is_unowned) {
                     self.require_owner(id, &table.name)?;
                     (identity.counter, identity.restart) = (self.new_counter()?, None);
                 }
@@ -83,13 +84,13 @@ impl Editor<'_, '_> {
         Ok(tables)
     }
 
-    fn leave_rows_behind(&mut self, mut table: Table) {
+    fn leave_rows_behind(&mut self, mut table: Table) -> Result<()> {
         self.run.txn.leave_behind(table.space().range());
-        let (id, rows) = (table.id, self.catalog.new_space());
+        let (id, rows) = (table.id, self.new_space()?);
         let mut moves = BTreeMap::from([(table.space(), rows)]);
         table.moved_to = Some(rows);
         for index in &mut table.indexes {
-            let new = self.catalog.new_space();
+            let new = self.new_space()?;
             moves.insert(std::mem::replace(&mut index.space, new), new);
             index.covers_past = true;
         }
@@ -101,6 +102,7 @@ impl Editor<'_, '_> {
             }
             self.catalog.put_relation(child);
         }
+        Ok(())
     }
 
     fn delete_all(&mut self, space: Space) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
+use daybook_query::{identifier, is_catalog_name, parse_query};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -87,7 +87,7 @@ impl Editor<'_, '_> {
 
     /// A query's columns, and the relations that it names itself.
     fn bind_view(&self, query: &ast::Query) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
-        let mut binder = Binder::new(&self.catalog, self.run.extensions, Vec::new());
+        let mut binder = self.definition_binder();
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;

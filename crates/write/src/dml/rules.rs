@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Check, Column, ForeignKey, Privileges, Table};
 use daybook_format::Space;
-use daybook_query::{Binder, Env, Expr, Extensions, parse_expr};
+use daybook_query::{Binder, Env, Expr, Extensions, Purpose, parse_expr};
 use daybook_value::{
     Context, Dependence, Result, SqlError, SqlState, TimeZone, Type, Value, key, text,
 };
@@ -47,13 +47,17 @@ impl BoundCheck {
     }
 }
 
+fn stored_binder<'a>(catalog: &'a Catalog, extensions: &'a dyn Extensions) -> Binder<'a> {
+    Binder::new(catalog, extensions, Vec::new()).with_purpose(Purpose::StoredDefinition)
+}
+
 pub(crate) fn bind_check(
     catalog: &Catalog,
     extensions: &dyn Extensions,
     table: &Table,
     check: &Check,
 ) -> Result<BoundCheck> {
-    let mut binder = Binder::new(catalog, extensions, Vec::new());
+    let mut binder = stored_binder(catalog, extensions);
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
     let test = in_zone(binder.condition(&parse_check(&check.expression)?)?, &check.zone)?;
     check_stands_alone(binder, &test, "a check constraint")?;
@@ -69,7 +73,7 @@ pub(crate) fn bind_default(
     column: &Column,
 ) -> Result<Option<Expr>> {
     let Some(text) = &column.default else { return Ok(None) };
-    let mut binder = Binder::new(catalog, extensions, Vec::new());
+    let mut binder = stored_binder(catalog, extensions);
     let default = in_zone(binder.expr_as(&parse_expr(text)?, column.ty)?, &column.default_zone)?;
     check_stands_alone(binder, &default, "a default")?;
     Ok(Some(default))

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use daybook_catalog::{genesis_after, spaces};
+use daybook_catalog::{Catalog, CatalogCache, Change, genesis_after, spaces};
 use daybook_format::{Body, KeyRange, Position, Timestamp};
 use daybook_store::Reader;
 use pollster::block_on;
@@ -21,7 +21,11 @@ fn with_history() -> (Cluster, [Position; 2]) {
 fn step(cluster: &Cluster, clock_error: Duration) -> Position {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap() + clock_error;
     let wall = Timestamp(wall.as_micros().try_into().unwrap());
-    block_on(cluster.nodes[0].writer.step_retention(wall)).unwrap();
+    let writer = &cluster.nodes[0].writer;
+    block_on(writer.step_retention(wall)).unwrap();
+    if let Some(leftovers) = writer.find_leftovers().unwrap() {
+        block_on(writer.delete_leftovers(leftovers)).unwrap();
+    }
     cluster.latest().horizon()
 }
 
@@ -99,6 +103,58 @@ fn a_dropped_table_s_keys_are_deleted_without_touching_its_past_or_other_tables(
     assert_eq!(positions[8], positions[9], "the work ends");
     assert_eq!((keys_at(before), keys_at(positions[9])), (40_002, 2));
     assert_eq!(cluster.checked_indexes("kept"), [true]);
+}
+
+#[test]
+fn spaces_that_never_had_keys_are_not_swept() {
+    let cluster = Cluster::with("CREATE TABLE t (a SERIAL, b SERIAL)");
+    (0..50).for_each(|_| drop(cluster.ok("TRUNCATE t RESTART IDENTITY")));
+    cluster.ok("CALL daybook.advance_horizon(1)");
+    let before = cluster.latest().position();
+    step(&cluster, Duration::ZERO);
+    assert_eq!(cluster.latest().position(), before);
+}
+
+#[test]
+fn no_space_is_given_out_whose_oid_would_wrap() {
+    let cluster = Cluster::with("CREATE TABLE t (a SERIAL)");
+    let old = CatalogCache::default().of(&cluster.latest()).unwrap();
+    let mut worn = Catalog::clone(&old);
+    while worn.new_space().0 < (1 << 24) - 2 {}
+    let mut open = cluster.begin();
+    for Change { key, value } in worn.changes_since(&old) {
+        open.txn.put(key, value.unwrap()).unwrap();
+    }
+    open.try_commit().unwrap();
+    cluster.ok("CREATE TABLE last (a INT)");
+    for sql in ["CREATE TABLE u (a INT)", "CREATE INDEX ON t (a)", "TRUNCATE t RESTART IDENTITY"] {
+        assert_eq!(cluster.refusal(sql), SqlState::PROGRAM_LIMIT_EXCEEDED);
+    }
+    cluster.ok("INSERT INTO t DEFAULT VALUES");
+    cluster.ok("DROP TABLE last");
+}
+
+#[test]
+fn later_drops_are_swept_too_and_each_key_once() {
+    let cluster = Cluster::with("CALL daybook.advance_horizon(1)");
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        cluster.ok(&format!("CREATE TABLE {name} (n INT)"));
+        cluster.ok(&format!("INSERT INTO {name} VALUES (1)"));
+    }
+    let users = KeyRange { start: spaces::FIRST_USER.prefix().to_vec(), ..KeyRange::all() };
+    let writer = &cluster.nodes[0].writer;
+    for (name, left) in [("c", 3), ("a", 2), ("b", 1), ("d", 0)] {
+        cluster.ok(&format!("DROP TABLE {name}"));
+        let [first, again] = [(); 2].map(|()| writer.find_leftovers().unwrap().unwrap());
+        block_on(writer.delete_leftovers(first)).unwrap();
+        let swept = cluster.latest().position();
+        block_on(writer.delete_leftovers(again)).unwrap();
+        assert_eq!(cluster.latest().position(), swept);
+        assert!(writer.find_leftovers().unwrap().is_none());
+        let mut keys = cluster.latest().scan(&users).unwrap();
+        assert_eq!(std::iter::from_fn(|| keys.next().unwrap().map(drop)).count(), left);
+    }
 }
 
 #[test]
