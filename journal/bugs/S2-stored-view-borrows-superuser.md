@@ -10,9 +10,11 @@ undoes that by replacing the view or setting its owner. Taking `SUPERUSER` from 
 
 **Test.** `a_view_that_a_member_gave_*` in `crates/cli/tests/cluster/first_release.rs`.
 
-**Cost.** Where the change has expired, the view is left as it was (W65). So a cluster with a horizon must still review such views.
+**Changes that have expired.** The first fix left those views as they were (W65). The `second` tester, a model, showed that the member then still reads
+through them (`horizon_hides_borrowed_view`). Judging by the definition's stamp alone was rejected: a member's rename leaves the same stamp. But the log keeps
+every entry, so the upgrade now replays the catalog from it (`Replay`), and judges by the same rule. This runs again on a cluster of version 4.
+Reading only where the owner has members today was rejected, since a former member may have left herself a grant.
 
-**Still open.** The `second` tester, a model, showed it: a member replaces a superuser's view, the horizon passes, and after the upgrade the member
-still reads through it (`horizon_hides_borrowed_view`). Judging by the definition's stamp alone was considered and rejected. A member's rename
-leaves the same stamp, and so does a member's own view that a superuser then adopted, so sound views would close. The expired entries of the
-log could tell these apart, but the upgrade reads only the store. Reading the log was not tried.
+**Cost.** If a superuser owns a view whose last change has expired, each projection reads the log up to that change before the cluster serves, once.
+On a long log that takes as long as reading it; this was not measured. On a cluster of version 4, setting the same owner on a view that had not been mended
+left no trace, so such a view closes, and must be adopted again.

@@ -155,6 +155,11 @@ impl Access {
         }
     }
 
+    /// Whether the owner has been set since `old`, to another role or to adopt a view.
+    pub(crate) fn is_given_since(&self, old: &Self) -> bool {
+        self.owner != old.owner || old.reads_as.is_some() && self.reads_as.is_none()
+    }
+
     /// The role whose privileges a view reads its sources with.
     pub fn reader(&self) -> RoleId {
         self.reads_as.unwrap_or(self.owner)

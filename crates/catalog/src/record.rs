@@ -94,12 +94,7 @@ impl Catalog {
         catalog.version = version;
         // All go before any comes, since two may have swapped names.
         while let Some(record) = changed.next()? {
-            match kind_and_id(record.key)? {
-                (ACCESS, id) => drop(catalog.access.remove(&Space(id))),
-                (ROLE, id) => catalog.remove_role(RoleId(id)),
-                (RELATION, id) => drop(catalog.take_relation(Space(id))),
-                _ => catalog.issued = Default::default(),
-            }
+            catalog.forget(record.key)?;
             keys.push(record.key.to_vec());
         }
         for key in keys {
@@ -110,7 +105,19 @@ impl Catalog {
         Ok(catalog)
     }
 
-    fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+    /// Removes a key's record. Returns the relation that it is about, if any.
+    pub(crate) fn forget(&mut self, key: &[u8]) -> Result<Option<Space>, DecodeError> {
+        let (kind, id) = kind_and_id(key)?;
+        match kind {
+            ACCESS => drop(self.access.remove(&Space(id))),
+            ROLE => self.remove_role(RoleId(id)),
+            RELATION => drop(self.take_relation(Space(id))),
+            _ => self.issued = Default::default(),
+        }
+        Ok(matches!(kind, ACCESS | RELATION).then_some(Space(id)))
+    }
+
+    pub(crate) fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let (kind, id) = kind_and_id(key)?;
         match kind {
             ACCESS => drop(self.access.insert(Space(id), Arc::new(decode(value)?))),

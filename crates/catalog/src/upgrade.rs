@@ -5,32 +5,44 @@ use std::sync::Arc;
 
 use daybook_format::{Actor, KeyRange, Op, Position, Space};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 use serde::de::DeserializeOwned;
 
 use crate::lineage::definition_key;
 use crate::record::{access_key, decode};
-use crate::{Access, Catalog, CatalogCache, Column, Relation, RoleId, Table, View};
+use crate::{Access, Catalog, CatalogCache, Column, Relation, Replay, RoleId, Table, View};
 
 impl Catalog {
+    /// How far the log must be replayed for [`Catalog::mended`]: to the last expired change of a
+    /// superuser's view. `self` is the catalog of `at`.
+    pub fn replay_needed(&self, at: &Snapshot) -> Result<Position> {
+        let mut needed = Position::ORIGIN;
+        for (id, access) in self.accesses() {
+            if self.table_by_id(id).is_none() && self.is_superuser(access.owner) {
+                let changed = last_authored(id, &views(at, id)?, at)?;
+                needed =
+                    changed.filter(|&it| it <= at.horizon()).map_or(needed, |it| it.max(needed));
+            }
+        }
+        Ok(needed)
+    }
+
     /// `self` is the catalog of `at`.
-    pub fn mended(&self, at: &Snapshot, catalogs: &CatalogCache) -> Result<Self> {
+    pub fn mended(&self, at: &Snapshot, catalogs: &CatalogCache, replay: &Replay) -> Result<Self> {
         let mut mended = self.clone();
         for (id, access) in self.accesses() {
             if self.table_by_id(id).is_some() {
                 continue;
             }
-            let versions = retained::<Relation>(at, &definition_key(id))?;
-            let views = Vec::from_iter(versions.iter().filter_map(|(position, relation)| {
-                Some((*position, Arc::clone(relation.as_view()?)))
-            }));
+            let views = views(at, id)?;
             let Some((_, last)) = views.last() else { continue };
             // 0.1.0 marked only the definition.
             if access.dropped_as.is_some() && last.was_replaced && !access.was_replaced {
                 mended.access_mut(id).was_replaced = true;
             }
             if self.is_superuser(access.owner)
-                && let Some(author) = borrower(id, &views, at, catalogs)?
+                && let Some(changed) = last_authored(id, &views, at)?
+                && let Some(author) = borrower(id, changed, at, catalogs, replay)?
             {
                 mended.access_mut(id).reads_as = Some(author);
             }
@@ -70,22 +82,38 @@ impl Catalog {
     }
 }
 
-/// The role that last gave a view its query or its owner, if retained history shows that it
-/// thereby borrowed `SUPERUSER`.
-fn borrower(
+/// The retained definitions of a relation, if it is a view.
+fn views(at: &Snapshot, id: Space) -> Result<Vec<(Position, Arc<View>)>> {
+    let versions = retained::<Relation>(at, &definition_key(id))?.into_iter();
+    Ok(versions.filter_map(|(since, it)| Some((since, Arc::clone(it.as_view()?)))).collect())
+}
+
+/// The entry that last gave a view its query or its owner. If that has expired, this may be a later
+/// expired entry, such as a grant or a rename.
+fn last_authored(
     id: Space,
     views: &[(Position, Arc<View>)],
     at: &Snapshot,
-    catalogs: &CatalogCache,
-) -> Result<Option<RoleId>> {
+) -> Result<Option<Position>> {
     let accesses = retained::<Access>(at, &access_key(id))?;
     let written = last_change(views, |old, new| old.has_query_of(new));
-    let given = last_change(&accesses, |old, new| old.owner == new.owner);
-    let position = written.max(given);
-    // The version that outlives the horizon may be a mere grant or rename, and the roles of its
-    // day are not kept.
+    let given = last_change(&accesses, |old, new| !new.is_given_since(old));
+    Ok((!views.is_empty()).then_some(written.max(given)))
+}
+
+/// The role that borrowed `SUPERUSER` by the change that [`last_authored`] gave.
+fn borrower(
+    id: Space,
+    position: Position,
+    at: &Snapshot,
+    catalogs: &CatalogCache,
+    replay: &Replay,
+) -> Result<Option<RoleId>> {
     if position <= at.horizon() {
-        return Ok(None);
+        if replay.through() < position {
+            return Err(SqlError::internal("the log has not been replayed far enough"));
+        }
+        return Ok(replay.borrower(id));
     }
     let actor = at.stamp(position)?.actor;
     // The entry itself may have taken its author's powers.

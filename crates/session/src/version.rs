@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_format::protocol::OWN_WAIT_LIMIT;
-use daybook_format::{ClusterVersion, Label, Position, key};
-use daybook_projection::State;
+use daybook_catalog::Replay;
+use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query, Stretch};
+use daybook_format::{ClusterVersion, Entry, Label, Position, key};
+use daybook_projection::{ReadAt, State};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
@@ -58,17 +59,50 @@ impl Engine {
         version_at(&self.0.projection.view().latest())
     }
 
+    /// Reads as much of the log as mending the catalog needs. It ends early if another projection
+    /// has done the mending.
+    async fn replay_expired_views(&self) -> Result<Replay> {
+        let (projection, mut replay) = (&self.0.projection, Replay::default());
+        if self.cluster_version()? >= ClusterVersion::CORRECTED {
+            return Ok(replay);
+        }
+        let latest = projection.read(ReadAt::Fresh, OWN_WAIT_LIMIT).await.map_err(read_error)?;
+        let last = self.0.catalogs.of(&latest)?.replay_needed(&latest)?;
+        drop(latest);
+        if last > Position::ORIGIN {
+            tracing::info!(%last, "upgrading: reading the log for the authors of views");
+        }
+        let mut reached = None;
+        while replay.through() < last && self.cluster_version()? < ClusterVersion::CORRECTED {
+            let after = replay.through();
+            let Ok(Answer::Entries(Stretch { before, entries, after: end })) =
+                projection.ask_log(Query::Entries { after, last }, OWN_WAIT_LIMIT).await
+            else {
+                tokio::time::sleep(UPGRADE_GAP).await;
+                continue;
+            };
+            let follows =
+                before.position == after && reached.replace(end).is_none_or(|it| it == before);
+            if !follows || entries.chain(before) != Ok(end) {
+                return Err(SqlError::internal(format!("the entries after {after} do not chain")));
+            }
+            for bytes in entries.entries() {
+                replay.apply(&Entry::decode(bytes?)?)?;
+            }
+        }
+        Ok(replay)
+    }
+
     /// Tries once to commit the entry that switches a version on.
     pub async fn raise_cluster_version(&self, version: ClusterVersion) -> Result<()> {
+        let replay = self.replay_expired_views().await?;
         let mut attempts = self.0.projection.attempts(OWN_WAIT_LIMIT);
         let mut txn = attempts.begin(Position::ORIGIN).await.map_err(read_error)?;
         if version_at(&txn)? >= version {
             return Ok(());
         }
-        if version_at(&txn)? < ClusterVersion::MENDED {
-            self.0.writer.mend_catalog(&mut txn)?;
-        }
         if version_at(&txn)? < ClusterVersion::CORRECTED {
+            self.0.writer.mend_catalog(&mut txn, &replay)?;
             daybook_read_log::claim_earlier_folders(&mut txn, &self.0.options.projections)?;
         }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, CatalogCache, ClusterKey};
+use daybook_catalog::{Catalog, CatalogCache, ClusterKey, Replay};
 use daybook_format::{Label, Position, Space, Timestamp};
 use daybook_projection::{Projection, ReadAt, Transaction};
 use daybook_store::Snapshot;
@@ -158,9 +158,9 @@ impl Writer {
     }
 
     /// Writes [`Catalog::mended`], in the transaction that upgrades an older release's log.
-    pub fn mend_catalog(&self, txn: &mut Transaction) -> Result<()> {
+    pub fn mend_catalog(&self, txn: &mut Transaction, replay: &Replay) -> Result<()> {
         let old = self.catalogs.of(txn.snapshot())?;
-        let mended = old.mended(txn.snapshot(), &self.catalogs)?;
+        let mended = old.mended(txn.snapshot(), &self.catalogs, replay)?;
         keys::write_catalog(txn, &old, &mended).map(drop)
     }
 
