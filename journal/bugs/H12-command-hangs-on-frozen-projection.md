@@ -10,6 +10,8 @@
 
 **What is left.** A projection that freezes after the login still holds a command up, as it does any client.
 
+**What failed.** The first fix cut every URL at its hosts, and broke those with `hostaddr` or a `?` in the password, as the `tools2` tester, a model, showed with `url_hosts_split_wrongly`. With `hostaddr`, a frozen first host now fails the command in time, and is not passed.
+
 **Cost.** A login that takes over 20 s now fails.
 
 **Tests.** `a_command_passes_a_frozen_projection` in `crates/cli/tests/cluster/output.rs`, and the script `command_hangs_on_frozen_projection`.

@@ -10,6 +10,8 @@
 
 **What is left.** A password typed as a bare word with nothing to mark it, as in `CREATE USER c pw`, cannot be told from a misspelt option, which the record should show.
 
+**What failed.** The `tools2` tester, a model, found that the first fix missed `%4$L` and `chr(39)`. It also stripped innocent records: one with `concat_ws` and the three words, and one with a column `"Identified by"`.
+
 **Cost.** None.
 
-**Tests.** The script `passwords_in_pieces`.
+**Tests.** The scripts `passwords_in_pieces`, `password_in_numbered_slot` and `innocent_records_cut`.

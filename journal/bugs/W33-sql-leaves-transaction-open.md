@@ -6,7 +6,9 @@
 
 **Cause.** The command never asked whether its script had ended the transaction, which then went with the connection.
 
-**Fix.** A script that ends inside a transaction is refused before anything is sent, unless that transaction is read-only. The driver does not tell a connection's state, and a refusal afterwards would leave a cut script half run.
+**Fix.** A script that ends inside a transaction is refused before anything is sent. The driver does not tell a connection's state, and a refusal afterwards would leave a cut script half run.
+
+**What failed.** The first fix let `BEGIN READ ONLY` stay open. The `tools2` tester, a model, put a write before it, which joins that transaction.
 
 **Cost.** `BEGIN; SELECT ...` with no end is refused too, since a `SELECT` can write.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Such a query needs a cast.
 
-**Tests.** The script `export_gives_numbers_for_names`.
+**Tests.** The script `export_gives_numbers_for_names`. The first fix refused `regtype` too, which needs no catalog: the `tools2` tester, a model, wrote `export_refuses_type_names`.

@@ -12,4 +12,4 @@
 
 **Cost.** A rerun of such a dump leaves a refusal in the read log for each of those statements.
 
-**Tests.** The script `dump_of_keys_skipped`.
+**Tests.** The scripts `dump_of_keys_skipped` and `dump_check_skipped`. The `tools2` tester, a model, wrote the second, for a constraint with no `ONLY`, which the first fix missed.

@@ -6,8 +6,8 @@
 
 **Cause.** The mark made the first field differ from the name.
 
-**Fix.** A row that starts with the mark and a column's name is refused as a second header.
+**Fix.** A row that starts with the mark, outside quotes, is refused, and `export` quotes such a value. The first fix also wanted a column's name after it. The `tools2` tester, a model, joined files with no header.
 
 **Cost.** None.
 
-**Tests.** The script `second_header_loaded`.
+**Tests.** The scripts `second_header_loaded` and `joined_file_keeps_mark`.

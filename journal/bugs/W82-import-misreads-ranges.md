@@ -6,8 +6,8 @@
 
 **Cause.** An interval was handed to SQL's reader, which takes these as PostgreSQL's does.
 
-**Fix.** `import` refuses a mark that SQL passes over, a unit after `N-M`, and a point in a time's hours.
+**Fix.** `import` refuses a mark that SQL passes over, a unit after `N-M`, and a point in a time's hours. The `tools2` tester, a model, then found `30 min - 1 hour` and `1h30`. So a dash must be a sign that touches its number and follows a space, and a last number needs its unit.
 
 **Cost.** None.
 
-**Tests.** The script `import_misreads_ranges`.
+**Tests.** The scripts `import_misreads_ranges` and `import_subtracts_range`.

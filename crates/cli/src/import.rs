@@ -54,7 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ),
         _ if is_dry_run => say!("checked {rows} rows for {table}; nothing was written"),
         _ if is_dump && rows == 0 && !is_created && position.is_some() => {
-            say!("this dump was already loaded{at}; nothing was written")
+            say!(
+                "this dump was already loaded{at}. To load it a second time, add --again with a new label"
+            )
         }
         new if earlier_rows == 0 => say!("loaded {new} rows into {table}{at}"),
         0 if !is_created => say!(

@@ -16,6 +16,7 @@ mod lead;
 mod local;
 mod member;
 mod node;
+mod operator;
 mod output;
 mod receipt;
 mod renew;

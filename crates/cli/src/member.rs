@@ -2,12 +2,13 @@
 
 use std::fs::File;
 
-use anyhow::{Context, bail, ensure};
-use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer};
+use anyhow::{bail, ensure};
+use daybook_cluster::{Address, Authority, Config, Home, Membership, NewKeys, Peer};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
 
 use crate::common::{ConfigArg, block_on, say};
+use crate::operator::{lock_keys, survey_members};
 
 /// List, add, remove or replace nodes while the cluster runs
 ///
@@ -112,24 +113,15 @@ struct Change {
     /// Knows the members as they were, so it reaches the one that leaves too.
     operator: std::sync::Arc<Membership>,
     survey: Survey,
-    /// Two changes at once would give two rosters one generation.
     _lock: File,
 }
 
 impl Change {
     async fn begin(home: Home) -> anyhow::Result<Self> {
-        let _lock = File::open(home.keys_folder(Peer::Operator))
-            .context("the operator's keys are not here; use the folder that `init` made")?;
-        _lock.lock()?;
+        let _lock = lock_keys(&home)?;
         let operator = Membership::load(&home, Peer::Operator)?;
         let config = operator.first_config().clone();
-        let survey = Survey::take(config.cluster, &config.roster).await;
-        let is_ahead = |node: &&daybook_node::report::Report| {
-            node.process.as_ref().is_some_and(|p| p.generation > config.roster.generation)
-        };
-        if let Some(node) = survey.nodes.iter().find(is_ahead) {
-            bail!("{} has a newer list of members; copy its cluster.toml here first", node.name);
-        }
+        let survey = survey_members(&config).await?;
         let authority = Authority::open(&home, config.cluster)?;
         let change = Self { home, config, authority, operator, survey, _lock };
         // Another copy of this folder may have given the same generation to another list.
@@ -163,7 +155,6 @@ impl Change {
     }
 
     async fn admit(mut self, name: Peer, address: Address, needs: Needs) -> anyhow::Result<()> {
-        // Checked before any key is overwritten.
         let mut layout = self.config.clone();
         layout.roster.retire(name);
         let mut layout = layout.layout();
@@ -172,8 +163,9 @@ impl Change {
         layout.check()?;
 
         let is_replaced = self.config.roster.member(name).is_some();
-        self.config.roster.admit(self.authority.enrol(name, address.clone())?);
-        if !self.publish(name, needs).await? && is_replaced && !name.is_log() {
+        let (member, keys) = self.authority.draft(name, address.clone())?;
+        self.config.roster.admit(member);
+        if !self.publish(name, Some(keys), needs).await? && is_replaced && !name.is_log() {
             say!(
                 "Its old data folder may hold records of reads. Copy the read-log-* files from it"
             );
@@ -202,7 +194,7 @@ impl Change {
         self.config.roster.retire(name);
         let has_left = match is_repeat {
             true => self.spread(name, Needs::Majority).await.map(|()| false)?,
-            false => self.publish(name, Needs::Majority).await?,
+            false => self.publish(name, None, Needs::Majority).await?,
         };
         if has_left {
             say!("{name} is removed and its key revoked. Its data folder can be deleted.");
@@ -215,7 +207,12 @@ impl Change {
 
     /// `changed` hears first, so that it can finish its work while its old key still opens doors.
     /// Returns whether it confirmed that its folder holds nothing that the log lacks.
-    async fn publish(&mut self, changed: Peer, needs: Needs) -> anyhow::Result<bool> {
+    async fn publish(
+        &mut self,
+        changed: Peer,
+        keys: Option<NewKeys>,
+        needs: Needs,
+    ) -> anyhow::Result<bool> {
         self.config.check()?;
         self.authority.seal(&mut self.config.roster)?;
         let mut has_left = false;
@@ -229,6 +226,8 @@ impl Change {
             _ = self.tell(changed).await;
         }
         self.home.save_config(&self.config)?;
+        // The node may run from this folder, and its old keys are good until now.
+        keys.map(|keys| keys.save(&self.home)).transpose()?;
         self.home.save_admin_url(&self.config)?;
         self.spread(changed, needs).await.map(|()| has_left)
     }

@@ -56,9 +56,21 @@ pub fn to_file<T>(path: &Path, fill: impl FnOnce(&File) -> anyhow::Result<T>) ->
         .with_context(failure)?;
     let filled = fill(draft.as_file())?;
     draft.as_file().sync_all().with_context(failure)?;
-    draft.persist(&path).with_context(failure)?;
-    File::open(folder).and_then(|folder| folder.sync_all()).with_context(failure)?;
+    let file = draft.persist(&path).with_context(failure)?;
+    sync_name(&file, &folder).with_context(failure)?;
     Ok(filled)
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn sync_name(file: &File, folder: &Path) -> io::Result<()> {
+    match File::open(folder) {
+        // A folder may take files, and not be read.
+        #[cfg(target_os = "linux")]
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Ok(rustix::fs::syncfs(file)?)
+        }
+        folder => folder?.sync_all(),
+    }
 }
 
 /// The plain file, or the free name, that `path` leads to.

@@ -6,6 +6,7 @@ use daybook_node::{Control, ControlError};
 use futures_util::future::join_all;
 
 use crate::common::{ConfigArg, block_on, say};
+use crate::operator::{lock_keys, survey_members};
 
 /// Renew every node's certificate, with no stop
 ///
@@ -22,7 +23,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = args.config.home()?;
+    let _lock = lock_keys(&home)?;
     let config = home.config()?;
+    block_on(survey_members(&config))?;
     let authority = Authority::open(&home, config.cluster)?;
     authority.renew_operator(args.days)?;
     authority.save_browser_certificate(&config.roster)?;

@@ -120,8 +120,7 @@ impl FromStr for Target {
 impl Target {
     /// One target for each host in the URL's list, in order.
     pub fn each_host(&self) -> Result<Vec<Self>, ClientError> {
-        let base = self.url.split_once('?').map_or(&*self.url, |(base, _)| base);
-        let start = base.find('@').or_else(|| Some(base.find("://")? + 2));
+        let start = self.url.find('@').or_else(|| Some(self.url.find("://")? + 2));
         let (login, rest) = self.url.split_at(start.map_or(0, |at| at + 1));
         let (hosts, rest) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
         hosts.split(',').map(|host| format!("{login}{host}{rest}").parse()).collect()
@@ -129,10 +128,13 @@ impl Target {
 
     /// Connects to the first of its hosts that is serving.
     pub async fn connect(&self) -> Result<Client, ClientError> {
-        if self.config.get_hosts().len() <= 1 {
+        // Hosts that parameters name, or give addresses to, cannot be parted.
+        let count = self.config.get_hosts().len();
+        let is_list = count > 1 && self.config.get_hostaddrs().is_empty();
+        let parted = is_list.then(|| self.each_host().ok()).flatten();
+        let Some(mut hosts) = parted.filter(|hosts| hosts.len() == count) else {
             return self.log_in().await;
-        }
-        let mut hosts = self.each_host()?;
+        };
         if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
             hosts.shuffle(&mut rand::rng());
         }

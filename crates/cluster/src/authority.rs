@@ -58,7 +58,8 @@ impl Authority {
         Home::write(&home.ca_path(), certificate.pem().as_bytes())?;
         let authority = Self::open(home, cluster)?;
 
-        let (_, operator) = authority.make_keys(Peer::Operator, None)?;
+        let (_, operator, keys) = authority.make_keys(Peer::Operator, None)?;
+        keys.save(home)?;
         let node = layout.nodes().map(|(name, address)| authority.enrol(name, address.clone()));
         let node = node.collect::<Result<_, _>>()?;
         let mut roster = Roster { generation: 0, signature: Vec::new(), node, retired };
@@ -81,10 +82,16 @@ impl Authority {
 
     /// Writes new keys for a node, replacing any. They open nothing until a roster lists them.
     pub fn enrol(&self, name: Peer, address: Address) -> Result<Member, ClusterError> {
+        let (member, keys) = self.draft(name, address)?;
+        keys.save(&self.home).map(|()| member)
+    }
+
+    /// The same, but writes nothing.
+    pub fn draft(&self, name: Peer, address: Address) -> Result<(Member, NewKeys), ClusterError> {
         let shared = if name.is_log() { KeyFile::Checkpoint } else { KeyFile::Cluster };
-        self.home.save_key(name, shared, &self.home.key_text(Peer::Operator, shared)?)?;
-        let (tls_key, signing) = self.make_keys(name, Some(&address))?;
-        Ok(Member { name, address, tls_key, signing_key: signing.public_key() })
+        let (tls_key, signing, mut keys) = self.make_keys(name, Some(&address))?;
+        keys.files.push((shared, self.home.key_text(Peer::Operator, shared)?));
+        Ok((Member { name, address, tls_key, signing_key: signing.public_key() }, keys))
     }
 
     /// Signs a changed roster as the next generation.
@@ -109,25 +116,29 @@ impl Authority {
     /// Writes and returns a new certificate for a node's key, which need not be on this machine.
     pub fn renew(&self, member: &Member, days: u16) -> Result<String, ClusterError> {
         let key = SubjectPublicKeyInfo::from_der(&member.tls_key)?;
-        self.certify(member.name, Some(&member.address), &key, days)
+        let pem = self.certify(member.name, Some(&member.address), &key, days)?;
+        self.home.save_key(member.name, KeyFile::Certificate, &pem).map(|()| pem)
     }
 
     pub fn renew_operator(&self, days: u16) -> Result<(), ClusterError> {
         let key = KeyPair::from_pem(&self.home.key_text(Peer::Operator, KeyFile::Tls)?)?;
-        self.certify(Peer::Operator, None, &key, days).map(drop)
+        let pem = self.certify(Peer::Operator, None, &key, days)?;
+        self.home.save_key(Peer::Operator, KeyFile::Certificate, &pem)
     }
 
-    /// Returns the public half of the TLS key, and the signing key.
+    /// Returns the public half of the TLS key and the signing key, with their files.
     fn make_keys(
         &self,
         name: Peer,
         address: Option<&Address>,
-    ) -> Result<(Vec<u8>, Secret), ClusterError> {
+    ) -> Result<(Vec<u8>, Secret, NewKeys), ClusterError> {
         let (key, signing) = (new_key()?, Secret::generate());
-        self.home.save_key(name, KeyFile::Signing, &signing.to_file())?;
-        self.home.save_key(name, KeyFile::Tls, &key.serialize_pem())?;
-        self.certify(name, address, &key, CERTIFICATE_DAYS)?;
-        Ok((key.subject_public_key_info(), signing))
+        let files = vec![
+            (KeyFile::Signing, signing.to_file()),
+            (KeyFile::Tls, key.serialize_pem()),
+            (KeyFile::Certificate, self.certify(name, address, &key, CERTIFICATE_DAYS)?),
+        ];
+        Ok((key.subject_public_key_info(), signing, NewKeys { owner: name, files }))
     }
 
     fn names(&self, name: Peer, address: Option<&Address>) -> Vec<String> {
@@ -153,9 +164,19 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let pem = params.signed_by(key, &self.issuer)?.pem();
-        self.home.save_key(name, KeyFile::Certificate, &pem)?;
-        Ok(pem)
+        Ok(params.signed_by(key, &self.issuer)?.pem())
+    }
+}
+
+/// One member's key files, not yet written.
+pub struct NewKeys {
+    owner: Peer,
+    files: Vec<(KeyFile, String)>,
+}
+
+impl NewKeys {
+    pub fn save(&self, home: &Home) -> Result<(), ClusterError> {
+        self.files.iter().try_for_each(|(file, text)| home.save_key(self.owner, *file, text))
     }
 }
 

@@ -13,6 +13,9 @@ use daybook_value::{SqlError, Type, quote_identifier};
 /// Stands for NULL in an unquoted CSV field, as an empty field does.
 const NULL_MARK: &str = "\\N";
 
+/// It stays at the start of each file, where several are joined.
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
 /// Alone on a line and unquoted, it ends the data for PostgreSQL's `COPY`.
 const END_MARK: &str = "\\.";
 

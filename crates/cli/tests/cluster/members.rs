@@ -147,3 +147,15 @@ async fn the_lead_goes_to_each_chosen_replica_and_no_write_fails() {
     cluster.signal("log3", Signal::KILL).await;
     cluster.expect_refusal("lead log3", "log3 is down").await;
 }
+
+#[tokio::test]
+async fn a_replacement_that_stops_before_its_list_is_saved_leaves_the_keys() {
+    let cluster = Cluster::up(1, 1).await;
+    let home = cluster.home();
+    let key = || home.key_text("proj1".parse().unwrap(), KeyFile::Tls).unwrap();
+    let before = key();
+    fs::remove_file(home.browser_certificate_path()).unwrap();
+    fs::create_dir(home.browser_certificate_path()).unwrap();
+    cluster.expect_refusal("member replace proj1 localhost:1", "console.crt").await;
+    assert_eq!(key(), before);
+}

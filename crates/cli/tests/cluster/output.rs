@@ -20,7 +20,8 @@ async fn a_script_that_lacks_its_commit_is_not_sent() {
         ("BEGIN; INSERT INTO rx VALUES (3); COMMIT AND CHAIN; INSERT INTO rx VALUES (4)", false),
         ("BEGIN; SAVEPOINT s; ROLLBACK TO s; INSERT INTO rx VALUES (5)", false),
         ("BEGIN; INSERT INTO rx VALUES (6); COMMIT; INSERT INTO rx VALUES (7)", true),
-        ("BEGIN READ ONLY; SELECT 'BEGIN'", true),
+        ("INSERT INTO rx VALUES (8); BEGIN READ ONLY; SELECT 1", false),
+        ("SELECT 'BEGIN'", true),
     ] {
         let done = cluster.command("sql").arg(script).output().await.unwrap();
         assert_eq!(done.status.success(), is_sent, "{script}: {done:?}");

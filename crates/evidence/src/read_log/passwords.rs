@@ -99,9 +99,11 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
     let uses = |words: &[&str]| words.iter().any(|word| has(sql, word));
     let formats = uses(&["format"]);
     let joins = formats || uses(&["||", "concat", "replace", "string_agg", "array_to_string"]);
-    let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"])
-        || joins && uses(&["'''"])
-        || formats && sql.contains("%L");
+    let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"]) || joins && uses(&["'''"]);
+    let has_literal_slot =
+        sql.match_indices('%').any(|(place, _)| slot(&sql[place..]) == Some('L'));
+    let makes_literal =
+        uses(&["quote_literal", "quote_nullable", "chr(39)"]) || formats && has_literal_slot;
     // The pieces may part a role's statement anywhere between its words.
     let has_word = |words: &[&str]| {
         let mut all = texts().flat_map(|text| text.split(|it| !is_in_name(it)));
@@ -116,7 +118,7 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
                 || after_word(near).any(starts_string_after_gap))
     };
     texts().flat_map(after_word).any(|rest| starts_string(rest) || formats && starts_slot(rest))
-        || quotes && has_word(&["create", "alter"]) && has_word(&["role", "user"])
+        || makes_literal && has_word(&["create", "alter"]) && has_word(&["role", "user"])
         || texts().flat_map(around_role).any(|(_, rest)| quotes || goes_on(rest))
         || texts().any(|text| around_role(text).next().is_some() && opens_string_at_word(text))
 }
@@ -175,9 +177,12 @@ fn starts_string(rest: &str) -> bool {
 
 /// Whether a slot of `format()` follows, such as `%s` or `%3$L`.
 fn starts_slot(rest: &str) -> bool {
+    matches!(slot(rest.trim_start()), Some('L' | 's' | 'I'))
+}
+
+fn slot(text: &str) -> Option<char> {
     let is_option = |it: char| it.is_ascii_digit() || "$*-".contains(it);
-    let slot = rest.trim_start().strip_prefix('%');
-    slot.is_some_and(|it| it.trim_start_matches(is_option).starts_with(['L', 's', 'I']))
+    text.strip_prefix('%')?.trim_start_matches(is_option).chars().next()
 }
 
 /// A query without its comments, and perhaps without its strings. The rest is copied, because a
@@ -225,10 +230,13 @@ fn cut(sql: &str, sets_password: bool) -> Cow<'_, str> {
 }
 
 /// Where a password may start in a text that is meant for a shell or another database, outside
-/// its strings: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
+/// its quotes: in a URL, in `PGPASSWORD=` or after `IDENTIFIED BY`.
 fn foreign_password(sql: &str) -> Option<usize> {
     let places = ["://", "pgpassword", "identified by"].into_iter().flat_map(|it| around(sql, it));
-    let is_outside = |before: &str| before.matches('\'').count().is_multiple_of(2);
+    let is_outside = |before: &str| {
+        let is_closed = |quote| before.matches(quote).count().is_multiple_of(2);
+        is_closed('\'') && is_closed('"') && !before.contains("--") && !before.contains("/*")
+    };
     let is_blank = |rest: &str| rest.trim_start_matches([' ', '=']).starts_with(BLANK);
     let open = places.filter(|(before, rest)| is_outside(before) && !is_blank(rest));
     open.map(|(_, rest)| sql.len() - rest.len()).min()

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use daybook_value::Value;
 
 use super::{ExportError, Sink, is_number, spell};
-use crate::{Column, END_MARK, NULL_MARK, formula, is_totals_label};
+use crate::{BYTE_ORDER_MARK, Column, END_MARK, NULL_MARK, formula, is_totals_label};
 
 pub struct Csv<'a, W> {
     pub out: W,
@@ -62,7 +62,7 @@ fn field(out: &mut impl Write, text: &str, may_guard: bool, must_quote: bool) ->
     let is_guarded = may_guard && formula::is_risky(text);
     // Any separator is quoted, since a spreadsheet splits at its own.
     let is_special = |byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b'"' | b'\n' | b'\r');
-    let is_padded = text.starts_with(' ') || text.ends_with(' ');
+    let is_padded = text.starts_with([' ', BYTE_ORDER_MARK]) || text.ends_with(' ');
     let is_mark = ["", NULL_MARK, END_MARK].contains(&text);
     if !(must_quote || is_guarded || is_padded || is_mark || text.bytes().any(is_special)) {
         return out.write_all(text.as_bytes());

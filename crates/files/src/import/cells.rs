@@ -129,12 +129,7 @@ impl Reading {
         }
         plain.clear();
         while let Some((before, run, after)) = next_run(field) {
-            // SQL reads `7-10 days` as years and months, and `1.02:03:04` as a fraction of a day.
-            let is_range = before == "-"
-                && !plain.is_empty()
-                && after.trim_start().starts_with(char::is_alphabetic);
-            if is_range || run.split_once(':').is_some_and(|(hours, _)| hours.contains(['.', ',']))
-            {
+            if is_misread(plain.is_empty(), (before, run, after)) {
                 return Err(NOT_AN_INTERVAL);
             }
             plain.push_str(before);
@@ -241,6 +236,24 @@ fn next_run(field: &str) -> Option<(&str, &str, &str)> {
     let end = rest.find(|c: char| !c.is_ascii_digit() && !".,:".contains(c));
     let run = rest[..end.unwrap_or(rest.len())].trim_end_matches(['.', ',']);
     Some((before, run, &rest[run.len()..]))
+}
+
+/// Whether SQL would give a number of an interval a meaning that no writer has. It reads
+/// `7-10 days` as years and months, `1 day - 1 week` as a difference, `1h30` as 30 seconds more,
+/// and `1.02:03:04` as a fraction of a day.
+fn is_misread(is_first: bool, (before, run, after): (&str, &str, &str)) -> bool {
+    if let Some((hours, _)) = run.split_once(':')
+        && hours.contains(['.', ','])
+    {
+        return true;
+    }
+    let has_unit = after.trim_start().starts_with(char::is_alphabetic);
+    let is_range = match before {
+        "-" => has_unit,
+        _ => before.contains('-') && !before.ends_with(" -"),
+    };
+    let lacks_unit = after.is_empty() && !run.contains(':') && before.contains(char::is_alphabetic);
+    !is_first && (is_range || lacks_unit)
 }
 
 /// In ISO 8601, a point and a comma are both decimal marks.

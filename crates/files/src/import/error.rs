@@ -190,6 +190,8 @@ pub enum LineProblem {
     Totals { label: String, line: u64 },
     #[error("the header appears again; leave it out with --skip-lines {0}")]
     SecondHeader(u64),
+    #[error("it starts with a byte order mark, as a second file would; import each file alone")]
+    SecondFile,
     #[error(
         "the table has no column {}; use --rename {number}=NAME or --ignore {number}. Its \
          columns are {known}", shown(.name)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use daybook_value::{Value, binary, key};
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use super::cells::Reading;
 use super::error::{ImportError, LineProblem, ValueProblem};
@@ -81,8 +81,7 @@ pub struct Checked {
     pub bytes: String,
     /// Of the first and the last row, in a way that no encoding or quoting changes.
     pub ends: [String; 2],
-    /// Of the first two rows, of the last two, and of all in any order, as written. None for a file
-    /// of one row.
+    /// Of the first two rows and the last two, if it has two, and of all in any order, as written.
     pub marks: Vec<String>,
     /// Of the first row as written, which names a file of several parts through later corrections.
     pub opening: String,
@@ -107,7 +106,7 @@ impl Converter {
         let (mut first_pair, mut previous) = (None, Record::default());
         let mut unordered = 0_u128;
         let inspect = |row: &Row<'_>, values: &[Value]| {
-            unordered = unordered.wrapping_add(hash_of(row.record));
+            unordered = unordered.wrapping_add(self.hash_of(row));
             if first.is_some() {
                 first_pair.get_or_insert_with(|| pair(&last, row.record));
             }
@@ -134,14 +133,22 @@ impl Converter {
             checked.first.get_or_insert(part);
             Ok::<_, ImportError>(())
         })?;
-        let others = [pair(&previous, &last), format!("{unordered:x}")];
-        checked.marks =
-            first_pair.map_or(Vec::new(), |it| [it].into_iter().chain(others).collect());
+        checked.marks = first_pair.map_or(Vec::new(), |it| vec![it, pair(&previous, &last)]);
+        checked.marks.push(format!("{unordered:x}"));
         if checked.stamps.len() == 1 {
             checked.former = former::digest(self)?;
         }
         let (bytes, ends) = (self.source.digest()?, [first.unwrap_or_default(), outline(&last)]);
         Ok(Checked { opening: opening.unwrap_or_default(), bytes, ends, ..checked })
+    }
+
+    /// Of a row's fields as written, in whatever order its columns stand.
+    fn hash_of(&self, row: &Row<'_>) -> u128 {
+        let fields = self.readings.iter().map(|it| {
+            let text = row.record.field(it.place).text;
+            xxh3_128_with_seed(text.as_bytes(), xxh3_64(it.column.name.as_bytes()))
+        });
+        xxh3_128(&fields.fold(0, u128::wrapping_add).to_le_bytes())
     }
 
     /// Makes one pass, showing each row to `inspect` and giving each part to `take`.
@@ -218,13 +225,6 @@ impl Converter {
 fn pair(one: &Record, next: &Record) -> String {
     let fields = [one, next].into_iter().flat_map(|row| row.fields().take(row.extent()));
     digest(fields.map(|field| field.text.as_bytes()))
-}
-
-fn hash_of(row: &Record) -> u128 {
-    let fields = row.fields().take(row.extent());
-    fields.fold(0, |hash, field| {
-        xxh3_128_with_seed(field.text.as_bytes(), (hash ^ hash >> 64) as u64 ^ 1)
-    })
 }
 
 /// A digest of a row's letters and digits in ASCII, or of its text if it has none.

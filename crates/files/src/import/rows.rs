@@ -11,7 +11,7 @@ use super::layout::Layout;
 use super::options::{EmptyRows, Options};
 use super::records::{Field, Passed, Record, Records};
 use super::{Event, Stage, Watcher};
-use crate::{NULL_MARK, formula, is_totals_label};
+use crate::{BYTE_ORDER_MARK, NULL_MARK, formula, is_totals_label};
 
 /// So many rows of the right width show that a skipped line whose quotes pair up was a row alone.
 const ROWS_AFTER_LONE_LINE: u64 = 20;
@@ -178,12 +178,11 @@ impl Source {
         }
         let is_name =
             |(field, name): (Field<'_>, &String)| field.text == name && !self.is_literal(field);
-        // Where files were joined, the second keeps its byte order mark.
         let first = record.field(0);
-        let marked = first.text.strip_prefix('\u{feff}').filter(|_| !first.is_quoted);
-        let starts_file =
-            marked.is_some_and(|text| names.iter().any(|it| it == text.trim_matches('"')));
-        if starts_file || (names.len() > 1 && record.fields().zip(names).all(is_name)) {
+        if first.text.starts_with(BYTE_ORDER_MARK) && !first.is_quoted {
+            return Err(LineProblem::SecondFile.at(line));
+        }
+        if names.len() > 1 && record.fields().zip(names).all(is_name) {
             return Err(LineProblem::SecondHeader(line).at(line));
         }
         Ok(())

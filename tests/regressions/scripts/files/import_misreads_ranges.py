@@ -10,7 +10,7 @@ import os
 
 from rig import Cluster, daybook, run
 
-DOUBTFUL = ["7-10 days", "7-10days", "<5 days", "(5 days)", "1.02:03:04"]
+DOUBTFUL = ["7-10 days", "7-10days", "<5 days", "(5 days)", "1.02:03:04", "1h30"]
 SOUND = ["1-2", "1-2 3 4:05:06", "-5 days", "1 day -2 hours", "@ 3 days ago", "02:03:04.5", "P1Y"]
 
 

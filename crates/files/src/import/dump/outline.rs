@@ -71,7 +71,8 @@ fn added_constraint(statement: &str) -> Option<(&str, &str)> {
 pub fn makes_object(statement: &str) -> bool {
     let opening = statement.lines().next().unwrap_or_default();
     let may_repeat = opening.starts_with("CREATE OR ") || opening.contains(" IF NOT EXISTS ");
-    (opening.starts_with("CREATE ") && !may_repeat) || added_constraint(statement).is_some()
+    (opening.starts_with("CREATE ") && !may_repeat)
+        || (opening.starts_with("ALTER TABLE ") && statement.contains("\n    ADD CONSTRAINT "))
 }
 
 fn is_index(statement: &str) -> bool {

@@ -14,7 +14,7 @@ pub struct Rivals<'a> {
     /// Those that it has rows for.
     pub tables: Vec<&'a str>,
     pub series: String,
-    /// Of `--again`. Only a dump with the same one can hold this one back.
+    /// Of `--again`. If there is one, only a dump with the same can hold this one back.
     pub label: &'a str,
     pub reason: &'a str,
     pub is_dry_run: bool,
@@ -46,7 +46,7 @@ impl Rivals<'_> {
                 if !server.notes(&verdict).await?.is_empty() {
                     continue;
                 }
-                let is_rival = label == self.label;
+                let is_rival = label == self.label || self.label.is_empty();
                 let has_gone = match server.fate(&last, table).await? {
                     RowsFate::Empty => true,
                     // They may have been put back, unless `--again` says to go on regardless.
