@@ -27,3 +27,5 @@ A leader on a congested link resigns later, by up to three seconds. Its follower
 ## Other ways, and what is left
 
 Doubling the patience after each term that commits nothing was planned too. No test needed it, and it would slow the recovery from unrelated faults.
+
+The first version took the usual level of each round trip, which a pause of the replica itself can raise to a second. In one random seed of 2,000, it then ignored the new leader for that long, and promise 5's bound was missed. It now takes the least of the last seven samples.

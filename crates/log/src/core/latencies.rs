@@ -306,8 +306,8 @@ impl Latencies {
     fn answer_time(core: &Core) -> Option<Duration> {
         let this = &core.latencies;
         let timed = |it: &Heard| {
-            let level = this.latencies[it.member.id.index()].round_trips.level(Duration::ZERO)?;
-            Some((level.min(LONGEST_ROUND_TRIP), it.member))
+            let floor = this.latencies[it.member.id.index()].round_trips.floor()?;
+            Some((floor.min(LONGEST_ROUND_TRIP), it.member))
         };
         let peers = this.live(core.now.time).filter_map(timed);
         let all: SmallVec<[_; MAX_REPLICAS]> =

@@ -21,6 +21,11 @@ impl Recent {
         self.count += 1;
     }
 
+    /// The least of the last seven, once there are so many. No pause or straggler raises it.
+    pub fn floor(&self) -> Option<Duration> {
+        self.samples.iter().copied().min().filter(|_| self.count >= RECENT)
+    }
+
     /// What three of the last seven reach, or both of the last two. Unlike a mean, it is not moved by
     /// one long stall. Unlike a median, it sees a process that is prompt whenever it gets to run,
     /// and rises soon when a full link makes samples rare. For the same reason the next sample
@@ -82,6 +87,18 @@ mod tests {
         assert_eq!(after(&[1, 1, 1, 1, 1, 1, 900]), 1);
         assert_eq!(after(&[1, 30, 30]), 30);
         assert_eq!(after(&[1, 1, 1, 30, 1, 30, 1, 30, 1]), 30);
+    }
+
+    #[test]
+    fn a_floor_rises_only_when_every_sample_has() {
+        let (mut recent, second) = (Recent::default(), Duration::from_secs(1));
+        recent.record(second);
+        assert_eq!(recent.floor(), None);
+        recent.record(second / 1000);
+        (1..RECENT).for_each(|_| recent.record(second));
+        assert_eq!(recent.floor(), Some(second / 1000));
+        recent.record(second);
+        assert_eq!(recent.floor(), Some(second));
     }
 
     #[test]
