@@ -16,9 +16,6 @@ pub struct ClusterVersion(pub u8);
 impl ClusterVersion {
     /// That of a log in which no entry has written [`crate::key::VERSION`].
     pub const FIRST: Self = Self(3);
-    /// The first in whose log the catalog of 0.3.0 and earlier has been mended. Only builds from
-    /// before 0.4.0 was complete ran in it.
-    pub const MENDED: Self = Self(4);
     /// The first to give the answers of 0.4.0, which corrected some at every position.
     pub const CORRECTED: Self = Self(5);
     /// The oldest in which this build can run. It raises an older log to this before it serves.

@@ -13,7 +13,11 @@ CAST = "::text" if os.environ.get("CONTROL") == "1" else ""
 def check() -> list[str]:
     with Cluster() as c:
         done = daybook("export", "--config", c.config, f"SELECT pg_typeof(1){CAST} AS t")
-        return [] if done.stdout.split() == ["t", "integer"] else [f"{done.stdout!r} {done.stderr.strip()}"]
+        return (
+            []
+            if done.stdout.split() == ["t", "integer"]
+            else [f"{done.stdout!r} {done.stderr.strip()}"]
+        )
 
 
 run(check)

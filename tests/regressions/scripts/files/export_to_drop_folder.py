@@ -17,7 +17,9 @@ def check() -> list[str]:
         command = [*PLAIN, DAYBOOK, "export", "--config", c.config, "--output", drop / "out.csv"]
         done = subprocess.run([*command, "SELECT 77"], capture_output=True, text=True, check=False)
         drop.chmod(0o755)
-        return [done.stderr] if done.returncode or "77" not in (drop / "out.csv").read_text() else []
+        return (
+            [done.stderr] if done.returncode or "77" not in (drop / "out.csv").read_text() else []
+        )
 
 
 run(check)

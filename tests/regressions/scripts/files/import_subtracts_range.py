@@ -19,7 +19,10 @@ def check() -> list[str]:
         for text in ["7-10 days"] if os.environ.get("CONTROL") == "1" else TEXTS:
             file.write_text(f"written,length\n{text},{text}\n")
             daybook("import", "--config", c.config, "--table", "courses", file)
-        return [f"{a} was saved as {b}" for a, b in db.execute("SELECT written, length::text FROM courses")]
+        return [
+            f"{a} was saved as {b}"
+            for a, b in db.execute("SELECT written, length::text FROM courses")
+        ]
 
 
 run(check)

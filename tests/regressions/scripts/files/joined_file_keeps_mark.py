@@ -12,8 +12,14 @@ from rig import Cluster, daybook, run
 CONTROL = os.environ.get("CONTROL") == "1"
 MARK = "\ufeff"
 FILES = [
-    (f"{MARK}88-4410,warfarin\n{'' if CONTROL else MARK}88-4411,insulin\n", ["--columns", "rx,drug"]),
-    (f"{MARK}rx,drug\n88-4412,heparin\n{MARK}{'rx,drug' if CONTROL else 'Rx,Drug'}\n88-4413,digoxin\n", []),
+    (
+        f"{MARK}88-4410,warfarin\n{'' if CONTROL else MARK}88-4411,insulin\n",
+        ["--columns", "rx,drug"],
+    ),
+    (
+        f"{MARK}rx,drug\n88-4412,heparin\n{MARK}{'rx,drug' if CONTROL else 'Rx,Drug'}\n88-4413,digoxin\n",
+        [],
+    ),
 ]
 
 

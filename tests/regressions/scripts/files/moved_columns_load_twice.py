@@ -9,7 +9,11 @@ import os
 
 from rig import Cluster, daybook, run
 
-COPY = "rx,drug\n2,insulin\n1,warfarin\n" if os.environ.get("CONTROL") == "1" else "drug,rx\nwarfarin,1\ninsulin,2\n"
+COPY = (
+    "rx,drug\n2,insulin\n1,warfarin\n"
+    if os.environ.get("CONTROL") == "1"
+    else "drug,rx\nwarfarin,1\ninsulin,2\n"
+)
 
 
 def check() -> list[str]:

@@ -24,7 +24,10 @@ def check() -> list[str]:
         db.execute("CREATE TABLE rx (id INT)")
         for key, script in enumerate(SCRIPTS):
             done = daybook("sql", "--config", c.config, script.format(key) + END)
-            if done.returncode == 0 and not db.execute(f"SELECT 1 FROM rx WHERE id = {key}").fetchall():
+            if (
+                done.returncode == 0
+                and not db.execute(f"SELECT 1 FROM rx WHERE id = {key}").fetchall()
+            ):
                 wrong.append(f"exit 0, and no row: {script.format(key)}")
     return wrong
 

@@ -16,7 +16,9 @@ CONTROL = os.environ.get("CONTROL") == "1"
 def check() -> list[str]:
     wrong = []
     with Cluster(1, 2) as c, c.connect() as db:
-        done = daybook("sql", "--url", c.url + ("" if CONTROL else "&hostaddr=127.0.0.1,127.0.0.1"), "SELECT 1")
+        done = daybook(
+            "sql", "--url", c.url + ("" if CONTROL else "&hostaddr=127.0.0.1,127.0.0.1"), "SELECT 1"
+        )
         if done.returncode:
             wrong.append(done.stderr.strip())
         db.execute("CREATE ROLE bo SUPERUSER LOGIN PASSWORD 'a?b'")
@@ -25,7 +27,9 @@ def check() -> list[str]:
         made = daybook("receipt", "--url", url, "--out", file, "SELECT 1")
         checked = daybook("receipt", "verify", file, "--keys", c.config)
         if checked.returncode:
-            wrong.append(f"exit {made.returncode} {made.stderr.strip()}, then {checked.stderr.strip()}")
+            wrong.append(
+                f"exit {made.returncode} {made.stderr.strip()}, then {checked.stderr.strip()}"
+            )
     return wrong
 
 

@@ -64,7 +64,9 @@ def check() -> list[str]:
         if not answered or admin.execute(since, [until]).fetchall():
             return []
         late = answered[-1] - until
-        return [f"{len(answered)} reads were answered {late} after the gap's end, and none is listed"]
+        return [
+            f"{len(answered)} reads were answered {late} after the gap's end, and none is listed"
+        ]
 
 
 run(check)

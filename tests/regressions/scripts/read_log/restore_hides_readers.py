@@ -40,7 +40,9 @@ def check() -> list[str]:
         with c.connect() as db:
             gaps = wait_for("the restore's gap", lambda: db.execute(GAPS).fetchall())
             readers = db.execute(READERS).fetchall()
-        return [] if readers else [f"readers() has neither ana nor a gap; daybook.reads says {gaps}"]
+        return (
+            [] if readers else [f"readers() has neither ana nor a gap; daybook.reads says {gaps}"]
+        )
 
 
 run(check)

@@ -18,7 +18,9 @@ from rig import Cluster, run, wait_for
 def check() -> list[str]:
     with Cluster(projections=2) as c:
         admin, reader = c.connect(), c.officer("synced")
-        admin.execute("CREATE TABLE rx (id INT PRIMARY KEY, patient INT); CREATE ROLE clerk; GRANT SELECT ON rx TO clerk")
+        admin.execute(
+            "CREATE TABLE rx (id INT PRIMARY KEY, patient INT); CREATE ROLE clerk; GRANT SELECT ON rx TO clerk"
+        )
         admin.execute("INSERT INTO rx SELECT g, g FROM generate_series(1, 2000) g")
         admin.execute("TRUNCATE rx")
         admin.execute("INSERT INTO rx SELECT g, g FROM generate_series(5001, 25000) g")
@@ -30,14 +32,19 @@ def check() -> list[str]:
 
         def migrate() -> None:
             try:
-                admin.execute("BEGIN; REVOKE SELECT ON rx FROM clerk; CREATE INDEX ON rx (patient); COMMIT")
+                admin.execute(
+                    "BEGIN; REVOKE SELECT ON rx FROM clerk; CREATE INDEX ON rx (patient); COMMIT"
+                )
                 outcome.append("committed")
             except psycopg.Error as error:
                 outcome.append(f"{error.sqlstate} {error}")
 
         migration = threading.Thread(target=migrate)
         migration.start()
-        wait_for("the commit", lambda: reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall())
+        wait_for(
+            "the commit",
+            lambda: reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall(),
+        )
         began = time.monotonic()
         time.sleep(8.5)
         c.pause("log1")
@@ -59,10 +66,13 @@ def check() -> list[str]:
         for name in c.projections:
             db = c.connect(name)
             found, scanned = (
-                db.execute(f"SELECT id FROM rx WHERE {it} = 7000").fetchall() for it in ("patient", "patient + 0")
+                db.execute(f"SELECT id FROM rx WHERE {it} = 7000").fetchall()
+                for it in ("patient", "patient + 0")
             )
             if found != scanned:
-                wrong.append(f"{name}: WHERE patient = 7000 gives {found}, but the table has {scanned}")
+                wrong.append(
+                    f"{name}: WHERE patient = 7000 gives {found}, but the table has {scanned}"
+                )
         if (count := db.execute("DELETE FROM rx WHERE patient = 7000").rowcount) != 1:
             wrong.append(f"DELETE ... WHERE patient = 7000 took {count} rows, not 1")
         return wrong

@@ -15,19 +15,26 @@ from rig import Cluster, run, wait_for
 def check() -> list[str]:
     with Cluster(projections=2) as c:
         admin, reader = c.connect(), c.officer("synced")
-        admin.execute("CREATE TABLE rx (id INT PRIMARY KEY, patient INT); CREATE ROLE clerk; GRANT SELECT ON rx TO clerk")
+        admin.execute(
+            "CREATE TABLE rx (id INT PRIMARY KEY, patient INT); CREATE ROLE clerk; GRANT SELECT ON rx TO clerk"
+        )
         admin.execute("INSERT INTO rx SELECT g, g FROM generate_series(1, 2000) g")
         admin.execute("TRUNCATE rx")
         admin.execute("INSERT INTO rx SELECT g, g FROM generate_series(5001, 105000) g")
         loaded = int(admin.info.parameter_status("daybook.position"))
         wait_for("a flush", lambda: c.status()["proj1"]["durable_position"] >= loaded)
         SQL = "SET daybook.request_id = 'm1'", "CREATE INDEX ON rx (patient)"
+
         def first():
             try:
-                x = c.connect("proj2"); [x.execute(q) for q in SQL]
-            except psycopg.Error as e: print("first try:", e.sqlstate)
+                x = c.connect("proj2")
+                [x.execute(q) for q in SQL]
+            except psycopg.Error as e:
+                print("first try:", e.sqlstate)
+
         threading.Thread(target=first).start()
-        while not reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall(): pass
+        while not reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall():
+            pass
         c.kill("proj2")
 
         outcome = []
@@ -41,7 +48,10 @@ def check() -> list[str]:
 
         migration = threading.Thread(target=migrate)
         migration.start()
-        wait_for("the commit", lambda: reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall())
+        wait_for(
+            "the commit",
+            lambda: reader.execute("SELECT 1 FROM pg_index WHERE NOT indisvalid").fetchall(),
+        )
         began = time.monotonic()
         time.sleep(8.5)
         c.pause("log1")
@@ -63,10 +73,13 @@ def check() -> list[str]:
         for name in c.projections:
             db = c.connect(name)
             found, scanned = (
-                db.execute(f"SELECT id FROM rx WHERE {it} = 100000").fetchall() for it in ("patient", "patient + 0")
+                db.execute(f"SELECT id FROM rx WHERE {it} = 100000").fetchall()
+                for it in ("patient", "patient + 0")
             )
             if found != scanned:
-                wrong.append(f"{name}: WHERE patient = 100000 gives {found}, but the table has {scanned}")
+                wrong.append(
+                    f"{name}: WHERE patient = 100000 gives {found}, but the table has {scanned}"
+                )
         if (count := db.execute("DELETE FROM rx WHERE patient = 100000").rowcount) != 1:
             wrong.append(f"DELETE ... WHERE patient = 100000 took {count} rows, not 1")
         return wrong
