@@ -14,7 +14,7 @@ The entry that names a new incarnation needs a quorum, or else every replica mus
 
 ## Fix
 
-When a majority has held the entry for 1.1 s, and all the others answer, the leader has the confirmed ones that lack it draw new incarnations. It may be one of them. The quorum rule is unchanged: this is a reboot with a whole disk, which the model already checks.
+When a majority has held the entry for 1.1 s, and all the others answer, the leader tells the confirmed ones that lack it. It may be one of them. Each draws a new incarnation if its disk is full, or has taken 2 s over a write. The quorum rule is unchanged: this is a reboot with a whole disk, which the model already checks.
 
 ## Tests
 
@@ -29,3 +29,5 @@ The full replica is `recovering` until it has room. Writes wait about a second a
 ## Other ways, and what is left
 
 A hung disk cannot save a vote. If the rebooted machine was the leader of three, the election needs that vote, and waits for the disk.
+
+At first a disk that was only slow gave up its confirmation too. In one random seed of 3,000, two other replicas died just then, and the three that were left were no quorum. The same can still befall a full or hung disk, which was no help to a quorum either, until it is mended.

@@ -66,9 +66,11 @@ pub(crate) enum Says {
     Ping(Ping),
     /// Your term is over. Mine is on the envelope.
     Outdated,
-    /// Draw a new incarnation, if this is yours. Either my log has named a later one, which is
-    /// silent, or nothing can commit while you stay confirmed and lack my last incarnation entry.
-    Redraw(Incarnation),
+    /// My log has named a later incarnation of you than this one, and that one is silent.
+    Retired(Incarnation),
+    /// From the leader: nothing can commit while this incarnation of you stays confirmed and lacks
+    /// my last incarnation entry.
+    InTheWay(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {
         last: Position,

@@ -156,7 +156,10 @@ impl Raft {
             Says::VoteReply(reply) => {
                 self.election.take_reply(core, (from, incarnation), is_current, reply)
             }
-            Says::Redraw(incarnation) if incarnation == core.me.incarnation => self.redraw(core),
+            Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
+            Says::InTheWay(named) if is_current && named == core.me.incarnation => {
+                self.make_way(core)
+            }
             // A deposed leader must not be acknowledged, or it could commit over its successor.
             // Telling it spares its clients the wait for check-quorum.
             Says::Append(_) if !is_current => core.say(from, Says::Outdated),
@@ -196,7 +199,11 @@ impl Raft {
                 }
             }
             Says::Resigned => self.election.suspect(core, from, Cause::Other),
-            Says::TakeOver { .. } | Says::Redraw(_) | Says::Outdated | Says::Ping(_) => {}
+            Says::TakeOver { .. }
+            | Says::Retired(_)
+            | Says::InTheWay(_)
+            | Says::Outdated
+            | Says::Ping(_) => {}
         }
         Ok(())
     }
@@ -231,7 +238,7 @@ impl Raft {
             reached("log-retired-incarnation-ignored");
             let alone = to.map(|_| self.retired.hear_retired(from, core.now.time, (term, round)));
             if alone >= Some(self.probation(core)) {
-                core.say(from, Says::Redraw(incarnation));
+                core.say(from, Says::Retired(incarnation));
             }
             return is_unchecked;
         }
@@ -328,6 +335,14 @@ impl Raft {
         }
     }
 
+    /// Gives up its confirmation, which a later quorum may miss. So a disk that is only slow does not.
+    fn make_way(&mut self, core: &mut Core) {
+        if !core.storage.can_write(core.now.time) {
+            reached("log-obstacle-redrawn");
+            self.redraw(core);
+        }
+    }
+
     /// Starts again as a new, unconfirmed incarnation.
     fn redraw(&mut self, core: &mut Core) {
         reached("log-incarnation-redrawn");
@@ -358,11 +373,10 @@ impl Raft {
         for Member { id, incarnation, .. } in
             self.leader.as_mut().map(|it| it.obstacles(core)).unwrap_or_default()
         {
-            reached("log-obstacle-redrawn");
             if id == core.config.id {
-                self.redraw(core);
+                self.make_way(core);
             } else {
-                core.say(id, Says::Redraw(incarnation));
+                core.say(id, Says::InTheWay(incarnation));
             }
         }
         Latencies::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());

@@ -191,11 +191,15 @@ impl Storage {
             || self.unwritten_bytes() >= self.config.sizes.unwritten_bytes
     }
 
-    /// Whether it would sync an entry that it was sent now: it has room, is near the commit
-    /// point, and its disk has not hung.
+    /// Whether it would sync an entry that it was sent now.
     pub fn is_ready(&self, now: Time) -> bool {
+        self.can_write(now) && !self.catch_up.is_far()
+    }
+
+    /// Whether its disk has room, and has not hung.
+    pub fn can_write(&self, now: Time) -> bool {
         let is_hung = self.writing_since.is_some_and(|since| now.since(since) >= HUNG_WRITE);
-        !self.is_stalled() && !is_hung && !self.catch_up.is_far()
+        !self.is_stalled() && !is_hung
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.

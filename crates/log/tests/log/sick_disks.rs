@@ -109,3 +109,15 @@ fn a_leader_whose_neighbour_cannot_help_gives_way_to_a_quorum_that_can_commit() 
         cluster.write(20);
     }
 }
+
+#[test]
+fn a_disk_that_is_only_slow_keeps_its_confirmation() {
+    let mut cluster = Cluster::quiet(3, 1, daybook_log::Sizes::tiny());
+    let [_, rebooted, slow, ..] = cluster.cast();
+    let incarnation = cluster.status(slow).incarnation;
+    cluster.machines[slow].write_ms = 1900;
+    cluster.cut_power(rebooted);
+    cluster.start(rebooted);
+    assert!(cluster.until("it counts", 6000, Cluster::all_confirmed) > 1500);
+    assert_eq!(cluster.status(slow).incarnation, incarnation);
+}
