@@ -73,6 +73,9 @@ impl Default for Options {
 }
 
 impl Options {
+    /// For a tail, a block, a file or a chunk.
+    pub const MAX_PIECE_BYTES: usize = 1024 * MIB;
+
     /// Sizes at which a few hundred entries reach every path: for tests and the simulator.
     pub fn tiny() -> Self {
         Self {
@@ -106,7 +109,7 @@ impl Options {
         let sizes = [self.tail_bytes, self.block_bytes, self.file_bytes, self.chunk_bytes];
         let counts =
             [self.max_open_files, self.blocks_per_page, self.step_versions, self.written_versions];
-        let problem = if !sizes.iter().all(|size| (1..=1024 * MIB).contains(size)) {
+        let problem = if !sizes.iter().all(|size| (1..=Self::MAX_PIECE_BYTES).contains(size)) {
             "tails, blocks, files and chunks take from 1 byte to 1 GiB"
         } else if counts.contains(&0) {
             "max_open_files, blocks_per_page and the steps must not be zero"

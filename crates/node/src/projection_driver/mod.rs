@@ -232,11 +232,12 @@ fn open_store(
     let usual = Options::default();
     let whole = usual.tail_bytes + usual.filter_bytes + usual.cache_bytes;
     let share = |bytes: usize| (bytes >> 20) * (settings.store_memory_mib << 20) / (whole >> 20);
+    let tail_bytes = share(usual.tail_bytes).min(Options::MAX_PIECE_BYTES);
     let options = Options {
         max_open_files: Descriptors::of_process().store_files,
-        tail_bytes: share(usual.tail_bytes),
+        tail_bytes,
         filter_bytes: share(usual.filter_bytes),
-        cache_bytes: share(usual.cache_bytes),
+        cache_bytes: share(usual.cache_bytes + usual.tail_bytes) - tail_bytes,
         // Every projection gets the same entries. With one interval, all would flush and merge at once.
         flush_interval: usual.flush_interval.mul_f64(rand::random_range(0.8..1.0)),
         ..usual

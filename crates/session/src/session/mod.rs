@@ -170,12 +170,13 @@ impl Session {
         Context { zone: self.settings().zone.clone(), now: self.now(), names: None }
     }
 
-    /// How long the client may now stay silent. `None` while the session holds nothing.
-    pub fn idle_limit(&self) -> Option<Duration> {
+    /// How long the client may now stay silent. `None` while the session holds nothing. One in a
+    /// `COPY` is not idle, so only the server's limit applies.
+    pub fn idle_limit(&self, is_copying: bool) -> Option<Duration> {
         let (asked, most) =
             (self.settings().idle_timeout, self.shared().options.max_idle_in_transaction);
         let is_holding = self.status != TransactionStatus::Idle || self.work.is_some();
-        is_holding.then(|| if asked.is_zero() { most } else { asked.min(most) })
+        is_holding.then(|| if asked.is_zero() || is_copying { most } else { asked.min(most) })
     }
 
     /// Call when the client is told that it may send its next request.

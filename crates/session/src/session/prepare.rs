@@ -60,8 +60,17 @@ impl Session {
             ));
         };
         if let Some(command) = Command::parse(sql)? {
-            let (parameters, columns) =
+            let (mut parameters, columns) =
                 (command_parameters(&command, declared), self.columns_of(&command)?);
+            if let Command::Declare { sql, .. } = &command
+                && sql.contains('$')
+            {
+                // The plan that runs gives them their types.
+                let count = move |shared: &Shared, sql: &str| {
+                    Ok(shared.sources.get(sql, &parameters)?.declared_types())
+                };
+                parameters = self.with_text(sql, count).await?;
+            }
             return Ok(Statement::new(Action::Command(command), parameters, Ok(columns)));
         }
         self.resume()?;

@@ -233,7 +233,7 @@ impl Connection {
         let mut filled = pin!(async {
             Ok(unless_terminated(&self.interrupter, filled).await.ok_or_else(terminated)??)
         });
-        let Some(limit) = self.session.idle_limit() else {
+        let Some(limit) = self.session.idle_limit(matches!(self.mode, Mode::CopyingIn(_))) else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
                 Poll::Pending if self.is_ready => {
                     dismissal(&self.attendee).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
