@@ -42,6 +42,8 @@ pub struct Leader {
     incarnations_at: Position,
     incarnations_round: u64,
     obstructed: Streak,
+    /// Once that has lasted, the round that every replica must answer before any makes way.
+    clearing_round: Option<u64>,
     /// What happens now is announced in this round or a later one.
     round: u64,
     /// Whether `round` has been sent, so that an answer to it may predate what happens now.
@@ -85,6 +87,7 @@ impl Leader {
             incarnations_at: last.next(),
             incarnations_round: 1,
             obstructed: Streak::default(),
+            clearing_round: None,
             round: 1,
             is_round_sent: false,
             heartbeat_at: now,
@@ -331,7 +334,14 @@ impl Leader {
             && self.reports(core).all(|it| now.since(it.heard_at) < Self::patience(core));
         let unassured = is_waiting.then(|| self.unassured(core)).flatten();
         let members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
-        if self.obstructed.reaches(limit, now, !members.is_empty()) { members } else { Vec::new() }
+        if self.obstructed.reaches(limit, now, !members.is_empty()) && self.clearing_round.is_none()
+        {
+            self.clearing_round = Some(self.fresh_round());
+        }
+        // If another replica has just died, they may be needed for a quorum as they are.
+        let answered = self.reports(core).map(|it| it.round).min();
+        let ended = self.clearing_round.take_if(|it| members.is_empty() || Some(*it) <= answered);
+        if ended.is_some() { members } else { Vec::new() }
     }
 
     /// Raft's read index (Ongaro's thesis, section 6.4). A quorum that answers a round sent after

@@ -121,3 +121,22 @@ fn a_disk_that_is_only_slow_keeps_its_confirmation() {
     assert!(cluster.until("it counts", 6000, Cluster::all_confirmed) > 1500);
     assert_eq!(cluster.status(slow).incarnation, incarnation);
 }
+
+#[test]
+fn a_slow_disk_stays_confirmed_if_the_replica_that_would_replace_it_has_just_died() {
+    let obstructed = || {
+        let mut cluster = Cluster::running(3, 2);
+        let [_, rebooted, slow, ..] = cluster.cast();
+        hang(&mut cluster, slow);
+        cluster.cut_power(rebooted);
+        cluster.start(rebooted);
+        (cluster, rebooted, slow)
+    };
+    let (mut cluster, _, slow) = obstructed();
+    let ms = cluster.until("it makes way", 6000, |it| !it.status(slow).confirmed);
+    let (mut cluster, rebooted, slow) = obstructed();
+    cluster.run(ms - 20);
+    cluster.kill(rebooted);
+    cluster.run(2000);
+    assert!(cluster.status(slow).confirmed);
+}
