@@ -120,6 +120,19 @@ async fn a_stored_cluster_gives_its_answers_and_takes_writes() {
 }
 
 #[tokio::test]
+async fn the_upgrade_keeps_the_claims_that_a_log_has() {
+    const GAPS: &str = "SELECT DISTINCT statement FROM daybook.reads WHERE kind = 'gap'";
+    for has_emptied_file in [false, true] {
+        let mut cluster = unpack(&Path::new(RECORDS).join("0.4.0-early")).await;
+        if has_emptied_file {
+            fs::write(cluster.dir().join("proj1/read-log-0000000000000001"), "").unwrap();
+        }
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        assert_eq!(cluster.sql("proj1", GAPS).await.rows.len(), usize::from(has_emptied_file));
+    }
+}
+
+#[tokio::test]
 async fn a_stored_backup_restores_to_the_same_answers() {
     for record in records() {
         let mut cluster = unpack(&record).await;

@@ -115,6 +115,10 @@ mod tests {
             call.expire(Time(10));
             assert!(replies.iter_mut().all(|reply| reply.try_recv() == Ok(Some(()))));
             assert_eq!(call.wait(position, Time(20)).try_recv(), Ok(Some(())));
+            assert_eq!(
+                call.members(),
+                Vec::from_iter(members[1..].iter().map(|&it| ProjectionId(it)))
+            );
         }
     }
 }

@@ -155,6 +155,26 @@ async fn a_folder_from_before_claims_makes_a_gap_if_it_is_lost_or_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_free_file_of_an_earlier_process_is_removed() {
+    let (scene, disk) = (Scene::new("synced").await, SimDisk::new(0));
+    drop(scene.read_on(&disk).await);
+    let mut files = disk.list().unwrap();
+    files.retain(|name| name.strip_prefix("read-log-").is_some_and(|id| id.len() == 16));
+    let free = disk.read(&files[0]).unwrap().unwrap().len();
+    let mut empty = vec![0; free];
+    empty[4..8].copy_from_slice(b"more");
+    disk.replace("read-log-0000000000000001", &empty).unwrap();
+    let engine = scene.process(&disk, 1);
+    tokio::spawn(engine.clone().housekeep());
+    let gone = async {
+        while disk.list().unwrap().iter().any(|name| name == "read-log-0000000000000001") {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), gone).await.expect("the file stays");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restore_makes_one_gap_whatever_the_modes() {
     let (mut scene, disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
     let mut attempts = scene.cluster.running.projection(0).attempts(Duration::from_secs(60));
