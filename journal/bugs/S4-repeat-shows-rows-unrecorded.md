@@ -11,5 +11,4 @@ Without them it gets `40003` and the position. `42501` would say that nothing wa
 
 **Test.** `a_repeat_is_a_read_and_needs_todays_privilege` in `crates/session/tests/session/shown.rs`, and the script `read_log/repeat_shows_rows_unrecorded`.
 
-**Cost.** Such a repeat waits for a commit. A statement that no longer binds at any retained position is still answered, as after a rename that the horizon has passed.
-Rows of `daybook.changes()` and `daybook.log` are not checked again.
+**Cost.** Such a repeat waits for a commit. The cases that this missed have [their own file](S4-repeat-after-revoke.md).

@@ -13,4 +13,5 @@ they run, so their cursors fail once the role has lost `SELECT` on anything.
 **Test.** `access/fetch_after_revoke` and `access/cursor_outlives_revoke`. `crates/session/tests/session/revocations.rs` crosses ten ways to lose access with six ways to read.
 
 **Cost.** A long result or a cursor now stops when its projection has lost the log for ten seconds. A cursor on a view that is replaced fails unless
-its reader may read the view's sources. The rest of the batch in hand, and the rows of a write's own `RETURNING`, still leave.
+its reader may read the view's sources. The rest of the batch in hand still leaves.
+Two later fixes changed this: for [allowed queries](S7-allowed-query-cut-off.md), and for [`RETURNING` and receipts](S7-rows-after-revoke.md).

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use crate::activity::Activity;
 use crate::holdings::SessionHoldings;
 use crate::lockout::Admission;
-use crate::permit::Readable;
+use crate::permit::Standing;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
 
@@ -38,7 +38,7 @@ pub(crate) struct Caller {
     /// Set once its password has been proved.
     pub admission: OnceLock<Admission>,
     /// As of its last query of a table that shows other tables' rows.
-    pub readable: Mutex<Option<Arc<Readable>>>,
+    pub standing: Mutex<Standing>,
     /// `None` within the process.
     pub peer: Option<SocketAddr>,
     /// The peer's host as text, or empty.
@@ -192,7 +192,7 @@ impl Engine {
                     role,
                     name: name.to_owned(),
                     admission: OnceLock::new(),
-                    readable: Mutex::default(),
+                    standing: Mutex::default(),
                     peer,
                     address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
                     key: CancelKey { session, secret: rand::random() },

@@ -203,7 +203,7 @@ impl Job {
             return Ok(false);
         }
         self.caller.check_role(sight.today)?;
-        plan.needs.note(&self.caller, sight.today);
+        plan.needs.note(&self.caller, sight.today, sight.snapshot)?;
         plan.bound.check(sight.today, self.caller.role)?;
         if plan.explain.is_some() {
             plan.bound.check_explain(sight.today, self.caller.role)?;

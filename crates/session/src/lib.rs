@@ -48,6 +48,7 @@ mod threads;
 mod transaction;
 mod turnstile;
 mod version;
+mod widening;
 mod witness;
 
 pub use arguments::Argument;

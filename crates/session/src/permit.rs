@@ -1,100 +1,237 @@
 //! Rows that leave after their query began do so only while today's privileges allow that query.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId};
+use daybook_catalog::{Catalog, Privileges, Relation, RoleId, View, spaces};
 use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::{Position, Space};
 use daybook_projection::ReadAt;
-use daybook_query::Bound;
+use daybook_query::{Bound, RelationUse};
+use daybook_store::Snapshot;
 use daybook_system::SystemNames;
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::caller::Caller;
+use crate::widening::only_adds_columns;
 
-/// What a query's reader must hold.
+/// What the reader of a statement's rows must hold.
 #[derive(Debug)]
 pub struct Needs {
     bound: Bound,
     /// Whether it may name relations that only its own transaction has.
     is_of_own_schema: bool,
-    /// Whether it reads the log, the feed or the read log, whose privileges are checked as they run.
-    shows_other_tables: bool,
+    pub(crate) beyond: Beyond,
 }
 
-/// All on which a role had `SELECT` in one catalog.
-pub(crate) struct Readable {
-    version: Position,
-    relations: Vec<Space>,
+/// What a statement may show besides the relations that it names. That is checked as it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Beyond {
+    Nothing,
+    /// The log, the read log, and any table by way of the feed.
+    Tables,
+    /// Views too, as a receipt may.
+    Anything,
+}
+
+/// How things stood when a session's last query began, as far as its permit will need to know.
+#[derive(Clone, Default)]
+pub(crate) struct Standing {
+    /// The catalog that allowed it, if it shows more than it names.
+    allowed_by: Option<Arc<Catalog>>,
+    /// That catalog without its transaction's changes, for as long as those have not committed.
+    committed: Option<Arc<Catalog>>,
+    /// Whether it reads a view that had been replaced already.
+    is_of_past_view: bool,
 }
 
 impl Needs {
-    /// `catalog` is the one that the query was bound to.
-    pub(crate) fn new(bound: &Bound, catalog: &Catalog) -> Arc<Self> {
-        let mut tables = bound.virtual_tables.iter();
-        Arc::new(Self {
-            bound: bound.clone(),
-            is_of_own_schema: catalog.version() == Position::UNCOMMITTED,
-            shows_other_tables: tables
-                .any(|&(id, _)| SystemNames::has(id) || ReadLogNames::has(id)),
-        })
+    /// `catalog` is the one that the statement was bound to.
+    pub(crate) fn new(bound: Bound, catalog: &Catalog, calls_receipt: bool) -> Arc<Self> {
+        let is_of_log = |&(id, _): &(u32, _)| SystemNames::has(id) || ReadLogNames::has(id);
+        let beyond = match bound.virtual_tables.iter().any(is_of_log) {
+            _ if calls_receipt => Beyond::Anything,
+            true => Beyond::Tables,
+            false => Beyond::Nothing,
+        };
+        let is_of_own_schema = catalog.version() == Position::UNCOMMITTED;
+        Arc::new(Self { bound, is_of_own_schema, beyond })
     }
 
-    /// Call with the catalog by which the query is about to run.
-    pub(crate) fn note(&self, caller: &Caller, today: &Catalog) {
-        if !self.shows_other_tables {
-            return;
+    /// For rows that no plan accounts for.
+    pub(crate) fn unknown() -> Arc<Self> {
+        let bound = Bound::default();
+        Arc::new(Self { bound, is_of_own_schema: false, beyond: Beyond::Anything })
+    }
+
+    pub(crate) fn is_nothing(&self) -> bool {
+        self.bound.relations.is_empty() && self.beyond == Beyond::Nothing
+    }
+
+    /// Call with the catalog by which the statement runs, and its transaction's snapshot.
+    pub(crate) fn note(&self, caller: &Caller, today: &Catalog, snapshot: &Snapshot) -> Result<()> {
+        let is_uncommitted = today.version() == Position::UNCOMMITTED;
+        let committed =
+            is_uncommitted.then(|| caller.engine.0.catalogs.of(snapshot)).transpose()?;
+        let mut kept = caller.standing.lock();
+        let same = kept.allowed_by.take().filter(|it| it.version() == today.version());
+        let allowed_by = (self.beyond != Beyond::Nothing)
+            .then(|| same.filter(|_| !is_uncommitted).unwrap_or_else(|| Arc::new(today.clone())));
+        let is_of_past_view = self.bound.views.iter().any(|view| today.has_replaced(view, false));
+        *kept = Standing { allowed_by, committed, is_of_past_view };
+        Ok(())
+    }
+
+    /// Checks what it names.
+    pub(crate) fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
+        self.known_to(today).check(today, role)
+    }
+
+    fn known_to(&self, today: &Catalog) -> Cow<'_, Bound> {
+        let (mut bound, is_known) = (Cow::Borrowed(&self.bound), |id| today.access(id).is_some());
+        if self.is_of_own_schema {
+            let bound = bound.to_mut();
+            bound.relations.retain(|used| is_known(used.id));
+            // A view that only its transaction has is taken to be the reader's own.
+            bound
+                .relations
+                .iter_mut()
+                .for_each(|it| it.through = it.through.filter(|&it| is_known(it)));
+            bound.locked.retain(|locked| is_known(locked.table.id));
+            bound.views.retain(|view| is_known(view.id));
         }
-        let (mut kept, version) = (caller.readable.lock(), today.version());
-        if version == Position::UNCOMMITTED || kept.as_ref().is_none_or(|it| it.version != version)
+        bound
+    }
+}
+
+/// Leaves what `catalog` allows. Its transaction's own changes must have allowed the rest.
+fn keep_allowed(bound: &mut Bound, catalog: &Catalog, role: RoleId) {
+    let is_allowed = |used: &RelationUse| {
+        let mut one = Bound::default();
+        one.relations.push(used.clone());
+        one.check(catalog, role).is_ok()
+    };
+    bound.relations.retain(is_allowed);
+    bound.locked.retain(|locked| catalog.allows(role, locked.table.id, Privileges::UPDATE));
+    bound.views.retain(|view| !catalog.has_replaced(view, true));
+}
+
+fn view_in(catalog: &Catalog, id: Space) -> Option<&Arc<View>> {
+    catalog.relation_by_id(id).and_then(Relation::as_view)
+}
+
+/// Gives each view that has only gained columns its text of today.
+fn follow_widening(bound: &mut Bound, today: &Catalog) {
+    for view in &mut bound.views {
+        if let Some(new) = view_in(today, view.id)
+            && new.sql != view.sql
+            && only_adds_columns(&view.sql, &new.sql)
         {
-            let all = today.accesses().map(|(id, _)| id);
-            let relations = all.filter(|&id| today.allows(caller.role, id, Privileges::SELECT));
-            *kept = Some(Arc::new(Readable { version, relations: relations.collect() }));
+            Arc::make_mut(view).sql.clone_from(&new.sql);
         }
     }
+}
 
-    fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        if !self.is_of_own_schema {
-            return self.bound.check(today, role);
-        }
-        let (mut bound, is_known) = (self.bound.clone(), |id| today.access(id).is_some());
-        bound.relations.retain(|used| is_known(used.id) && used.through.is_none_or(is_known));
-        bound.locked.retain(|locked| is_known(locked.table.id));
-        bound.views.retain(|view| is_known(view.id));
-        bound.check(today, role)
+/// Checks that a role can still read all that it could `then`, as far as a statement may show it.
+pub(crate) fn check_nothing_lost(
+    (then, today): (&Catalog, &Catalog),
+    role: RoleId,
+    beyond: Beyond,
+) -> Result<()> {
+    if beyond == Beyond::Nothing || then.version() == today.version() || today.is_superuser(role) {
+        return Ok(());
     }
+    let known = then.accesses().map(|(id, _)| id).filter(|&id| today.access(id).is_some());
+    let all = known.chain([spaces::LOG, spaces::READ_LOG]);
+    let mut waiting: Vec<_> = all.map(|id| (id, role, role)).collect();
+    let mut seen = BTreeSet::new();
+    // Each relation comes with the roles that it was read as then, and would be today.
+    while let Some(reading @ (id, was, is)) = waiting.pop() {
+        if !then.allows(was, id, Privileges::SELECT) || !seen.insert(reading) {
+            continue;
+        }
+        let view = view_in(then, id).filter(|_| beyond == Beyond::Anything);
+        let is_narrowed = view.is_some_and(|view| {
+            let mut bound = Bound::default();
+            bound.views.push(Arc::clone(view));
+            follow_widening(&mut bound, today);
+            let is_own = |id| today.allows(role, id, Privileges::SELECT);
+            today.has_replaced(&bound.views[0], true)
+                && !view.sources.iter().all(|it| is_own(it.id))
+        });
+        let is_kept = [is, role].iter().any(|&it| today.allows(it, id, Privileges::SELECT));
+        if is_narrowed || !is_kept {
+            let message = "permission denied: the role has lost a privilege since this query began";
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("Run the query again."));
+        }
+        let sources = view.into_iter().flat_map(|view| &view.sources);
+        waiting.extend(sources.map(|source| (source.id, then.reader(id), today.reader(id))));
+    }
+    Ok(())
 }
 
 /// Goes with one result.
 pub(crate) struct Permit {
     caller: Arc<Caller>,
     needs: Option<Arc<Needs>>,
-    readable: Option<Arc<Readable>>,
+    standing: Standing,
+    /// The entry of its transaction, if that changed the catalog.
+    committed_by: Position,
 }
 
 impl Permit {
     /// Call before the session's next query.
     pub fn new(caller: &Arc<Caller>, needs: Option<Arc<Needs>>) -> Box<Self> {
-        let is_wanted = needs.as_ref().is_some_and(|needs| needs.shows_other_tables);
-        let readable = is_wanted.then(|| caller.readable.lock().clone()).flatten();
-        Box::new(Self { caller: Arc::clone(caller), needs, readable })
+        let standing = caller.standing.lock().clone();
+        Box::new(Self {
+            caller: Arc::clone(caller),
+            needs,
+            standing,
+            committed_by: Position::ORIGIN,
+        })
+    }
+
+    /// Call when its transaction has committed, at `position` or before.
+    pub fn note_commit(&mut self, position: Position) {
+        if self.standing.committed.take().is_some() {
+            self.committed_by = position;
+        }
     }
 
     /// Like any read, it waits if this projection has not heard from the log lately.
     pub async fn check(&self) -> Result<()> {
         let (caller, role) = (&self.caller, self.caller.role);
-        let snapshot = caller.snapshot(ReadAt::AtLeast(Position::ORIGIN)).await?;
+        let snapshot = caller.snapshot(ReadAt::AtLeast(self.committed_by)).await?;
         let today = caller.engine.0.catalogs.of(&snapshot)?;
         caller.check_role(&today)?;
-        self.needs.iter().try_for_each(|needs| needs.check(&today, role))?;
-        let is_lost =
-            |&id: &Space| today.access(id).is_some() && !today.allows(role, id, Privileges::SELECT);
-        if self.readable.as_ref().is_some_and(|had| had.relations.iter().any(is_lost)) {
-            let message = "permission denied: the role has lost a privilege since this query began";
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                .with_hint("Run the query again."));
+        let Some(needs) = &self.needs else { return Ok(()) };
+        let Standing { allowed_by, committed, .. } = &self.standing;
+        if let Some(then) = committed.as_ref().or(allowed_by.as_ref()) {
+            check_nothing_lost((then, &today), role, needs.beyond)?;
         }
-        Ok(())
+        self.check_named(needs, &today)
+    }
+
+    fn check_named(&self, needs: &Needs, today: &Catalog) -> Result<()> {
+        let (mut bound, role) = (needs.known_to(today), self.caller.role);
+        if bound.check(today, role).is_ok() {
+            return Ok(());
+        }
+        let bound = bound.to_mut();
+        self.standing.committed.iter().for_each(|then| keep_allowed(bound, then, role));
+        if self.standing.is_of_past_view {
+            return bound.check(today, role);
+        }
+        follow_widening(bound, today);
+        if bound.check(today, role).is_ok() {
+            return Ok(());
+        }
+        bound.views.clear();
+        bound.check(today, role)?;
+        let message = "a view was replaced while this query was reading it";
+        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Run the query again."))
     }
 }

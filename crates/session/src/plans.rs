@@ -71,6 +71,7 @@ pub struct Planned {
     /// That catalog, kept only if the statement asks about it.
     pub catalog: Option<Arc<Catalog>>,
     pub plan: Plan,
+    pub needs: Arc<Needs>,
     pub parameters: Vec<Type>,
     pub columns: Option<Arc<[Column]>>,
 }
@@ -247,10 +248,12 @@ impl Source {
         let (statement, declared) = (&self.parsed.statement, self.declared.clone());
         let (plan, parameters, columns): (_, Vec<Type>, Option<Arc<[Column]>>);
         let names = WatchedNames::default();
+        let needs;
         if self.is_write {
             let write = daybook_write::Plan::bind(statement, (catalog, past), &names, declared)?;
             parameters = write.parameters().to_vec();
             columns = (!write.columns().is_empty()).then(|| to_columns(write.columns()));
+            needs = Needs::new(write.reads(), catalog, names.calls_receipt.get());
             plan = Plan::Write(Box::new(write));
         } else {
             let (query, explain) = query_of(statement, &self.sql)?;
@@ -262,7 +265,8 @@ impl Source {
                 Some(_) => [Column { name: "QUERY PLAN".into(), ty: Type::Text }].into(),
                 None => to_columns(&query.columns()[..query.columns().len() - bound.locked.len()]),
             });
-            let (uses_system, needs) = (names.is_used.get(), Needs::new(&bound, catalog));
+            needs = Needs::new(bound.clone(), catalog, names.calls_receipt.get());
+            let (uses_system, needs) = (names.is_used.get(), Arc::clone(&needs));
             plan = Plan::Read(Box::new(ReadPlan { query, bound, needs, explain, uses_system }));
         }
         let bound = match &plan {
@@ -284,6 +288,7 @@ impl Source {
             whole_version,
             catalog: kept,
             plan,
+            needs,
             parameters,
             columns,
         })

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId};
-use daybook_query::{Binder, Bound, Extensions, OutputColumn};
+use daybook_catalog::Catalog;
+use daybook_query::{Binder, Bound, Extensions, OutputColumn, RelationUse};
 use daybook_value::{Result, SqlError, Type};
 use sqlparser::ast::{self, Statement};
 
@@ -142,15 +142,17 @@ impl Plan {
         matches!(&self.work, Work::Rows(dml) if dml.counts_stored_rows())
     }
 
-    /// Checks, by a catalog that may be later than its own, that a role may read all that it does.
-    pub fn check_reads(&self, today: &Catalog, role: RoleId) -> Result<()> {
+    /// [`Plan::bound`], and its own table if it needs `SELECT` on that.
+    pub fn reads(&self) -> Bound {
+        let mut reads = self.bound.clone();
         if let Work::Rows(dml) = &self.work
             && dml.needs_select()
         {
             let table = dml.target().table;
-            today.check(role, table.id, &table.name, Privileges::SELECT)?;
+            let name = table.name.clone();
+            reads.relations.push(RelationUse { id: table.id, name, through: None });
         }
-        self.bound.check(today, role)
+        reads
     }
 
     /// Checks privileges, then runs the statement. After an error the transaction may hold part

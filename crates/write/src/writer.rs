@@ -125,9 +125,12 @@ impl Writer {
         Self { check_setting, ..self }
     }
 
-    /// The part of [`Writer::follow_up`] that only waits, and so needs no thread.
-    pub async fn await_everywhere(&self, work: &mut FollowUp, position: Position) {
-        if std::mem::take(&mut work.everywhere) {
+    /// The part of [`Writer::follow_up`] that only waits, and so needs no thread. One wait
+    /// serves all the statements of an entry.
+    pub async fn await_everywhere(&self, works: &mut [Box<FollowUp>], position: Position) {
+        let is_wanted = works.iter().any(|work| work.everywhere);
+        works.iter_mut().for_each(|work| work.everywhere = false);
+        if is_wanted {
             self.projection.await_everywhere(position).await;
         }
     }
@@ -136,13 +139,15 @@ impl Writer {
     /// of its last entry. Building an index reads the whole table on the polling thread.
     pub async fn follow_up(
         &self,
-        mut work: FollowUp,
+        work: FollowUp,
         position: Position,
         label: &Label<'_>,
         wait_limit: Duration,
         cancel: &AtomicBool,
     ) -> Result<Position, Stopped> {
-        self.await_everywhere(&mut work, position).await;
+        if work.everywhere {
+            self.projection.await_everywhere(position).await;
+        }
         // A request id names one entry, and the statement's own has had it.
         let label = Label { request_id: "", ..*label };
         let mut after = AfterCommit { writer: self, position, label, wait_limit, cancel };

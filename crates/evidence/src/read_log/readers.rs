@@ -101,10 +101,9 @@ impl<'a> Sieve<'a> {
             (Kind::Read, Some(position)) => self.version_at(position)?,
             (Kind::Read | Kind::UnexplainedRead, _) => None,
             (Kind::Gap, _) => return Ok(Some(Certainty::Gap)),
-            (Kind::Refusal, _)
-                if may_quote_rows(record.sqlstate) && !record.statement.is_empty() =>
-            {
-                let is_listed = entry < self.first_known || may_have_shown(record, &self.kin.names);
+            (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
+                let has_expired = entry < self.first_known && !record.statement.is_empty();
+                let is_listed = has_expired || may_have_shown(record, &self.kin.names);
                 return Ok(is_listed.then_some(Certainty::Possible));
             }
             _ => return Ok(None),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use daybook_query::sqlparser::tokenizer::Token;
+use daybook_value::SqlState;
 
 use super::reach::table_in;
 use super::{CUT, Record};
@@ -14,7 +15,7 @@ pub const MAX_REFUSED_BYTES: usize = 16 << 10;
 /// False for the errors that are about a try, a session, or a statement's text or privileges.
 pub fn may_quote_rows(sqlstate: &str) -> bool {
     const OF_TRIES: &[&str] = &["08", "40", "53", "54", "55", "57", "58", "XX", "YD"];
-    const OF_SESSIONS: &[&str] = &["0A", "25", "26", "28", "2B", "34", "3B"];
+    const OF_SESSIONS: &[&str] = &["25", "26", "28", "2B", "34", "3B"];
     // A cast to `regclass` quotes a value as a name that is missing or malformed.
     const OF_NAMES: &[&str] = &["42P01", "42602", "42704"];
     match sqlstate.get(..2) {
@@ -28,7 +29,14 @@ pub fn may_quote_rows(sqlstate: &str) -> bool {
 pub fn may_have_shown(refusal: &Record<'_>, names: &BTreeSet<String>) -> bool {
     let sql = refusal.statement;
     let Some(tokens) = tokens(sql) else { return true };
-    let is_about_schema = tokens.first().and_then(name_in).is_some_and(|verb| {
+    let verb = tokens.first().and_then(name_in);
+    // `COMMIT`, which leaves no statement, and `SET CONSTRAINTS` test any table's deferred keys.
+    if refusal.sqlstate == SqlState::FOREIGN_KEY_VIOLATION.as_str()
+        && verb.as_deref().is_none_or(|verb| verb == "set")
+    {
+        return true;
+    }
+    let is_about_schema = verb.is_some_and(|verb| {
         matches!(&*verb, "create" | "alter" | "drop" | "grant" | "revoke" | "set")
     });
     let name = |token: &Token| match token {

@@ -80,6 +80,7 @@ impl Extensions for HostNames {
 pub struct WatchedNames {
     pub is_used: Cell<bool>,
     pub reads_catalog: Cell<bool>,
+    pub calls_receipt: Cell<bool>,
 }
 
 impl WatchedNames {
@@ -95,7 +96,10 @@ impl Extensions for WatchedNames {
     }
 
     fn function(&self, schema: Option<&str>, name: &str, args: usize) -> Option<HostFunction> {
-        HostNames.function(schema, name, args).inspect(|function| self.note(function.id))
+        let function = HostNames.function(schema, name, args)?;
+        self.note(function.id);
+        self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
+        Some(function)
     }
 
     fn view(&self, schema: Option<&str>, name: &str) -> Option<&str> {

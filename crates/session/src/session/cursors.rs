@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
+use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::prepare::unprepared;
@@ -63,8 +64,13 @@ impl Session {
 
     /// Call when the transaction has committed.
     pub(super) fn keep_held_cursors(&mut self) {
+        self.take_position();
+        let position = self.position().unwrap_or(Position::ORIGIN);
         let held = self.cursors.values_mut().filter(|cursor| cursor.life != Life::Transaction);
-        held.for_each(|cursor| cursor.life = Life::Session);
+        for cursor in held {
+            cursor.life = Life::Session;
+            cursor.rows.note_commit(position);
+        }
     }
 
     pub(super) async fn declare(

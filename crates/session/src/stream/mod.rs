@@ -8,6 +8,7 @@ use std::mem;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
+use daybook_format::Position;
 use daybook_value::{Result, Value};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -205,6 +206,11 @@ impl RowStream {
     async fn check_permit(&mut self) -> Result<()> {
         let Some(permit) = &self.permit else { return Ok(()) };
         Box::pin(permit.check()).await
+    }
+
+    /// Call when the transaction that it was opened in has committed.
+    pub(crate) fn note_commit(&mut self, position: Position) {
+        self.permit.iter_mut().for_each(|permit| permit.note_commit(position));
     }
 
     /// Call when its client has stopped reading, or comes back for more.

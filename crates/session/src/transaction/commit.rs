@@ -243,10 +243,10 @@ impl Work {
         // Only then does undoing a statement leave nothing of its transaction.
         let is_alone = self.steps.len() == 1 && self.request_id.is_empty();
         let effects = self.steps.iter_mut().filter_map(|step| step.result.as_mut().ok());
-        let follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
+        let mut follow_ups: Vec<_> = effects.filter_map(|effect| effect.follow_up.take()).collect();
         let committed = position;
-        for mut follow_up in follow_ups {
-            self.caller.engine.0.writer.await_everywhere(&mut follow_up, committed).await;
+        self.caller.engine.0.writer.await_everywhere(&mut follow_ups, committed).await;
+        for follow_up in follow_ups {
             let (caller, settings) = (Arc::clone(&self.caller), Arc::clone(settings));
             // Not a `Long`: the entry has committed, so there is no refusing for want of a thread.
             let work = tokio::task::spawn_blocking(move || {

@@ -25,6 +25,10 @@ impl Work {
             Err(_) if !self.attempts.is_fresh() => return Ok(false),
             Err(error) => error,
         };
+        // With no `COMMIT`, the refusal names a statement that need not name the quoted row's table.
+        if let Some(last) = self.steps.last().filter(|last| !last.order.is_in_block) {
+            last.order.job.witness_late(self.run.as_ref().map(Attempt::position), true);
+        }
         self.commit_error = Some(error.clone());
         match self.record_only(self.steps.len()).await? {
             true => Err(self.fail_commit(error)),

@@ -355,6 +355,10 @@ impl Attempt {
             Some(_) => Outcome::with_rows(tag, job.layout(planned), done.rows.iter().collect()),
             None => Outcome { tag: Some(tag), ..Outcome::default() },
         };
+        if outcome.table.is_some() {
+            planned.needs.note(&job.caller, &self.catalog, self.txn.snapshot())?;
+            outcome.needs = Some(Arc::clone(&planned.needs));
+        }
         if job.settings.shows_notes {
             outcome.notices.extend(done.notices.into_iter().map(Notice::Note));
         }

@@ -3,7 +3,7 @@
 use daybook_catalog::ReadLogMode;
 use daybook_evidence::read_log::{Kind, may_quote_rows};
 use daybook_format::Position;
-use daybook_value::SqlError;
+use daybook_value::{SqlError, SqlState};
 use daybook_write::{Moved, Outcome, Plan};
 
 use super::{Asked, fit_to_record};
@@ -23,6 +23,12 @@ pub fn is_read(plan: &Plan) -> bool {
     plan.columns().len() > plan.stamps().len()
         || !bound.relations.is_empty()
         || !bound.virtual_tables.is_empty()
+}
+
+/// Whether an error of a running statement may be about a value, and not about its try or its role.
+fn may_be_of_value(error: &SqlError) -> bool {
+    error.code != SqlState::INSUFFICIENT_PRIVILEGE
+        && matches!(&error.code.as_str()[..2], "42" | "54" | "XX")
 }
 
 impl Job {
@@ -50,6 +56,10 @@ impl Job {
                 if is_unclear && (source.is_shared || is_of_rows && is_of_own_schema) {
                     self.witness_late(Some(at), is_of_own_schema);
                 }
+            }
+            // Its code does not say that it got as far as the rows, which a function can quote.
+            Err(error) if !is_recorded && source.is_shared && may_be_of_value(error) => {
+                self.witness_late(Some(at), is_of_own_schema);
             }
             _ => {}
         }

@@ -38,7 +38,7 @@ async fn shows(session: &mut Session, script: &str) -> bool {
 async fn no_way_to_read_outlasts_any_way_to_take_access_away() {
     let cluster = Cluster::start();
     let mut admin = cluster.session(0, "admin").await;
-    admin.query(SCHEMA).await.unwrap();
+    admin.query(&format!("{SCHEMA}; GRANT CREATE ON SCHEMA public TO PUBLIC")).await.unwrap();
     for (grant, source, revocation) in WAYS {
         admin.query(&format!("DROP ROLE IF EXISTS r; CREATE ROLE r LOGIN; {grant}")).await.unwrap();
         let (all, position) = (format!("SELECT * FROM {source}"), admin.position().unwrap());
@@ -48,6 +48,10 @@ async fn no_way_to_read_outlasts_any_way_to_take_access_away() {
             (format!("SET daybook.as_of_position = {position}"), format!("{all} LIMIT 1")),
             (format!("BEGIN; DECLARE c CURSOR FOR {all}"), "FETCH c".into()),
             (format!("BEGIN; DECLARE c CURSOR FOR {all} LIMIT 5"), "FETCH c".into()),
+            (
+                format!("BEGIN; CREATE TABLE own (k INT); DECLARE c CURSOR FOR {all}"),
+                "FETCH c".into(),
+            ),
             (format!("DECLARE c CURSOR WITH HOLD FOR {all}"), "FETCH c".into()),
             (format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {all}; COMMIT"), "FETCH c".into()),
         ] {
@@ -168,4 +172,97 @@ async fn a_name_whose_password_is_not_proved_is_no_session() {
     let mut admin = cluster.session(0, "admin").await;
     let _stranger = cluster.engines[0].begin_login("a mistyped password", None).await.unwrap();
     assert_eq!(say(&mut admin, "SELECT usename FROM pg_stat_activity").await, ["| admin"]);
+}
+
+#[tokio::test]
+async fn a_cursor_outlives_a_wider_view_and_is_told_to_retry_after_another() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin
+        .query(&format!("{SCHEMA}; CREATE ROLE r LOGIN; GRANT SELECT ON shown TO r"))
+        .await
+        .unwrap();
+    let mut reader = cluster.session(1, "r").await;
+    reader.query("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM shown").await.unwrap();
+    let wider = "CREATE OR REPLACE VIEW shown AS SELECT *, length(v) FROM rx";
+    admin.query(wider).await.unwrap();
+    assert!(shows(&mut reader, "FETCH 5000 c").await);
+    admin.query(&format!("{wider} WHERE k < 0")).await.unwrap();
+    assert_eq!(say(&mut reader, "FETCH c").await, ["error 40001"]);
+}
+
+#[tokio::test]
+async fn a_cursor_may_rest_on_its_own_transactions_grant_until_that_is_revoked() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    admin
+        .query(&format!("{SCHEMA}; CREATE ROLE app; ALTER VIEW shown OWNER TO app"))
+        .await
+        .unwrap();
+    let opening =
+        "BEGIN; GRANT SELECT ON rx TO app; DECLARE c CURSOR WITH HOLD FOR SELECT * FROM shown";
+    admin.query(opening).await.unwrap();
+    assert!(shows(&mut admin, "FETCH c").await);
+    admin.query("COMMIT").await.unwrap();
+    assert!(shows(&mut admin, "FETCH c").await);
+    admin.query("REVOKE SELECT ON rx FROM app").await.unwrap();
+    assert_eq!(say(&mut admin, "FETCH c").await, ["error 42501"]);
+}
+
+#[tokio::test]
+async fn a_repeat_shows_nothing_that_has_been_taken_away() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let schema = "CREATE TABLE rx (k INT PRIMARY KEY, v TEXT); INSERT INTO rx VALUES (1, 'marked');
+        CREATE TABLE done (k INT); GRANT ALL ON done TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC";
+    admin.query(&format!("{schema}; CREATE VIEW shown AS SELECT * FROM rx")).await.unwrap();
+    let undone = |query| {
+        format!("SAVEPOINT s; CREATE VIEW own AS {query}; SELECT * FROM own; ROLLBACK TO s")
+    };
+    let (revoke, narrow) = (
+        "REVOKE ALL ON rx FROM PUBLIC",
+        "CREATE OR REPLACE VIEW shown AS SELECT * FROM rx WHERE k < 0",
+    );
+    let ways = [
+        ("rx", "SELECT * FROM daybook.changes(0)".into(), revoke),
+        ("rx", undone("SELECT * FROM rx"), revoke),
+        ("shown", undone("SELECT * FROM shown"), narrow),
+        (
+            "rx",
+            "SELECT v FROM rx".into(),
+            "REVOKE ALL ON rx FROM PUBLIC; ALTER TABLE rx RENAME v TO w",
+        ),
+    ];
+    for (number, (source, read, revocation)) in ways.into_iter().enumerate() {
+        let role = format!("r{number}");
+        admin
+            .query(&format!("CREATE ROLE {role} LOGIN; GRANT SELECT ON {source} TO PUBLIC"))
+            .await
+            .unwrap();
+        let script = format!(
+            "BEGIN; SET LOCAL daybook.request_id = 'once'; {read}; INSERT INTO done VALUES (1); COMMIT"
+        );
+        let send = async || say(&mut cluster.session(1, &role).await, &script).await;
+        let first = send().await;
+        assert!(first.iter().any(|line| line.contains("marked")), "{read}: {first:?}");
+        admin.query(&format!("CREATE TABLE other{number} (k INT)")).await.unwrap();
+        assert_eq!(send().await, first, "{read}");
+        admin.query(revocation).await.unwrap();
+        if revocation.contains("RENAME") {
+            let now = admin.position().unwrap();
+            admin.query(&format!("CALL daybook.advance_horizon({now})")).await.unwrap();
+        }
+        assert_eq!(send().await, ["error 40003"], "{read}");
+    }
+}
+
+#[tokio::test]
+async fn one_wait_serves_a_whole_transaction() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    cluster.running.starve(Some(ProjectionId(1)));
+    // A wait for each would take a quarter of an hour.
+    let script = format!("CREATE ROLE r; {}", "ALTER ROLE r NOLOGIN;".repeat(100));
+    let done = tokio::time::timeout(Duration::from_secs(120), admin.query(&script)).await;
+    done.expect("it waits again").unwrap();
 }

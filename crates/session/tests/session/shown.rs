@@ -33,6 +33,8 @@ const WAYS: &[&str] = &[
     "UPDATE rx SET n = n WHERE owner = 1 RETURNING secret",
     "UPDATE rx SET n = -1 WHERE owner = 1",
     "UPDATE rx SET n = secret::int",
+    "UPDATE rx SET secret = convert_from('a', secret) WHERE owner = 1",
+    "UPDATE rx SET secret = (secret || '(')::regtype::text WHERE owner = 1",
     "UPDATE {padding} rx SET n = secret::int WHERE owner = 1",
     "WITH w AS (SELECT 1 AS password) UPDATE rx SET n = secret::int",
     "DELETE FROM rx WHERE owner = 1 AND secret::int = 0",
@@ -223,4 +225,32 @@ async fn a_value_that_is_returned_from_the_commit_is_recorded_where_it_existed()
         "SELECT DISTINCT person FROM daybook.readers('notes', '1') WHERE position >= {written}"
     );
     assert_eq!(say(&mut admin, &since).await, ["| late"]);
+}
+
+#[tokio::test]
+async fn a_deferred_key_that_an_error_quotes_is_listed() {
+    let (cluster, mut admin) = start().await;
+    let schema = "CREATE TABLE drugs (name TEXT PRIMARY KEY); INSERT INTO drugs VALUES ('marked');
+        ALTER TABLE notes ADD drug TEXT REFERENCES drugs DEFERRABLE INITIALLY DEFERRED;
+        UPDATE notes SET drug = 'marked'";
+    admin.query(schema).await.unwrap();
+    let ways = [
+        &["BEGIN", "DELETE FROM drugs", "COMMIT"][..],
+        &["BEGIN", "DELETE FROM drugs", "SET CONSTRAINTS ALL IMMEDIATE"],
+        &["BEGIN; DELETE FROM drugs; COMMIT"],
+        &["DELETE FROM drugs"],
+        &["DELETE FROM drugs; SELECT 1"],
+    ];
+    let mut missing: Vec<&&[&str]> = Vec::new();
+    for (number, way) in ways.iter().enumerate() {
+        let (name, mut was_shown) = (number.to_string(), false);
+        let mut ann = person(&cluster, "ann", &name).await;
+        for script in *way {
+            was_shown |= is_shown(&mut ann, script).await;
+        }
+        assert!(was_shown, "{way:?}");
+        missing
+            .extend((!listed(&cluster, &mut admin, "notes").await.contains(&name)).then_some(way));
+    }
+    assert!(missing.is_empty(), "{missing:?}");
 }
