@@ -10,7 +10,7 @@
 
 **What is left.** A password typed as a bare word with nothing to mark it, as in `CREATE USER c pw`, cannot be told from a misspelt option, which the record should show.
 
-**What failed.** The `tools2` tester, a model, found that the first fix missed `%4$L` and `chr(39)`. It also stripped innocent records: one with `concat_ws` and the three words, and one with a column `"Identified by"`.
+**What failed.** The `tools2` tester, a model, found that the first fix missed `%4$L` and `chr(39)`. It also stripped innocent records: one with `concat_ws` and the three words, and one with a column `"Identified by"`. Sparing the first of those also spared a quote written as `''''`, which the `values2` tester, a model, found (`password_in_joined_words`).
 
 **Cost.** None.
 

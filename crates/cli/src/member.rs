@@ -3,7 +3,7 @@
 use std::fs::File;
 
 use anyhow::{bail, ensure};
-use daybook_cluster::{Address, Authority, Config, Home, Membership, NewKeys, Peer};
+use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
 
@@ -164,8 +164,10 @@ impl Change {
 
         let is_replaced = self.config.roster.member(name).is_some();
         let (member, keys) = self.authority.draft(name, address.clone())?;
+        // The node may run from this folder, and its old keys are good until the list is saved.
+        keys.set_aside(&self.home)?;
         self.config.roster.admit(member);
-        if !self.publish(name, Some(keys), needs).await? && is_replaced && !name.is_log() {
+        if !self.publish(name, needs).await? && is_replaced && !name.is_log() {
             say!(
                 "Its old data folder may hold records of reads. Copy the read-log-* files from it"
             );
@@ -194,7 +196,7 @@ impl Change {
         self.config.roster.retire(name);
         let has_left = match is_repeat {
             true => self.spread(name, Needs::Majority).await.map(|()| false)?,
-            false => self.publish(name, None, Needs::Majority).await?,
+            false => self.publish(name, Needs::Majority).await?,
         };
         if has_left {
             say!("{name} is removed and its key revoked. Its data folder can be deleted.");
@@ -207,12 +209,7 @@ impl Change {
 
     /// `changed` hears first, so that it can finish its work while its old key still opens doors.
     /// Returns whether it confirmed that its folder holds nothing that the log lacks.
-    async fn publish(
-        &mut self,
-        changed: Peer,
-        keys: Option<NewKeys>,
-        needs: Needs,
-    ) -> anyhow::Result<bool> {
+    async fn publish(&mut self, changed: Peer, needs: Needs) -> anyhow::Result<bool> {
         self.config.check()?;
         self.authority.seal(&mut self.config.roster)?;
         let mut has_left = false;
@@ -226,8 +223,9 @@ impl Change {
             _ = self.tell(changed).await;
         }
         self.home.save_config(&self.config)?;
-        // The node may run from this folder, and its old keys are good until now.
-        keys.map(|keys| keys.save(&self.home)).transpose()?;
+        if let Some(member) = self.config.roster.member(changed) {
+            self.home.adopt_new_keys(member)?;
+        }
         self.home.save_admin_url(&self.config)?;
         self.spread(changed, needs).await.map(|()| has_left)
     }

@@ -178,6 +178,14 @@ impl NewKeys {
     pub fn save(&self, home: &Home) -> Result<(), ClusterError> {
         self.files.iter().try_for_each(|(file, text)| home.save_key(self.owner, *file, text))
     }
+
+    /// Writes them beside the member's own, for [`Home::adopt_new_keys`].
+    pub fn set_aside(&self, home: &Home) -> Result<(), ClusterError> {
+        let folder = home.new_keys_folder(self.owner);
+        self.files
+            .iter()
+            .try_for_each(|(file, text)| Home::write(&folder.join(file.name()), text.as_bytes()))
+    }
 }
 
 /// P-256. libpq cannot bind a channel to an Ed25519 certificate, and with the library's default, P-384,

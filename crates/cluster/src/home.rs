@@ -7,6 +7,7 @@
 //! keys/console.crt   the same for a browser, limited to the projections' addresses
 //! keys/operator/     the authority's key, and the originals of the shared keys
 //! keys/NAME/         one node's secrets
+//! keys/NAME.new/     those that are to replace them
 //! NAME/              one node's data
 //! ```
 
@@ -17,7 +18,7 @@ use std::path::{Path, PathBuf};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 
-use crate::{Address, ClusterError, Config, Peer, Secret};
+use crate::{Address, ClusterError, Config, Member, Peer, Secret};
 
 /// The role that a new cluster starts with.
 pub const ADMIN_ROLE: &str = "admin";
@@ -43,7 +44,7 @@ pub enum KeyFile {
 }
 
 impl KeyFile {
-    fn name(self) -> &'static str {
+    pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Certificate => "tls.crt",
             Self::Tls => "tls.key",
@@ -95,6 +96,28 @@ impl Home {
 
     pub fn keys_folder(&self, owner: Peer) -> PathBuf {
         self.folder().join("keys").join(owner.to_string())
+    }
+
+    pub(crate) fn new_keys_folder(&self, owner: Peer) -> PathBuf {
+        self.keys_folder(owner).with_extension("new")
+    }
+
+    /// Puts keys that were set aside in place of a member's own, if they are the ones listed.
+    /// The node does so too as it starts, since the command that made them may have been stopped.
+    pub fn adopt_new_keys(&self, member: &Member) -> Result<(), ClusterError> {
+        let folder = self.new_keys_folder(member.name);
+        let read = |file: KeyFile| fs::read_to_string(folder.join(file.name())).ok();
+        let signing = read(KeyFile::Signing).and_then(|text| Secret::from_file(&text));
+        if signing.is_none_or(|key| key.public_key() != member.signing_key) {
+            return Ok(());
+        }
+        use KeyFile::{Certificate, Checkpoint, Cluster, Signing, Tls};
+        for file in [Certificate, Tls, Signing, Cluster, Checkpoint] {
+            read(file).map(|text| self.save_key(member.name, file, &text)).transpose()?;
+        }
+        // Whoever else has adopted them may have removed it.
+        _ = fs::remove_dir_all(folder);
+        Ok(())
     }
 
     pub fn key_path(&self, owner: Peer, file: KeyFile) -> PathBuf {

@@ -26,7 +26,7 @@ impl Membership {
     pub fn load(home: &Home, me: Peer) -> Result<Arc<Self>, ClusterError> {
         let config = home.config()?;
         if me != Peer::Operator {
-            config.member(me)?;
+            home.adopt_new_keys(config.member(me)?)?;
             home.sync_files_of(me);
         }
         let credentials = Credentials::new(home, me, home.key_text(me, KeyFile::Certificate)?)?;

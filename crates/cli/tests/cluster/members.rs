@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use daybook_cluster::{KeyFile, Peer};
+use daybook_cluster::{Authority, KeyFile, Membership, Peer};
 use daybook_node::report::NodeState;
 
 use crate::harness::{Cluster, Ledger, Signal, until};
@@ -158,4 +158,18 @@ async fn a_replacement_that_stops_before_its_list_is_saved_leaves_the_keys() {
     fs::create_dir(home.browser_certificate_path()).unwrap();
     cluster.expect_refusal("member replace proj1 localhost:1", "console.crt").await;
     assert_eq!(key(), before);
+}
+
+#[tokio::test]
+async fn a_node_takes_its_new_keys_if_the_replacement_stops_once_its_list_is_saved() {
+    let cluster = Cluster::up(1, 1).await;
+    let (home, mut config, name) = (cluster.home(), cluster.config(), "proj1".parse().unwrap());
+    let authority = Authority::open(&home, config.cluster).unwrap();
+    let (member, keys) = authority.draft(name, "localhost:1".parse().unwrap()).unwrap();
+    keys.set_aside(&home).unwrap();
+    Membership::load(&home, name).expect("the old keys are still the listed ones");
+    config.roster.admit(member);
+    authority.seal(&mut config.roster).unwrap();
+    home.save_config(&config).unwrap();
+    Membership::load(&home, name).expect("the new keys take their place");
 }

@@ -102,8 +102,9 @@ pub fn sets_password(sql: &str, parameters: &[Option<&str>]) -> bool {
     let quotes = uses(&["quote_literal", "quote_nullable", "concat_ws"]) || joins && uses(&["'''"]);
     let has_literal_slot =
         sql.match_indices('%').any(|(place, _)| slot(&sql[place..]) == Some('L'));
-    let makes_literal =
-        uses(&["quote_literal", "quote_nullable", "chr(39)"]) || formats && has_literal_slot;
+    let makes_literal = uses(&["quote_literal", "quote_nullable", "chr(39)"])
+        || formats && has_literal_slot
+        || joins && uses(&["''''"]);
     // The pieces may part a role's statement anywhere between its words.
     let has_word = |words: &[&str]| {
         let mut all = texts().flat_map(|text| text.split(|it| !is_in_name(it)));
