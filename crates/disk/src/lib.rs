@@ -34,6 +34,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Makes earlier creations, renames and removals durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// How much more may be written, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// A whole small file, or `None` if there is none.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open(name) {

@@ -82,7 +82,7 @@ pub struct Projection(pub(crate) Arc<Parts>);
 /// Locks are taken in the order of the fields.
 pub(crate) struct Parts {
     peers: Mutex<Peers>,
-    /// Held by whoever changes the store's tip.
+    /// Held by whoever applies entries, and never during I/O.
     feed: Arc<Mutex<Feed>>,
     catch_up: Arc<Mutex<CatchUp>>,
     shared: Shared,

@@ -163,6 +163,10 @@ impl Folder {
         Ok(names.iter().filter_map(|name| FileId::parse(name)).collect())
     }
 
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     /// Keeps a file from being swept. It need not exist yet.
     pub fn hold(self: &Arc<Self>, file: FileRef) -> Arc<StoredFile> {
         let mut held = self.held.lock();

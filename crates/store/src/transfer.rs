@@ -185,6 +185,18 @@ impl Importer {
         self.wanted.lock().values().map(missing).sum()
     }
 
+    /// Fails with [`StoreError::DiskFull`] unless what is missing fits beside the store's own
+    /// files, with an eighth to spare for the entries that arrive meanwhile.
+    pub fn check_room(&self) -> Result<()> {
+        let missing = self.missing_bytes();
+        match self.store.folder.free_bytes() {
+            Some(free) if free < missing.saturating_add(missing / 8) => {
+                Err(StoreError::DiskFull { file: IMPORT.into() })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn chunk(&self, stored: &StoredFile, offset: u64) -> Chunk {
         let length =
             stored.file.bytes.saturating_sub(offset).min(self.store.options.chunk_bytes as u64);

@@ -101,4 +101,10 @@ impl Disk for RealDisk {
     fn sync(&self) -> io::Result<()> {
         if self.is_writable { self.folder.sync_all() } else { Ok(()) }
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        // A file system with no fixed size may give zero for everything.
+        let about = rustix::fs::fstatvfs(&self.folder).ok().filter(|it| it.f_blocks > 0)?;
+        Some(about.f_bavail.saturating_mul(about.f_frsize))
+    }
 }

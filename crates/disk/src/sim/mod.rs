@@ -179,6 +179,11 @@ impl Disk for SimDisk {
         self.changing()?.sync_names();
         Ok(())
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let state = self.0.lock();
+        Some(state.capacity_bytes?.saturating_sub(state.used_bytes()))
+    }
 }
 
 #[derive(Debug)]

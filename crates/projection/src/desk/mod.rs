@@ -58,6 +58,8 @@ pub(crate) struct Desk {
     roll_call: RollCall,
     /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
     repairing: bool,
+    /// Whether a fresh commit point has shown that the log is no shorter than the store.
+    has_met_log: bool,
     /// Each waits to be serving at a position. The second part only makes keys differ.
     positions: BTreeMap<(Position, u64), Waiter<View>>,
     queries: BTreeMap<u64, Waiter<Answer>>,
@@ -75,6 +77,7 @@ impl Desk {
         Self {
             roll_call,
             repairing: false,
+            has_met_log: false,
             logs: config.logs,
             freshness: config.freshness.min(config.own_freshness),
             state: State::Recovering,
@@ -381,6 +384,7 @@ impl Desk {
                 theirs: commit.hash,
             });
         }
+        self.has_met_log = true;
         self.heard_commit(position);
         self.clock = clock.map(|clock| (clock, now)).or(self.clock);
         self.commit_points.answered(now, ask, (position, clock), unchanged);
@@ -423,10 +427,14 @@ impl Desk {
         self.take_stock(now);
     }
 
-    /// Answers nothing until [`Desk::end_repair`]. Returns `false` if a repair was under way.
-    pub fn begin_repair(&mut self) -> bool {
+    /// Answers nothing until [`Desk::end_repair`].
+    pub fn begin_repair(&mut self) {
         self.stop_serving();
-        !std::mem::replace(&mut self.repairing, true)
+        self.repairing = true;
+    }
+
+    pub fn has_met_log(&self) -> bool {
+        self.has_met_log
     }
 
     pub fn is_repairing(&self) -> bool {

@@ -31,6 +31,8 @@ pub(crate) struct Feed {
     running: Option<u64>,
     /// While a peer's files are being copied, entries go here. Nobody reads it.
     follower: Option<Store>,
+    /// The store is being replaced. Nothing is applied to it, and the desk keeps its view.
+    pub is_held: bool,
     /// The source's own commit point, once it has sent one.
     pub source_commit: Option<Position>,
     reported_at: Time,
@@ -45,6 +47,7 @@ impl Feed {
             source: Source::new(config, now),
             running: None,
             follower: None,
+            is_held: false,
             source_commit: None,
             reported_at: now,
             unreported_bytes: 0,
@@ -56,10 +59,12 @@ impl Feed {
         let (commit, leader, ask) = {
             let mut desk = shared.desk.lock();
             // An idle desk's view would otherwise hold merged-away files for ever.
-            desk.applied(now, shared.store.view(), &[]);
+            if !self.is_held {
+                desk.applied(now, shared.store.view(), &[]);
+            }
             (desk.commit(), desk.leader(), desk.number())
         };
-        let is_full = self.store(shared).is_full();
+        let is_full = self.is_held || self.store(shared).is_full();
         self.catch_up.lock().note_store(is_full).advance(now, effects);
         if is_full {
             self.source.heard(now, commit, commit);
@@ -166,7 +171,7 @@ impl Feed {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
         shared.desk.lock().heard_commit(commit);
-        if self.store(shared).is_full() {
+        if self.is_held || self.store(shared).is_full() {
             reached("feed-paused");
             self.stop(effects);
             return Ok(());
@@ -193,7 +198,7 @@ impl Feed {
         stretch: &Stretch,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Failure> {
-        if self.store(shared).is_overfull() {
+        if self.is_held || self.store(shared).is_overfull() {
             reached("fetched-entries-dropped");
             self.catch_up.lock().start_over();
             return Ok(());

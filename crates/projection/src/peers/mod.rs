@@ -54,6 +54,10 @@ impl Peers {
             }
             PeerInput::StoreFailed(error) => Err(error),
         };
+        let outcome = match outcome {
+            Err(StoreError::DiskFull { .. }) => self.rebuild.make_room(shared, effects),
+            other => other,
+        };
         // Damage is found through `Store::damage`. Other errors pass, or the step is repeated.
         if let Err(error @ (StoreError::Fatal { .. } | StoreError::NewerFormat { .. })) = outcome {
             shared.desk.lock().fail(Failure::Store(error.to_string()));

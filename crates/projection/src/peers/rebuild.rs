@@ -28,7 +28,7 @@ const BYTES_PER_ENTRY: u64 = 400;
 /// No copy takes less than this many trials' time, so none is tried if replaying, at its rate so
 /// far, will fill an empty store sooner.
 const TRIALS_IN_A_COPY: u32 = 3;
-/// After a copy has proved slower than replaying, no other is tried for this long.
+/// After a copy has proved slower than replaying, or too large, no other is tried for this long.
 const REPLAY_FOR: Duration = Duration::from_secs(30);
 
 pub(super) struct Rebuild {
@@ -92,13 +92,18 @@ impl Rebuild {
         let now = shared.host.now();
         if shared.store.damage().is_some() {
             reached("store-damage-found");
-            if shared.desk.lock().begin_repair() {
+            let mut desk = shared.desk.lock();
+            if !desk.is_repairing() {
+                desk.begin_repair();
                 self.lost = Some(shared.store.durable().position);
             }
+            // A store that is ahead of the log could never be filled again, and must be kept.
+            if !desk.has_met_log() {
+                return Ok(());
+            }
+            drop(desk);
             self.end_transfer(shared, false, effects);
-            let mut feed = self.feed.lock();
-            shared.store.reset()?;
-            start_from_new_store(shared, &mut feed, effects);
+            replace_store(shared, &self.feed, effects, || shared.store.reset().map(|()| true))?;
             (self.emptied, self.replay_until) = (Some(now), now);
         }
         self.finish_repair(shared, now)?;
@@ -250,9 +255,11 @@ impl Rebuild {
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
         let Some((transfer, _)) = &mut self.transfer else { return so_far };
-        // A full disk is no fault of the donor's: keep the copy, and wait for space.
-        let is_sound = matches!(so_far, Ok(()) | Err(StoreError::DiskFull { .. }));
-        if !is_sound || !transfer.advance(shared, effects) {
+        // That is no fault of the donor's, and is for `make_room`.
+        if let Err(StoreError::DiskFull { .. }) = so_far {
+            return so_far;
+        }
+        if so_far.is_err() || !transfer.advance(shared, effects) {
             self.end_transfer(shared, true, effects);
             return so_far;
         }
@@ -264,6 +271,20 @@ impl Rebuild {
         }
         self.end_transfer(shared, false, effects);
         Ok(())
+    }
+
+    /// Gives up any copy, and the files of earlier ones. Replaying needs no room for a second store.
+    pub fn make_room(
+        &mut self,
+        shared: &Shared,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
+        if self.transfer.is_some() {
+            reached("rebuild-has-no-room");
+            self.replay_until = shared.host.now() + REPLAY_FOR;
+            self.end_transfer(shared, false, effects);
+        }
+        shared.store.abandon_import()
     }
 
     fn end_transfer(&mut self, shared: &Shared, failed: bool, effects: &mut Vec<Effect>) {
@@ -287,17 +308,30 @@ fn install(
     importer: &Importer,
     effects: &mut Vec<Effect>,
 ) -> Result<(), StoreError> {
-    let mut feed = feed.lock();
-    if importer.tip().position > shared.store.view().tip().position {
+    replace_store(shared, feed, effects, || {
+        if importer.tip().position <= shared.store.view().tip().position {
+            return Ok(false);
+        }
         reached("rebuild-installed");
-        importer.install()?;
-        start_from_new_store(shared, &mut feed, effects);
-    }
-    Ok(())
+        importer.install().map(|()| true)
+    })
 }
 
-/// The caller has held `feed` since before it replaced the store.
-fn start_from_new_store(shared: &Shared, feed: &mut Feed, effects: &mut Vec<Effect>) {
-    shared.desk.lock().replaced(shared.host.now(), shared.store.view());
-    feed.redirect(shared, None, effects);
+/// Applies nothing while `replace` runs, which says whether it replaced the store. It syncs, so the
+/// feed is not locked meanwhile: the thread that ends clients' waits takes that lock.
+fn replace_store(
+    shared: &Shared,
+    feed: &Mutex<Feed>,
+    effects: &mut Vec<Effect>,
+    replace: impl FnOnce() -> Result<bool, StoreError>,
+) -> Result<(), StoreError> {
+    feed.lock().is_held = true;
+    let replaced = replace();
+    let mut feed = feed.lock();
+    feed.is_held = false;
+    if replaced? {
+        shared.desk.lock().replaced(shared.host.now(), shared.store.view());
+        feed.redirect(shared, None, effects);
+    }
+    Ok(())
 }

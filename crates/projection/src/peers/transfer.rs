@@ -41,8 +41,6 @@ pub(super) struct Transfer {
     /// What the stream has still to bring, in order.
     coming: VecDeque<Chunk>,
     fetched_bytes: u64,
-    /// After a write has failed, nothing is asked for until then.
-    resting_until: Time,
     check: Check,
 }
 
@@ -66,7 +64,6 @@ impl Transfer {
             fetch: Fetch::new(copy << 24, PATIENCE),
             coming: VecDeque::new(),
             fetched_bytes: 0,
-            resting_until: now,
             check: Check::Unasked,
         }
     }
@@ -82,7 +79,7 @@ impl Transfer {
 
     pub fn manifest(&mut self, shared: &Shared, manifest: &[u8]) -> Result<(), StoreError> {
         if self.importer.is_none() {
-            self.importer = Some(shared.store.import(manifest)?);
+            self.importer.insert(shared.store.import(manifest)?).check_room()?;
         }
         Ok(())
     }
@@ -92,10 +89,7 @@ impl Transfer {
         self.fetched_bytes += piece.bytes.len() as u64;
         let parcels = self.fetch.take(now, self.donor, piece);
         for (bytes, chunk) in parcels.iter().zip(std::iter::from_fn(|| self.coming.pop_front())) {
-            importer.accept(chunk, bytes).inspect_err(|_| {
-                self.resting_until = now + RESEND_AFTER;
-                self.fetch.stop();
-            })?;
+            importer.accept(chunk, bytes)?;
         }
         if self.coming.is_empty() {
             self.fetch.stop();
@@ -136,8 +130,7 @@ impl Transfer {
         if self.coming.is_empty() && importer.missing(1).is_empty() {
             return true;
         }
-        let has_room =
-            now >= self.resting_until && importer.unchecked_files() < MAX_UNCHECKED_FILES;
+        let has_room = importer.unchecked_files() < MAX_UNCHECKED_FILES;
         let demand = Demand { sources: &[self.donor], least_rate: 0.0, has_room };
         let supply = self.fetch.advance(now, demand, || {
             self.coming = importer.missing(CHUNKS_IN_A_STREAM).into();
