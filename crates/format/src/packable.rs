@@ -27,10 +27,14 @@ pub fn compress(plain: &[u8]) -> Bytes {
     packed.into()
 }
 
+/// What a frame says that it holds. [`decompress`] gives no more.
+pub fn plain_bytes(packed: &[u8]) -> Option<usize> {
+    zstd::zstd_safe::get_frame_content_size(packed).ok()??.try_into().ok()
+}
+
 /// The inverse of [`compress`]. `None` if the frame is damaged, or holds over `max_bytes`.
 pub fn decompress(packed: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
-    let length = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
-    let length = usize::try_from(length).ok().filter(|&length| length <= max_bytes)?;
+    let length = plain_bytes(packed).filter(|&length| length <= max_bytes)?;
     DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, length)).ok()
 }
 

@@ -98,12 +98,15 @@ impl Mending {
         let filled = question.filled;
         let is_superseded = match found {
             Found::Blocks(blocks) => {
-                let patches = blocks.iter().map(|block| block.unpack().filter(is_chained));
-                let Some(patches) = patches.collect::<Option<Vec<_>>>() else {
-                    self.fetch.pass_over(from);
-                    return Ok(());
-                };
-                return patches.iter().try_for_each(|patch| self.take_patch(hole, patch));
+                // One at a time, since a parcel may unpack to far more than its size.
+                for block in blocks {
+                    let Some(patch) = block.unpack().filter(is_chained) else {
+                        self.fetch.pass_over(from);
+                        break;
+                    };
+                    self.take_patch(hole, &patch)?;
+                }
+                return Ok(());
             }
             Found::Absent { committed_term, last } => {
                 question.refusals.insert(from, Some(last));

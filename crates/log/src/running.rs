@@ -55,7 +55,7 @@ impl Running {
                 Message::Pull(pull) => self.loans.hear(core.now.time, Borrower::Peer(from), pull),
                 Message::Piece(piece) => {
                     core.storage.upkeep.take(core.now.time, from, piece.clone());
-                    core.storage.catch_up.take(core.now.time, from, piece, &mut core.out);
+                    core.storage.catch_up.take(core.now.time, from, piece);
                 }
             },
             Input::Client { from, message } => self.serve_client(from, message),

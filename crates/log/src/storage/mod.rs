@@ -102,7 +102,7 @@ impl Storage {
             Position::new(rng.random_range(Position::ORIGIN.get()..=scan.commit.get()));
         let mut storage = Self {
             upkeep: Upkeep::new(now + config.timing.scrub_pause, scrub_from, rng.random()),
-            catch_up: CatchUp::new(rng.random()),
+            catch_up: CatchUp::new(rng.random(), &config.sizes),
             config,
             rng,
             counters: Counters::default(),

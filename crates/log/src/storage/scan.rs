@@ -192,12 +192,20 @@ impl Scan {
         }
         if let Some(ending) = ending {
             self.endings.insert(entries.after.position, ending);
-            self.recent.insert(entries.after.position, entries.to_stretch());
+            // A hole may be as long as the log. These will be committed if it is filled, and go if not.
+            let last = entries.after.position;
+            if !self.holes.front().is_some_and(|it| last < it.commit.min(it.last.position)) {
+                self.recent.insert(last, entries.to_stretch());
+            }
         }
+        self.forget_committed();
+        Ok(())
+    }
+
+    fn forget_committed(&mut self) {
         while let Some(oldest) = self.recent.first_entry().filter(|it| *it.key() < self.commit) {
             oldest.remove();
         }
-        Ok(())
     }
 
     /// Whether the log had this tip, which must be above `commit`. `None` if it lies in a hole.
@@ -224,6 +232,7 @@ impl Scan {
     pub fn close_hole(&mut self) {
         let hole = self.holes.pop_front().expect("there is a hole");
         self.commit = self.commit.max(hole.commit);
+        self.forget_committed();
     }
 
     /// The commit point, if every hole can be filled.
@@ -282,5 +291,38 @@ impl Scan {
     pub fn summary(&self) -> Summary {
         let (term, time) = self.endings[&self.last.position];
         Summary { tip: self.last, term, time, incarnations: self.incarnations() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_disk::SimDisk;
+    use daybook_format::{BatchBuilder, Body};
+
+    use super::*;
+
+    fn entry_after(before: Tip) -> Stretch {
+        let (position, term, time) = (before.position.next(), Term(1), Timestamp(0));
+        let kind = Kind::Transaction { link: Position::ORIGIN, sequence: 0 };
+        let (mut entry, mut batch) = (Vec::new(), BatchBuilder::default());
+        Header { position, term, time, kind }.encode(&mut entry);
+        entry.extend(Body::EMPTY);
+        batch.push(&entry);
+        Stretch { before, entries: batch.finish(), after: before.extend(&entry) }
+    }
+
+    #[test]
+    fn only_the_uncommitted_end_of_a_filled_hole_is_kept_in_memory() {
+        let next = |it: &Stretch| Some(entry_after(it.after));
+        let log: Vec<_> =
+            std::iter::successors(Some(entry_after(Tip::ORIGIN)), next).take(100).collect();
+        let mut scan = Scan::of(Arc::new(SimDisk::new(0)), None, &Sizes::tiny()).unwrap();
+        log[..10].iter().for_each(|it| scan.take_entries(Slice::of(it)).unwrap());
+        let (before, last, commit) = (log[9].after, log[99].after, Position::new(98));
+        scan.holes.push_back(Hole { before, last, term: Term(1), commit });
+        log[10..].iter().for_each(|it| scan.take_entries(Slice::of(it)).unwrap());
+        assert_eq!(scan.recent.len(), 10 + 3);
+        scan.close_hole();
+        assert!(scan.recent.values().eq(&log[97..]));
     }
 }

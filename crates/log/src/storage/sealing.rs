@@ -31,6 +31,13 @@ pub enum Ending {
     Before(Segment),
 }
 
+/// Where a copy ended, since no peer had what came next.
+#[derive(Clone, Copy, Debug)]
+pub struct Obstacle {
+    after: Position,
+    distrusts_source: bool,
+}
+
 #[derive(Debug)]
 pub struct Sealing {
     pub disk: Arc<dyn Disk>,
@@ -46,6 +53,8 @@ pub struct Sealing {
     patched: bool,
     /// A copy did not chain, so this one takes nothing from the source.
     distrusts_source: bool,
+    /// An earlier copy's. Nothing is written until this disk or a peer can get past it.
+    obstacle: Option<Obstacle>,
 }
 
 /// How far a step got.
@@ -61,6 +70,7 @@ impl Sealing {
         (source, ending): (Segment, Ending),
         incarnations: Incarnations,
         sizes: Sizes,
+        obstacle: Option<Obstacle>,
     ) -> Self {
         let (index, draft, patch, patched, distrusts_source) = Default::default();
         Self {
@@ -74,15 +84,35 @@ impl Sealing {
             patch,
             patched,
             distrusts_source,
+            obstacle,
         }
     }
 
-    /// The last position copied.
+    /// The last position copied, by an earlier copy if this one waits to begin.
     pub fn progress(&self) -> Position {
-        self.draft.as_ref().map_or(self.source.after, Draft::last)
+        let copied = || self.draft.as_ref().map_or(self.source.after, Draft::last);
+        self.obstacle.map_or_else(copied, |obstacle| obstacle.after)
+    }
+
+    pub fn give_up(self) -> Obstacle {
+        let (after, distrusts_source) = (self.progress(), self.distrusts_source);
+        self.obstacle.unwrap_or(Obstacle { after, distrusts_source })
+    }
+
+    fn is_blocked(&mut self) -> bool {
+        let Some(Obstacle { after, distrusts_source }) = self.obstacle else { return false };
+        let is_lent = !std::mem::take(&mut self.patch).is_empty();
+        let read = || self.source.read(&*self.disk, after, self.source.last, 1);
+        if is_lent || !(distrusts_source || matches!(read(), Err(LogError::Damaged { .. }))) {
+            self.obstacle = None;
+        }
+        self.obstacle.is_some()
     }
 
     pub fn step(mut self: Box<Self>) -> Result<ChoreDone, LogError> {
+        if self.is_blocked() {
+            return Ok(ChoreDone::NeedsPatch(self));
+        }
         let Some(end) = self.end()? else { return Ok(ChoreDone::Postponed(self.source.last)) };
         let mut draft = match self.draft.take() {
             Some(draft) => draft,

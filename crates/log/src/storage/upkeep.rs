@@ -10,7 +10,7 @@ use daybook_format::{Hash, LogId, Position, Time};
 use super::Storage;
 use super::catalog::{ReadDone, Reader};
 use super::chore::{Allocation, Chore, ChoreDone};
-use super::sealing::Sealing;
+use super::sealing::{Obstacle, Sealing};
 use super::segment::Segment;
 use crate::storage::{Requests, Work};
 use crate::{LogError, TICK};
@@ -23,6 +23,8 @@ pub struct Upkeep {
     pub spare: Spare,
     /// For each damaged segment, by the position before it, a position that cannot be read.
     pub damaged: BTreeMap<Position, Position>,
+    /// For each segment whose last copy was given up, by the position before it.
+    obstacles: BTreeMap<Position, Obstacle>,
     /// Rotates the choice of segment, so that one which cannot be repaired blocks no other.
     setbacks: usize,
     /// Rotates the choice of peer, whose entries may be the ones that did not chain.
@@ -65,6 +67,7 @@ impl Upkeep {
             fetch,
             spare,
             damaged,
+            obstacles: BTreeMap::new(),
             setbacks,
             postponements: 0,
             resting_until,
@@ -128,11 +131,13 @@ impl Storage {
         let turn = self.upkeep.postponements.checked_rem(sources.len()).unwrap_or(0);
         sources.rotate_left(turn);
         let demand = Demand { sources: &sources, least_rate: 0.0, has_room: true };
-        self.upkeep.state = State::Fetching(sealing);
         if self.upkeep.fetch.advance(now, wanted, demand) == Supply::Exhausted {
             reached("log-repair-postponed");
+            self.upkeep.obstacles.insert(sealing.source.after, sealing.give_up());
             self.upkeep.state = State::Idle;
             self.set_back(now);
+        } else {
+            self.upkeep.state = State::Fetching(sealing);
         }
         self.upkeep.fetch.pulls().for_each(|(to, pull)| out.pull(to, pull));
     }
@@ -144,7 +149,7 @@ impl Storage {
 
     fn choose_chore(&mut self, now: Time) -> Option<Chore> {
         if now < self.upkeep.resting_until {
-            return None;
+            return self.scrub(now);
         }
         // After a setback, each kind of work gets to go first in turn.
         let kinds = [Self::sealing, Self::repair, Self::allocation];
@@ -154,11 +159,13 @@ impl Storage {
 
     fn seal(&self, source: Segment) -> Chore {
         let (disk, ending) = (self.catalog.disk.clone(), self.catalog.ending(&source));
+        let obstacle = self.upkeep.obstacles.get(&source.after).copied();
         Chore::Seal(Box::new(Sealing::new(
             disk,
             (source, ending),
             self.incarnations.clone(),
             self.config.sizes,
+            obstacle,
         )))
     }
 
@@ -240,6 +247,7 @@ impl Storage {
 
     fn finish_sealing(&mut self, source: &Segment, patched: bool) {
         self.upkeep.damaged.remove(&source.after);
+        self.upkeep.obstacles.remove(&source.after);
         self.upkeep.setbacks = 0;
         self.upkeep.fetch.finish();
         if patched {

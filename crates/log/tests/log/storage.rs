@@ -194,6 +194,36 @@ fn a_lone_replica_mends_any_footer_from_its_own_entries() {
 }
 
 #[test]
+fn a_repair_that_no_peer_can_help_writes_nothing_until_it_can_end() {
+    for replicas in [1, 3] {
+        let mut cluster = Cluster::running(replicas, 4);
+        cluster.write(400);
+        cluster.is_writing = false;
+        cluster.run(1000);
+        cluster.split(&[0]);
+        let disk = cluster.machines[0].disk.clone();
+        let name = files(&disk, ".sealed").swap_remove(2);
+        let middle = disk.open(&name).unwrap().size().unwrap() / 2;
+        assert!(disk.flip_bit(&name, middle, 0));
+        let is_damaged = |it: &Cluster| {
+            it.status(0).troubles.iter().any(|it| matches!(it, Trouble::Damaged { .. }))
+        };
+        cluster.until("the scrub finds it", 100_000, is_damaged);
+        cluster.run(5000);
+        let (changes, passes) = (disk.changes(), cluster.status(0).counters.scrub_passes);
+        cluster.run(60_000);
+        assert_eq!(disk.changes(), changes);
+        assert!(cluster.status(0).counters.scrub_passes > passes);
+
+        // The sector reads again, or the peers come back.
+        assert!(replicas > 1 || disk.flip_bit(&name, middle, 0));
+        cluster.split(&[]);
+        cluster.until("it is mended", 5000, |it| !is_damaged(it));
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
 fn full_disks_stop_writes_and_freeing_space_resumes_them() {
     let mut cluster = Cluster::running(5, 5);
     cluster.machines.iter().for_each(|it| it.disk.set_capacity(Some(it.disk.used_bytes())));

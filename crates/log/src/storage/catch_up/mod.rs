@@ -10,7 +10,7 @@ mod vouching;
 
 use std::collections::VecDeque;
 
-use daybook_fetch::{Demand, EntryFetch, Found};
+use daybook_fetch::{Block, Demand, EntryFetch, Found};
 use daybook_format::probe::reached;
 use daybook_format::pull::{Piece, WantedEntries};
 use daybook_format::{Hash, LogId, Position, Time, Tip};
@@ -21,9 +21,9 @@ pub use refill::{REFILL_DRAFT, Writing, Written};
 use super::Storage;
 use super::sealed::Summary;
 use super::tail::Tail;
-use crate::LogError;
 use crate::message::Far;
 use crate::storage::{Requests, Work};
+use crate::{LogError, Sizes};
 use checking::CheckedBlock;
 use refill::Writer;
 use vouching::Vouching;
@@ -41,6 +41,8 @@ pub struct CatchUp {
     /// Invariant: each begins where the one before it ends.
     queue: VecDeque<Parcel>,
     last_number: u64,
+    /// The most that is unpacked ahead of the log's end. A larger parcel is taken in parts.
+    unpacked_bytes: usize,
     /// Invariant: while there is one, every entry is in a sealed segment, and none is appended.
     refill: Option<Refill>,
     /// The disk was full, and no refill has written since. It may try again at this time.
@@ -53,6 +55,9 @@ struct Parcel {
     source: LogId,
     before: Tip,
     after: Tip,
+    plain_bytes: usize,
+    /// Its blocks, until there is room to unpack and check them.
+    packed: Option<Vec<Block>>,
     checked: Option<Vec<CheckedBlock>>,
 }
 
@@ -65,10 +70,11 @@ struct Refill {
 }
 
 impl CatchUp {
-    pub fn new(random: u64) -> Self {
+    pub fn new(random: u64, sizes: &Sizes) -> Self {
         let (goal, vouching, queue, last_number, refill, full_until) = Default::default();
         let fetch = EntryFetch::new(random);
-        Self { fetch, goal, vouching, queue, last_number, refill, full_until }
+        let unpacked_bytes = sizes.unwritten_bytes / 4;
+        Self { fetch, goal, vouching, queue, last_number, unpacked_bytes, refill, full_until }
     }
 
     /// Takes what each append says: whether this replica is far behind, and if so, the commit tip.
@@ -105,21 +111,41 @@ impl CatchUp {
             out.pull(to, pull);
         }
         let Some((_, Far { leader, .. })) = self.goal else { return };
-        for parcel in self.queue.iter().filter(|parcel| parcel.source != leader) {
+        for parcel in self.queue.iter().filter(|it| it.source != leader && it.packed.is_none()) {
             if self.vouching.take_due(now, parcel.after.position) {
                 out.ask_tip(leader, parcel.after.position);
             }
         }
     }
 
-    pub fn take(&mut self, now: Time, source: LogId, piece: Piece, out: &mut impl Requests) {
+    pub fn take(&mut self, now: Time, source: LogId, piece: Piece) {
         for found in self.fetch.take(now, source, piece) {
             if let Found::Blocks(blocks) = found {
-                self.last_number += 1;
-                let (before, after) = (blocks[0].before, blocks[blocks.len() - 1].after);
-                let number = self.last_number;
-                self.queue.push_back(Parcel { number, source, before, after, checked: None });
-                out.run(Work::Check(Check { number, blocks }));
+                self.enqueue(source, blocks);
+            }
+        }
+    }
+
+    fn enqueue(&mut self, source: LogId, blocks: Vec<Block>) {
+        for (blocks, plain_bytes) in checking::portions(blocks, self.unpacked_bytes / 4) {
+            self.last_number += 1;
+            let (before, after) = (blocks[0].before, blocks[blocks.len() - 1].after);
+            let (number, packed, checked) = (self.last_number, Some(blocks), None);
+            let parcel = Parcel { number, source, before, after, plain_bytes, packed, checked };
+            self.queue.push_back(parcel);
+        }
+    }
+
+    /// The fetch's budget counts compressed bytes, so it alone would not bound memory.
+    fn start_checks(&mut self, out: &mut impl Requests) {
+        let mut ahead = 0;
+        for parcel in &mut self.queue {
+            if ahead >= self.unpacked_bytes {
+                return;
+            }
+            ahead += parcel.plain_bytes;
+            if let Some(blocks) = parcel.packed.take() {
+                out.run(Work::Check(Check { number: parcel.number, blocks }));
             }
         }
     }
@@ -184,6 +210,9 @@ impl Storage {
             self.append_checked()?;
         } else if self.catch_up.full_until.is_none_or(|until| now >= until) {
             self.refill_with_checked(sealed_goal, out)?;
+        }
+        if self.unwritten_bytes() < self.config.sizes.unwritten_bytes / 2 {
+            self.catch_up.start_checks(out);
         }
         self.ask_for_more(now);
         self.catch_up.send(now, out);
@@ -290,5 +319,30 @@ impl Storage {
         (self.tail, self.durable) = (Tail::new(tip), tip);
         (self.commit, self.commit_on_disk) = (tip.position, tip.position);
         (self.last_term, self.last_time, self.incarnations) = (term, time, incarnations);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_format::packable::compress;
+
+    use super::*;
+    use crate::driver::Outbox;
+
+    #[test]
+    fn a_parcel_that_compresses_well_is_unpacked_a_part_at_a_time() {
+        let tip = |at| Tip { position: Position::new(at), ..Tip::ORIGIN };
+        let bytes = compress(&[0; 1 << 20]);
+        let block = |at| Block { before: tip(at), bytes: bytes.clone(), after: tip(at + 1) };
+        let (mut catch_up, mut out) = (CatchUp::new(0, &Sizes::default()), Outbox::default());
+        catch_up.enqueue(LogId(1), (0..1000).map(block).collect());
+        let unpacked = |it: &CatchUp| -> usize {
+            it.queue.iter().filter(|it| it.packed.is_none()).map(|it| it.plain_bytes).sum()
+        };
+        for jobs in [4, 5] {
+            catch_up.start_checks(&mut out);
+            assert_eq!((out.0.len(), unpacked(&catch_up)), (jobs, 64 << 20));
+            catch_up.queue.pop_front();
+        }
     }
 }
