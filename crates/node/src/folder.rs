@@ -7,6 +7,7 @@ use std::sync::Arc;
 use daybook_cluster::Peer;
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::{ClusterId, ClusterVersion};
+use rustix::io::Errno;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::NodeError;
@@ -31,7 +32,11 @@ pub fn open(
     disk.lock().map_err(failed)?;
     let disk = Arc::new(disk);
 
-    let text = disk.read(LABEL).map_err(failed)?.unwrap_or_default();
+    let text = match disk.read(LABEL) {
+        // A bad sector is damage, as wrong bytes are.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Vec::new(),
+        text => text.map_err(failed)?.unwrap_or_default(),
+    };
     let text = String::from_utf8_lossy(&text);
     let (wanted, mut found_version) = (owner_of(cluster, node), None);
     if let [line, again] = text.lines().collect::<Vec<_>>()[..]

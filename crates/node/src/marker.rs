@@ -102,6 +102,10 @@ impl MarkerPlace {
             return Err(io::Error::other("other users can write to the folder"));
         }
         disk.lock()?;
+        // Takes the marker's page now, while a full folder can still be done without.
+        if disk.read(daybook_log::MARKER_FILE)?.is_none_or(|marker| marker.is_empty()) {
+            disk.create(daybook_log::MARKER_FILE)?.write_at(0, &[0])?;
+        }
         Ok(Self { disk: Arc::new(disk), boot, folder: Some(folder.into()) })
     }
 }
