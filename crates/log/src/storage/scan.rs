@@ -194,7 +194,7 @@ impl Scan {
             self.endings.insert(entries.after.position, ending);
             // A hole may be as long as the log. These will be committed if it is filled, and go if not.
             let last = entries.after.position;
-            if !self.holes.front().is_some_and(|it| last < it.commit.min(it.last.position)) {
+            if self.holes.front().is_none_or(|it| last >= it.commit.min(it.last.position)) {
                 self.recent.insert(last, entries.to_stretch());
             }
         }
