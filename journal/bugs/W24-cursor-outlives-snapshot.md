@@ -6,8 +6,8 @@
 
 **Cause.** A query keeps its snapshot, and rows that were taken later were checked only at the commit.
 
-**Fix.** If the transaction is at another snapshot, it runs again before a new batch leaves, by `FETCH` or by a portal (`Work::confirm_rows`).
+**Fix.** If the transaction is at another snapshot, a new batch is compared with that one before it leaves, by `FETCH` or by a portal (`Work::confirm_rows`).
 
 **Test.** `a_cursor_shows_nothing_that_its_transaction_has_moved_past` in `crates/session/tests/session/snapshots.rs`, and the regression `not_one_snapshot`.
 
-**Cost.** Such a cursor is read again from its start for each batch. Not timed. A transaction that has not moved pays nothing.
+**Cost.** See `W24-cursor-turns-quadratic.md`. A transaction that has not moved pays nothing.

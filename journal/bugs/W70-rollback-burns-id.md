@@ -6,12 +6,10 @@
 
 **Cause.** `give_up` looked past `ROLLBACK TO` and `RELEASE`, and stored the handled error as the request's end.
 
-**Fix.** The rule for all tries now opens `session/src/transaction/refusal.rs`. An error is the outcome only if its client cannot go on from it, or has not. So the record is
-written only if the error is the last step, and only by a try that no other has overtaken and whose error is true. That deletes `has_gone_on`.
+**It is open.** A fix wrote the record only if no `ROLLBACK TO` had come. It is undone, since a request that had failed could then commit (`W70-failed-request-commits.md`).
 
-**Test.** `crates/session/tests/stories/refusals.txt`, from "One that has returned to its savepoint", and the regression `rollback_burns_id`. The story `ended` asserted the bug, and
-now rolls back at once. The story `nested` has its former case.
+**Why it stays.** A client that handles the error and then rolls back sends the same messages as one that gives up because of it: `ROLLBACK TO`, `RELEASE`, `ROLLBACK`. For the second, P14 and P15
+ask for a recorded outcome that stands. Letting a later try that goes on replace that record would commit under an id for which `request_succeeded` has said false.
+The refusal writes nothing. Once `request_succeeded` gives false, the work can be sent under a new id.
 
-**Cost.** A client that gives up by `ROLLBACK TO` and `ROLLBACK` leaves only the refusal. Its repeats get the error, but read afresh, and other statements can take the id.
-
-**Not done.** A lead asked for the record after a lost connection too. The client may never have had the error, and its retry may handle it, so that would be this bug again.
+**Test.** The regression `rollback_burns_id` shows it.

@@ -18,7 +18,6 @@ use daybook_format::{Position, Space, Timestamp};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, Type, Value, binary};
 
-pub use self::effect::StoredEffect;
 pub use self::fingerprint::Fingerprint;
 pub use self::record::{Identity, Part, Record, Recorded, Stored};
 pub use self::refusals::{Refusal, Refusals};

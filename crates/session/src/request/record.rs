@@ -15,12 +15,9 @@ const VERSION: u8 = 3;
 pub enum Stored {
     /// The request has ended, with a commit or an error.
     Record(Record),
-    /// As they were first stored.
-    BareRefusal(Refusal),
+    Refusal(Refusal),
     /// The refusals before it no longer stand.
     Withdrawal,
-    /// With [`Refusal::answers`].
-    Refusal(Refusal, u128),
 }
 
 #[derive(Serialize, Deserialize)]

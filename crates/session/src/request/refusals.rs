@@ -19,9 +19,6 @@ pub struct Refusal {
     pub place: usize,
     pub statement: Identity,
     pub error: SqlError,
-    /// A digest of those statements' answers, which is stored beside it.
-    #[serde(skip)]
-    pub answers: Option<u128>,
 }
 
 #[derive(Default)]
@@ -58,10 +55,7 @@ impl Refusals {
             && reader.get(&key)?.is_some()
         {
             match super::find(reader, &key, lifetime)? {
-                Some((Stored::Refusal(refusal, answers), _)) => {
-                    found.standing.push(Refusal { answers: Some(answers), ..refusal })
-                }
-                Some((Stored::BareRefusal(refusal), _)) => found.standing.push(refusal),
+                Some((Stored::Refusal(refusal), _)) => found.standing.push(refusal),
                 _ => found.standing.clear(),
             }
             found.next += 1;

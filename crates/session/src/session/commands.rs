@@ -111,7 +111,7 @@ impl Session {
         let checked = lock.check(&catalog, &today, role);
         let check = move |own: &Arc<Catalog>, _: &Catalog| lock.check(own, &today, role);
         match as_of {
-            None => self.or_in_transaction(checked, check, call.memory_bytes()).await?,
+            None => self.or_in_transaction(checked, check, (call.memory_bytes(), false)).await?,
             Some(_) => checked?,
         };
         Ok(Reply::Done(Outcome::of("LOCK TABLE")))

@@ -23,7 +23,7 @@ impl Session {
                 let copy = Arc::clone(copy);
                 let invite =
                     move |own: &Arc<Catalog>, committed: &Catalog| copy.invite(own, committed);
-                self.or_in_transaction(invited, invite, call.memory_bytes()).await?
+                self.or_in_transaction(invited, invite, (call.memory_bytes(), true)).await?
             }
         };
         Ok(Reply::CopyIn(Box::new(CopyIn::new(invited, job))))

@@ -234,7 +234,6 @@ impl Session {
         if !call.is_query() || call.locks_rows() {
             self.caller().check_role_now()?;
         }
-        self.refuse_rest_of_batch(&call)?;
         if self.may_be_retry(&call) {
             Box::pin(self.refuse_retry(&call)).await?;
         }
@@ -297,6 +296,9 @@ impl Session {
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
+        if call.is_write() {
+            self.check_not_rest_of_batch(&call)?;
+        }
         if is_past && call.is_insert_with_clause() {
             return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
         }

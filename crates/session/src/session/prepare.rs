@@ -113,7 +113,7 @@ impl Session {
         if repeated.is_none() && !self.may_read_past(&source) {
             let (asked, bytes) = (Arc::clone(&source), source.memory_bytes());
             let plan = move |catalog: &Arc<Catalog>, _: &Catalog| asked.plan(catalog);
-            planned = self.or_in_transaction(planned, plan, bytes).await;
+            planned = self.or_in_transaction(planned, plan, (bytes, source.is_write)).await;
         }
         // The first try's record will answer for this one, with the columns of its day.
         let step = repeated.as_ref().and_then(|(record, _)| self.likely_step(record, &source));
@@ -282,13 +282,13 @@ impl Session {
         &mut self,
         today: Result<T>,
         question: impl Question<T>,
-        bytes: usize,
+        (bytes, is_write): (usize, bool),
     ) -> Result<T> {
         match (&today, &mut self.work) {
             (Err(error), Some(work))
                 if !is_transient(error) && self.status == TransactionStatus::Open =>
             {
-                Box::pin(work.ask_schema(question, bytes)).await
+                Box::pin(work.ask_schema(question, (bytes, is_write))).await
             }
             _ => today,
         }
@@ -347,7 +347,10 @@ impl Session {
             };
             match is_past {
                 true => planned?,
-                false => self.or_in_transaction(planned, plan, call.memory_bytes()).await?,
+                false => {
+                    self.or_in_transaction(planned, plan, (call.memory_bytes(), call.is_write()))
+                        .await?
+                }
             }
         };
         Ok(planned.expect("a patient job always plans").columns.clone())

@@ -7,23 +7,18 @@ use daybook_query::ReadPoint;
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::{Session, TransactionStatus};
-use crate::host::is_drivers_query;
-use crate::plans::{Plan, Source};
+use crate::plans::Source;
 use crate::request::{self, Fingerprint, Record, Recorded, Repeat, Stored};
 use crate::statement::Action;
-use crate::syntax::{self, Command, Outline};
+use crate::syntax::{self, Outline};
 use crate::transaction::Work;
 use crate::{Call, Reply};
 
-/// A driver cuts a batch of different statements only after many. JDBC does after about 255.
-const MANY_STATEMENTS: usize = 128;
-
-/// What may have been the first part of a batch, and has just been answered as a repeat. Any rest
-/// comes next, with none of the application's other statements before it.
+/// What may have been the first part of a batch, and has just been answered as a repeat.
 pub(super) struct RepeatedBatch {
     position: Position,
-    /// If it had few statements, only more of these can be its rest.
-    statements: Option<Vec<Arc<Source>>>,
+    /// If it was one statement, only more of the same can be its rest.
+    statement: Option<Arc<Source>>,
 }
 
 impl Session {
@@ -95,39 +90,32 @@ impl Session {
     pub(super) fn notice_repeated_batch(&mut self) {
         let Some(work) = self.work.as_ref().filter(|work| work.tried_to_write()) else { return };
         let Some(repeat) = work.repeat() else { return };
-        // Nothing tells a script's next write from the next of a loop, so that is never refused.
-        if work.calls().len() == 1 && work.calls().all(|call| call.arguments.are_literals()) {
-            return;
-        }
-        let source = |call: &Call| match call.action() {
-            Action::Planned(source) => Some(Arc::clone(source)),
-            _ => None,
+        // A driver that commits each row of a batch by itself sends one prepared statement.
+        let statement = match work.lone_call().map(|call| (call.action(), &call.arguments)) {
+            None => None,
+            Some((Action::Planned(it), arguments)) if !arguments.are_literals() => {
+                Some(Arc::clone(it))
+            }
+            Some(_) => return,
         };
-        let is_short = work.calls().len() < MANY_STATEMENTS;
-        let statements = is_short.then(|| work.calls().filter_map(source).collect());
         let mut after = self.scopes.clone();
         after.commit();
         if !after.current.request_id.is_empty() {
-            self.repeated_batch = Some(RepeatedBatch { position: repeat.position, statements });
+            self.repeated_batch = Some(RepeatedBatch { position: repeat.position, statement });
         }
     }
 
-    /// Call before each call runs. Refuses what may be the rest of such a batch, which its first
-    /// try may have saved.
-    pub(super) fn refuse_rest_of_batch(&mut self, call: &Call) -> Result<()> {
-        let Some(batch) = &self.repeated_batch else { return Ok(()) };
-        let is_rest = match (call.action(), &batch.statements) {
-            (Action::Command(Command::Execute { .. } | Command::Deallocate(_)), _) => return Ok(()),
-            (Action::Planned(source), _) if self.is_drivers_query(source) => return Ok(()),
-            (Action::Planned(source), Some(first)) => first.iter().any(|it| it.sql == source.sql),
-            (Action::Planned(source), None) => source.is_write,
-            _ => false,
-        };
-        self.repeated_batch.take_if(|_| !is_rest);
-        if !call.is_write() {
-            return Ok(());
-        }
-        let Some(RepeatedBatch { position, .. }) = &self.repeated_batch else { return Ok(()) };
+    /// Refuses what may be the rest of such a batch, which its first try may have saved.
+    pub(super) fn check_not_rest_of_batch(&mut self, write: &Call) -> Result<()> {
+        let is_same =
+            |first: &Source| matches!(write.action(), Action::Planned(it) if it.sql == first.sql);
+        // A driver that commits each row by itself sends no `BEGIN`.
+        let is_in_block = self.status != TransactionStatus::Idle;
+        self.repeated_batch.take_if(|batch| {
+            batch.statement.as_deref().is_some_and(|it| is_in_block || !is_same(it))
+        });
+        let batch = self.repeated_batch.as_ref().filter(|_| self.settings().request_id.is_empty());
+        let Some(RepeatedBatch { position, .. }) = batch else { return Ok(()) };
         let message = format!(
             "this write has no request id, and follows a repeated batch of which only the first \
              part, at position {position}, is known to be saved"
@@ -137,12 +125,5 @@ impl Session {
                 "A driver may cut a batch into transactions, and an id names only the first.",
             )
             .with_hint("Send a batch inside BEGIN. To write on, set or reset daybook.request_id."))
-    }
-
-    fn is_drivers_query(&self, source: &Source) -> bool {
-        let planned =
-            self.shared().local_catalog().and_then(|catalog| source.plan_briefly(&catalog));
-        matches!(planned, Ok(Some(planned))
-            if matches!(&planned.plan, Plan::Read(plan) if is_drivers_query(source, plan)))
     }
 }

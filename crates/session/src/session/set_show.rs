@@ -4,7 +4,7 @@ use daybook_value::setting::boolean;
 use daybook_value::{Result, SqlError, SqlState, Value, text};
 
 use super::{Session, TransactionStatus};
-use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, Settings};
+use crate::settings::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, REQUEST_ID, Settings};
 use crate::syntax::{Command, Operand, SettingCall, SettingUse};
 use crate::transaction::Work;
 use crate::{Call, Layout, Notice, Outcome, Rows, Tag};
@@ -26,6 +26,7 @@ impl Session {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.baseline),
         })?;
+        self.repeated_batch.take_if(|_| name.eq_ignore_ascii_case(REQUEST_ID));
         Ok(Outcome::of(tag))
     }
 
@@ -75,6 +76,7 @@ impl Session {
             settings.clone_from(&self.baseline);
             Ok(())
         })?;
+        self.repeated_batch = None;
         Ok(Outcome::of(tag))
     }
 

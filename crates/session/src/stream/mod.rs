@@ -13,7 +13,7 @@ use daybook_value::{Result, Value};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-pub use self::digest::{Digest, Prefix};
+pub use self::digest::{Digest, Lookahead, Prefix};
 use self::producer::Producer;
 pub use self::producer::Source;
 use crate::caller::Caller;

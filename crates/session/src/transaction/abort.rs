@@ -76,9 +76,13 @@ impl Work {
             self.run = None;
         }
         self.steps.truncate(self.seen);
+        self.forget_unseen_stream();
         self.is_ending = false;
         if let Some(Order { job, .. }) = &failed {
             self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
+        }
+        if error.code != SqlState::IN_FAILED_SQL_TRANSACTION {
+            self.has_gone_on = !is_at_fault;
         }
         if error.code == SqlState::SERIALIZATION_FAILURE {
             self.take_refusal_back().await;

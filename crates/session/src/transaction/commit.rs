@@ -122,8 +122,15 @@ impl Work {
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.as_ref().expect("a run has begun").txn;
         *attempts.wait_left() = caller.waits.left();
-        let holds = async { attempts.holds_now(txn).await.map_err(read_error) };
+        let holds = async {
+            attempts.await_holders(txn).await.map_err(commit_error)?;
+            attempts.holds_now(txn).await.map_err(read_error)
+        };
         let holds = caller.unless_canceled(holds).await;
+        if !attempts.is_locking() {
+            // A cancel leaves its claim in the queue.
+            attempts.unlock();
+        }
         caller.waits.set_left(*attempts.wait_left());
         if !holds? {
             self.run_again().await?;

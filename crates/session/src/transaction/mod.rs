@@ -5,6 +5,7 @@ mod binding;
 mod budget;
 mod commit;
 mod deferred;
+mod recheck;
 mod recording;
 mod refusal;
 mod run;
@@ -101,8 +102,8 @@ pub struct Work {
     taken_back: Option<Order>,
     /// If its client has been given a refusal, the number of the next.
     refused_before: Option<u32>,
-    /// A number of steps that have been seen, and a digest of their answers.
-    seen_answers: (usize, u128),
+    /// Since the last error of a step, its client has been given an answer that is no step.
+    has_gone_on: bool,
     /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
     fence: Option<u32>,
     /// See [`Work::note_held_cursor`]. Its next write that succeeds clears this.
@@ -156,7 +157,7 @@ impl Work {
             schema_errors: SchemaErrors::default(),
             taken_back: None,
             refused_before: None,
-            seen_answers: (0, 0),
+            has_gone_on: false,
             fence: None,
             may_commit_unheard: false,
             has_failed_output: false,

@@ -62,6 +62,7 @@ impl Work {
     }
 
     pub fn note_aside(&mut self, aside: Recorded) {
+        self.has_gone_on = true;
         self.asides.told.push((self.steps.len(), aside));
     }
 
@@ -102,8 +103,9 @@ impl Work {
         self.run.as_ref()?.repeat()
     }
 
-    pub fn calls(&self) -> impl ExactSizeIterator<Item = &Call> {
-        self.steps.iter().map(|step| &step.order.job.call)
+    /// Its statement, if it has only one.
+    pub fn lone_call(&self) -> Option<&Call> {
+        if let [only] = &self.steps[..] { Some(&only.order.job.call) } else { None }
     }
 }
 

@@ -1,7 +1,7 @@
 //! All tries under one request id are runs of one transaction, which has one outcome.
 //!
 //! - The outcome is the request's record: a commit, or an error that its client cannot go on from,
-//!   or has not. A try that finds it gets its answers, and no others.
+//!   or has rolled back after. A try that finds it gets its answers, and no others.
 //! - Any other error may yet turn out to be its client's last answer. So it is committed as a
 //!   [`Refusal`] before it leaves. That stops the tries that had begun, and later ones get it too.
 //! - No try goes on from an error that is not true of the state that it reads. It gets `40001`, as
@@ -12,12 +12,11 @@ use daybook_projection::{CommitError, Transaction};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{commit_error, write_error};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Effect, Order, Step, Work};
 use crate::arguments::is_about_parameter;
 use crate::errors::is_transient;
-use crate::request::{self, Identity, Refusal, Refusals, Stored, StoredEffect};
+use crate::request::{self, Identity, Refusal, Refusals, Stored};
 
 impl Work {
     /// Commits the error of this step, if it must be. Returns false if the run has gone stale.
@@ -32,13 +31,8 @@ impl Work {
         if self.repeat().is_some() {
             return Ok(true);
         }
-        if let Some(first) = self.refusal_of(order, place).filter(|it| it.error == *error) {
-            let (first, is_in_doubt) = (first.answers, self.has_borrowed() && self.has_savepoint());
+        if self.refusal_of(order, place).is_some_and(|refusal| refusal.error == *error) {
             self.refused_before = Some(self.next_refusal());
-            // An earlier state's error may follow only that state's results.
-            if is_in_doubt && first.is_some_and(|first| first != self.answers_before(place)) {
-                return Err(commit_error(CommitError::Changed));
-            }
             return Ok(true);
         }
         self.settings = order.job.settings.clone();
@@ -48,16 +42,14 @@ impl Work {
         if order.changes_savepoints() {
             return Ok(true);
         }
-        let (statement, error) = (Identity::of(&order.job, fingerprint), error.clone());
-        let refusal = Refusal { place: self.ordinal(place), statement, error, answers: None };
-        let answers = self.answers_before(place);
-        self.refuse(Stored::Refusal(refusal, answers)).await
+        let statement = Identity::of(&order.job, fingerprint);
+        self.refuse(Refusal { place: self.ordinal(place), statement, error: error.clone() }).await
     }
 
-    async fn refuse(&mut self, refusal: Stored) -> Result<bool> {
+    async fn refuse(&mut self, refusal: Refusal) -> Result<bool> {
         self.check_fence()?;
         let next = self.next_refusal();
-        let (is_put, at) = self.put_unless_overtaken(next, refusal).await?;
+        let (is_put, at) = self.put_unless_overtaken(next, Stored::Refusal(refusal)).await?;
         match is_put {
             true => (self.refused_before, self.fence) = (Some(next + 1), Some(next + 1)),
             false => self.floor = self.floor.max(at),
@@ -72,15 +64,17 @@ impl Work {
         }
     }
 
-    /// Call when its client rolls back. If it has not gone on from an error, not even by `ROLLBACK
-    /// TO`, the request has ended with that. Should this fail, the refusal still stands.
+    /// Call when its client rolls back. If that follows an error, the request has ended with it.
+    /// Should this fail, the refusal still stands.
     pub async fn give_up(&mut self) {
-        if self.tried_to_write
-            && self.steps.last().is_some_and(|last| last.result.as_ref().is_err_and(has_run))
-            && self.check_fence().is_ok()
+        let last = self.steps.iter().rposition(|step| !step.order.changes_savepoints());
+        let is_outcome = |step: &Step| step.result.as_ref().is_err_and(has_run);
+        if let Some(last) =
+            last.filter(|&last| self.tried_to_write && is_outcome(&self.steps[last]))
+            && !self.has_gone_on
             && let Some(next) = self.refused_before
         {
-            let record = Stored::Record(self.record(self.steps.len()));
+            let record = Stored::Record(self.record(last + 1));
             if let Ok((true, at)) = self.put_unless_overtaken(next, record).await {
                 self.position = Some(at);
             }
@@ -141,13 +135,10 @@ impl Work {
         Err(error)
     }
 
-    fn has_borrowed(&self) -> bool {
-        self.run.as_ref().is_some_and(|run| run.has_borrowed_error)
-    }
-
     /// Refuses to go on from an error that is no longer true. Its client may still roll back.
     pub(super) fn check_may_go_on(&self) -> Result<()> {
-        if self.has_borrowed() { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
+        let is_untrue = self.run.as_ref().is_some_and(|run| run.has_borrowed_error);
+        if is_untrue { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
     }
 
     /// Refuses a try that another's error has overtaken, or that went on from an untrue one.
@@ -179,29 +170,14 @@ impl Work {
         standing.iter().find(|it| it.place == place && it.statement.fits(&order.job, fingerprint))
     }
 
-    /// How many of the application's statements come before a step.
+    /// How many of the request's statements come before a step, without those of its driver.
     fn ordinal(&self, place: usize) -> usize {
-        self.steps[..place].iter().filter(|step| is_own(step)).count()
-    }
-
-    /// A digest of their answers.
-    fn answers_before(&mut self, place: usize) -> u128 {
-        let extend = |digest: u128, steps: &[Step]| {
-            steps.iter().filter(|step| is_own(step)).fold(digest, |digest, step| {
-                let answer = (digest, step.result.as_ref().map(StoredEffect::new));
-                xxh3_128(&postcard::to_extend(&answer, Vec::new()).expect("an answer encodes"))
-            })
+        let is_own = |Step { order, result }: &&Step| {
+            let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
+            order.fingerprint.is_some() && !order.changes_savepoints() && !is_drivers
         };
-        let (counted, digest) = self.seen_answers;
-        self.seen_answers = (self.seen, extend(digest, &self.steps[counted..self.seen]));
-        extend(self.seen_answers.1, &self.steps[self.seen..place])
+        self.steps[..place].iter().filter(is_own).count()
     }
-}
-
-/// Whether it is a statement of the request, and not one that a driver may add.
-fn is_own(Step { order, result }: &Step) -> bool {
-    let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
-    order.fingerprint.is_some() && !order.changes_savepoints() && !is_drivers
 }
 
 /// Whether the statement got as far as running. If not, its error is no outcome.

@@ -11,6 +11,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
+use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
@@ -141,6 +142,8 @@ pub struct Attempt {
     pub is_again: bool,
     /// A statement that succeeded was given the error of an earlier try instead.
     pub has_borrowed_error: bool,
+    /// For each unfinished query that reads an earlier snapshot.
+    pub rechecks: Vec<Arc<Recheck>>,
 }
 
 impl Attempt {
@@ -160,6 +163,7 @@ impl Attempt {
             refusals: Refusals::default(),
             is_again: false,
             has_borrowed_error: false,
+            rechecks: Vec::new(),
         })
     }
 
@@ -283,6 +287,7 @@ impl Attempt {
             refusals: Refusals::default(),
             is_again: false,
             has_borrowed_error: false,
+            rechecks: self.rechecks.clone(),
         }
     }
 

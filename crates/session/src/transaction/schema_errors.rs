@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
-use daybook_projection::CommitError;
+use daybook_projection::{CommitError, ReadAt, Script};
 use daybook_value::{Result, SqlError};
 use daybook_write::commit_error;
 
@@ -40,14 +40,22 @@ impl SchemaErrors {
 }
 
 impl Work {
-    /// Puts a question, which holds so many bytes, to the schema that the transaction reads.
+    /// Puts a question, which holds so many bytes, to the schema that the transaction reads. As
+    /// for a statement that runs, that is the newest if it has written or this is for a write.
     pub async fn ask_schema<T: Send + 'static>(
         &mut self,
         question: impl Question<T>,
-        bytes: usize,
+        (bytes, is_write): (usize, bool),
     ) -> Result<T> {
         self.check_may_go_on()?;
-        self.fresh_run().await?;
+        let position = self.fresh_run().await?.position();
+        if self.tried_to_write || is_write {
+            let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
+            if position < today.view().schema_changed() {
+                self.run_again().await?;
+                self.settle().await?;
+            }
+        }
         let question = Arc::new(question);
         let answer = self.ask(Arc::clone(&question)).await;
         if let Some(error) = answer.as_ref().err().filter(|error| !is_transient(error)).cloned() {

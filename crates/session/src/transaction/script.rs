@@ -136,7 +136,11 @@ impl Work {
                 tokio::task::yield_now().await;
             }
             self.check_schema_errors(place).await?;
+            let mark = self.caller.unsent.mark();
             let mut result = self.perform_again(place).await;
+            if place < self.seen {
+                self.caller.unsent.forget_since(mark);
+            }
             if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty()) {
                 result = self.or_refused(&self.steps[place].order.clone(), place, result);
             }
@@ -164,6 +168,7 @@ impl Work {
     }
 
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {
+        self.prepare_recheck(place);
         let (step, run) = (&self.steps[place], self.run.as_mut().expect("a run has begun"));
         if let Ok(Effect { streamed: Some(earlier), .. }) = step.result {
             let repeat = move |run: &mut Attempt, order: &Order| {

@@ -3,16 +3,19 @@
 //! A query borrows the run. If it is unfinished when the next statement comes, as a cursor is, it
 //! keeps that run and the transaction goes on with a copy. Rows that the client takes after that
 //! are not among the copy's reads, so the transaction runs again before it commits. If it has moved
-//! to a later snapshot, it does so before they leave.
+//! to a later snapshot, a [`Recheck`] compares them with that one's before they leave.
 
 use std::sync::Arc;
 
 use daybook_format::Position;
-use daybook_projection::Script;
+use daybook_projection::{CommitError, ReadError, Script};
+use daybook_store::Reader;
 use daybook_value::Result;
+use daybook_write::{commit_error, read_error};
 
+use super::recheck::Recheck;
 use super::run::Attempt;
-use super::{Effect, Work};
+use super::{Effect, Step, Work};
 use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
@@ -22,7 +25,7 @@ use crate::{Claim, CopyEncoder, RowStream, TrueAt};
 
 /// A query whose rows are going to the client.
 pub struct Streaming {
-    /// Its place among the steps.
+    /// Its place among the steps. Invariant: that step exists.
     place: usize,
     /// The snapshot that it reads.
     position: Position,
@@ -70,43 +73,76 @@ impl Work {
     /// Takes the run back from the last query, if that has it.
     pub(super) fn reclaim(&mut self) {
         let (Some(run), Some(last)) = (self.lent.take(), self.streams.last()) else { return };
-        // If the step was dropped unseen, the run is ahead of the steps and must be made again.
-        let Some(step) = self.steps.get_mut(last.place) else {
-            self.streams.pop();
-            return;
-        };
-        step.result = Ok(Effect::of_stream(*last.seen.lock()));
+        self.steps[last.place].result = Ok(Effect::of_stream(*last.seen.lock()));
         self.run = Some(take_back(run));
+    }
+
+    /// Call when steps have been dropped. A run that was lent for one of them is ahead of the rest.
+    pub(super) fn forget_unseen_stream(&mut self) {
+        if self.streams.pop_if(|last| last.place >= self.steps.len()).is_some() {
+            self.lent = None;
+        }
+    }
+
+    /// Call before a later run performs this step.
+    pub(super) fn prepare_recheck(&mut self, place: usize) {
+        let Ok(found) = self.streams.binary_search_by_key(&place, |it| it.place) else { return };
+        let (stream, run) = (&self.streams[found], self.run.as_mut().expect("a run has begun"));
+        let may_go_on = Arc::strong_count(&stream.seen) > 1 && !self.is_ending;
+        if may_go_on && stream.position != run.position() {
+            run.rechecks.push(Arc::new(Recheck::new(place, run)));
+        }
     }
 
     /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
     pub async fn confirm_rows(&mut self) -> Result<()> {
-        let at = self.run.as_ref().or(self.lent.as_deref()).map(Attempt::position);
-        let is_unchecked = |Streaming { place, position, seen }: &Streaming| {
-            let effect = self.steps.get(*place).and_then(|step| step.result.as_ref().ok());
-            at != Some(*position) && effect.is_some_and(|it| it.streamed != Some(*seen.lock()))
-        };
-        if self.streams.iter().any(is_unchecked) {
-            Box::pin(self.run_again()).await?;
-            Box::pin(self.settle()).await?;
+        let run = self.run.as_ref().or(self.lent.as_deref());
+        for Streaming { place, position, seen } in &self.streams {
+            let (Step { order, result }, taken) = (&self.steps[*place], *seen.lock());
+            let has_grown = result.as_ref().is_ok_and(|it| it.streamed != Some(taken));
+            if !has_grown || run.is_some_and(|run| run.position() == *position) {
+                continue;
+            }
+            let Some((run, recheck)) = run.and_then(|run| Some((run, recheck_of(run, *place)?)))
+            else {
+                Box::pin(self.run_again()).await?;
+                return Box::pin(self.settle()).await;
+            };
+            if !Box::pin(Arc::clone(recheck).judge(&order.job, taken)).await? {
+                let (requested, horizon) = (*position, run.txn.snapshot().horizon());
+                let only_reads = !self.tried_to_write && !run.txn.has_locks();
+                return Err(match only_reads && requested < horizon {
+                    true => read_error(ReadError::BeforeHorizon { requested, horizon }),
+                    false => commit_error(CommitError::Changed),
+                });
+            }
         }
         Ok(())
     }
 
     /// Makes the steps stand for all that the client has taken. Returns whether the run must be
-    /// made again for that, which one that only reads need not while it has the same snapshot.
+    /// made again for that. One that only reads need not, if the rows are of its snapshot or were
+    /// compared with it. Any that differed there have not left.
     pub(super) fn note_rows_taken(&mut self) -> bool {
         self.reclaim();
-        let (mut is_behind, at) = (false, self.run.as_ref().map(Attempt::position));
+        let mut is_behind = false;
         for Streaming { place, position, seen } in &self.streams {
-            if let Some(Ok(effect)) = self.steps.get_mut(*place).map(|step| &mut step.result) {
-                let seen = *seen.lock();
-                let has_grown = effect.streamed.replace(seen) != Some(seen);
-                is_behind |= has_grown && (self.tried_to_write || at != Some(*position));
+            if let Ok(effect) = &mut self.steps[*place].result {
+                let taken = *seen.lock();
+                let has_grown = effect.streamed.replace(taken) != Some(taken);
+                let is_checked = self.run.as_ref().is_some_and(|run| {
+                    run.position() == *position
+                        || recheck_of(run, *place).is_some_and(|it| it.verdict(taken).is_some())
+                });
+                is_behind |= has_grown && (self.tried_to_write || !is_checked);
             }
         }
         is_behind
     }
+}
+
+fn recheck_of(run: &Attempt, place: usize) -> Option<&Arc<Recheck>> {
+    run.rechecks.iter().find(|it| it.place == place)
 }
 
 fn take_back(run: Arc<Attempt>) -> Attempt {

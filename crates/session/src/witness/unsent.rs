@@ -54,6 +54,16 @@ impl Unsent {
         self.to_commit.fetch_max(self.unreleased.swap(0, Relaxed), Relaxed);
     }
 
+    /// For [`Unsent::forget_since`].
+    pub fn mark(&self) -> Ticket {
+        Ticket(self.unreleased.load(Relaxed))
+    }
+
+    /// The later records are of results that have already left, so no output waits for their commit.
+    pub fn forget_since(&self, mark: Ticket) {
+        self.unreleased.fetch_min(mark.0, Relaxed);
+    }
+
     /// An error has replaced every result that had not been released.
     pub(super) fn forget_unreleased(&self) {
         self.unreleased.store(0, Relaxed);

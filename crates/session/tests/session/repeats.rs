@@ -154,10 +154,7 @@ async fn the_rest_of_a_repeated_batch_is_refused() {
         for then in [Then::More, Then::Sync] {
             session.execute(Call::new(add.clone(), Vec::new()), then).await.unwrap();
         }
-        assert_eq!(
-            ask(session, &format!("?{ADD}")).await,
-            [if is_repeat { "error 55000" } else { "| 3" }]
-        );
+        assert_eq!(say(session, ADD).await, [if is_repeat { "error 55000" } else { "| 3" }]);
         let reset = say(session, "RESET daybook.request_id; DELETE FROM held WHERE k = 2").await;
         assert_eq!(reset, ["RESET", "DELETE 0"]);
     }
@@ -199,16 +196,19 @@ async fn a_write_inside_begin_is_not_the_next_row_of_a_batch() {
 }
 
 #[tokio::test]
-async fn only_what_may_be_the_rest_of_a_batch_is_refused() {
+async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
     const OTHER: &str = "DELETE FROM held WHERE k = 2";
     for (statements, between, next, is_refused) in [
         (2, None, ADD, true),
         (2, Some(LOOKUP), ADD, true),
         (200, None, OTHER, true),
-        (2, None, OTHER, false),
-        (200, Some("SELECT 1"), ADD, false),
-        (200, Some("BEGIN"), ADD, false),
-        (200, Some("SET daybook.reason = 'other'"), ADD, false),
+        (2, None, OTHER, true),
+        (200, Some("SELECT 1"), ADD, true),
+        (200, Some("BEGIN"), ADD, true),
+        (200, Some("SET daybook.reason = 'other'"), ADD, true),
+        (200, Some("RESET daybook.request_id"), ADD, false),
+        (200, Some("SET daybook.request_id = 'next'"), ADD, false),
+        (200, Some("RESET ALL"), ADD, false),
     ] {
         let (cluster, mut session) = start().await;
         for _ in 0..2 {

@@ -71,3 +71,21 @@ async fn a_query_is_prepared_under_its_transactions_schema() {
     }
     assert!(a.query_with("SELECT quantity FROM t WHERE k = $1", &[Some("1")]).await.is_err());
 }
+
+#[tokio::test]
+async fn a_writer_is_given_the_error_of_the_newest_schema() {
+    for (first, sql) in [
+        ("INSERT INTO note VALUES (1)", "SELECT dose FROM u"),
+        ("SELECT 1", "INSERT INTO u (dose) VALUES (1)"),
+    ] {
+        let cluster = Cluster::start();
+        let (a, b) =
+            (&mut cluster.session(0, "admin").await, &mut cluster.session(0, "admin").await);
+        b.query("CREATE TABLE note (k INT)").await.unwrap();
+        a.query(&format!("BEGIN; {first}; SAVEPOINT s")).await.unwrap();
+        b.query("CREATE TABLE u (k INT)").await.unwrap();
+        assert_eq!(refusal(a, "prepare", sql).await.as_deref(), Some("42703"));
+        let answer = say(a, "ROLLBACK TO s; INSERT INTO u VALUES (1); COMMIT").await;
+        assert_eq!(answer.last().unwrap(), "COMMIT", "{sql}");
+    }
+}

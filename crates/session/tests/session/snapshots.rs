@@ -39,6 +39,44 @@ async fn a_cursor_shows_nothing_that_its_transaction_has_moved_past() {
 }
 
 #[tokio::test]
+async fn a_readers_cursor_is_checked_where_the_horizon_has_moved_it() {
+    for (changed, last) in [(50_000, "error YD002"), (0, "| 100")] {
+        let (_cluster, mut a, mut b) = start().await;
+        let fill = "CREATE TABLE u (k INT PRIMARY KEY, v INT);
+            INSERT INTO u SELECT generate_series(1, 50000), 100";
+        b.query(fill).await.unwrap();
+        a.query("BEGIN; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k; FETCH 1 c").await.unwrap();
+        b.query(&format!("UPDATE u SET v = 90 WHERE k = {changed}; UPDATE t SET v = 10"))
+            .await
+            .unwrap();
+        b.query(&format!("CALL daybook.advance_horizon({})", b.position().unwrap())).await.unwrap();
+        a.query("SELECT v FROM t; SAVEPOINT s").await.unwrap();
+        b.query("UPDATE t SET v = 11; UPDATE u SET v = 80").await.unwrap();
+        assert_eq!(say(&mut a, "FETCH ALL c").await.last().unwrap(), last);
+        assert_eq!(say(&mut a, "ROLLBACK TO s; COMMIT").await, ["ROLLBACK", "COMMIT"]);
+    }
+}
+
+#[tokio::test]
+async fn a_writer_depends_on_the_rows_that_it_took_after_it_moved() {
+    for (changed, end) in [(50_000, "error 40001"), (0, "COMMIT")] {
+        let (_cluster, mut a, mut b) = start().await;
+        let fill = "CREATE TABLE u (k INT PRIMARY KEY, v INT);
+            INSERT INTO u SELECT generate_series(1, 50000), 100";
+        b.query(fill).await.unwrap();
+        a.query("BEGIN; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k").await.unwrap();
+        b.query("CREATE TABLE other (k INT)").await.unwrap();
+        // The cursor does not see its transaction's later writes, nor does its check.
+        a.query("UPDATE u SET v = 1 WHERE k = 40000").await.unwrap();
+        for _ in 0..10 {
+            assert_eq!(say(&mut a, "FETCH 5000 c").await, ["| 100"; 5000]);
+        }
+        b.query(&format!("UPDATE u SET v = 90 WHERE k = {changed}")).await.unwrap();
+        assert_eq!(say(&mut a, "COMMIT").await, [end]);
+    }
+}
+
+#[tokio::test]
 async fn an_open_transaction_is_not_answered_below_the_horizon() {
     for (seen, answer) in [("SELECT 1", "| 1"), ("SELECT v FROM t", "error YD002")] {
         let (_cluster, mut a, mut b) = start().await;

@@ -46,7 +46,7 @@ impl Transaction {
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
 
-    fn write_spans(&self) -> Vec<Span> {
+    pub(in crate::client) fn write_spans(&self) -> Vec<Span> {
         let ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
         few(ranges.map(|range| (range, Access::Write)).collect())
     }

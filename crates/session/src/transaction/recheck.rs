@@ -1,0 +1,47 @@
+//! Checking a query's later rows against the snapshot that its transaction has moved to.
+
+use std::sync::Arc;
+
+use daybook_value::Result;
+use parking_lot::Mutex;
+
+use super::run::Attempt;
+use crate::Claim;
+use crate::job::Job;
+use crate::stream::{Digest, Lookahead, Prefix};
+
+pub struct Recheck {
+    /// The query's place among the steps.
+    pub place: usize,
+    /// A copy of the later run, from just before the query. What it reads binds no commit.
+    run: Attempt,
+    ahead: Mutex<(Lookahead, Option<Claim>)>,
+}
+
+impl Recheck {
+    pub fn new(place: usize, run: &Attempt) -> Self {
+        let run = Attempt { rechecks: Vec::new(), ..run.fork() };
+        Self { place, run, ahead: Mutex::default() }
+    }
+
+    /// Whether the later snapshot gives these rows too, if that is known.
+    pub fn verdict(&self, taken: Prefix) -> Option<bool> {
+        self.ahead.lock().0.agrees_with(taken)
+    }
+
+    /// Finds that out.
+    pub async fn judge(self: Arc<Self>, job: &Job, taken: Prefix) -> Result<bool> {
+        if let Some(verdict) = self.verdict(taken) {
+            return Ok(verdict);
+        }
+        let query = job.clone();
+        let look = move || {
+            let digest = Digest::new(query.layout(&self.run.query(&query)?.1).columns);
+            let ahead = digest.look_ahead(taken, |sink| self.run.stream(&query, true, sink))?;
+            let claim = Claim::new(&query.caller, ahead.memory_bytes())?;
+            *self.ahead.lock() = (ahead, Some(claim));
+            Ok(self.verdict(taken) == Some(true))
+        };
+        job.caller.on_thread(look).await?
+    }
+}
