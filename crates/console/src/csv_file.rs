@@ -3,7 +3,7 @@
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use daybook_files::Column;
-use daybook_files::export::{Csv, Sink};
+use daybook_files::export::{Csv, Sink, csv_line};
 use daybook_value::{Result, SqlError, Value};
 
 const MAX_BYTES: usize = 64 << 20;
@@ -18,6 +18,16 @@ impl<'a> CsvFile<'a> {
 
     pub fn push(&mut self, row: &[Value]) -> Result<()> {
         self.0.row(row).expect("memory takes any write");
+        self.check_size()
+    }
+
+    /// For columns whose values are of any type.
+    pub fn push_texts(&mut self, row: &[Option<&str>]) -> Result<()> {
+        csv_line(&mut self.0.out, row.iter().copied(), true).expect("memory takes any write");
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<()> {
         if self.0.out.len() > MAX_BYTES {
             let message = format!("a download may take at most {} MiB", MAX_BYTES >> 20);
             return Err(SqlError::limit(message).with_hint("`daybook export` has no limit."));

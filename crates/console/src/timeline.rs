@@ -56,6 +56,9 @@ pub struct Event {
     /// Of `history()`, or of `daybook.schema_changes()`.
     pub op: String,
     pub fields: Vec<Field>,
+    /// It is an update of a version that has expired.
+    #[serde(skip)]
+    pub is_old_expired: bool,
 }
 
 #[derive(Serialize)]
@@ -354,7 +357,12 @@ impl Version {
             });
         let is_news = |field: &Field| field.old.as_ref() != Some(&field.new);
         let person = self.stamp[STAMP.len()].clone();
-        Event { person, ..Event::new(&self.stamp, fields.filter(is_news).collect()) }
+        let is_old_expired = earlier.is_none() && self.stamp[4].as_deref() == Some("update");
+        Event {
+            person,
+            is_old_expired,
+            ..Event::new(&self.stamp, fields.filter(is_news).collect())
+        }
     }
 }
 
@@ -363,6 +371,15 @@ impl Event {
         let text = |place: usize| stamp[place].clone().unwrap_or_default();
         let (actor, reason) = (stamp[2].clone(), stamp[3].clone());
         let time = text(1).replace("+00", " UTC");
-        Self { position: text(0), time, actor, person: None, reason, op: text(4), fields }
+        Self {
+            position: text(0),
+            time,
+            actor,
+            person: None,
+            reason,
+            op: text(4),
+            fields,
+            is_old_expired: false,
+        }
     }
 }

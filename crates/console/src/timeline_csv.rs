@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use daybook_files::Column;
-use daybook_value::{Type, Value};
+use daybook_value::Type;
 
 use crate::csv_file::CsvFile;
 use crate::error::Answer;
@@ -29,7 +29,7 @@ pub async fn csv<S: Surroundings>(
     let mut file = CsvFile::new(&columns);
     loop {
         let (events, is_cut) = record.events(before).await?;
-        events.iter().flat_map(lines).try_for_each(|line| file.push(&line))?;
+        events.iter().flat_map(lines).try_for_each(|line| file.push_texts(&line))?;
         match events.last().filter(|_| is_cut) {
             Some(oldest) => before = parse_position(&oldest.position)?,
             None => return Ok(file.finish()),
@@ -37,15 +37,15 @@ pub async fn csv<S: Surroundings>(
     }
 }
 
-fn lines(event: &Event) -> Vec<[Value; COLUMNS.len()]> {
-    let Event { position, time, actor, person, reason, op, fields } = event;
-    let line = |field: Option<&Field>| {
+fn lines<'e>(event: &'e Event) -> Vec<[Option<&'e str>; COLUMNS.len()]> {
+    let Event { position, time, actor, person, reason, op, fields, is_old_expired } = event;
+    let op = if *is_old_expired { "update (old values expired)" } else { op };
+    let line = |field: Option<&'e Field>| {
         let [name, old, new] = field.map_or([None; 3], |Field { name, old, new }| {
-            [name.as_ref(), old.as_ref().and_then(Option::as_ref), new.as_ref()]
+            [name.as_deref(), old.as_ref().and_then(Option::as_deref), new.as_deref()]
         });
-        let (actor, person, reason) = (actor.as_ref(), person.as_ref(), reason.as_ref());
-        [Some(position), Some(time), actor, person, reason, Some(op), name, old, new]
-            .map(|text| Value::from(text.cloned()))
+        let (actor, person, reason) = (actor.as_deref(), person.as_deref(), reason.as_deref());
+        [Some(position.as_str()), Some(time), actor, person, reason, Some(op), name, old, new]
     };
     if op == "delete" || fields.is_empty() {
         return vec![line(None)];
