@@ -15,4 +15,4 @@ test is copied into them, where it fails only on finished rows. A condition on a
 **Cost.** Such a column is computed for each joined row, and not once for its own.
 
 **Left.** The owner's expressions can still meet a hidden row where they are needed to find the view's rows: in a condition, or beneath a
-group, a window, a `LIMIT` or a set operation that the view then joins. The script `grouped_view_quotes_hidden_row` shows it.
+group, a window, a `LIMIT` or a set operation that the view then joins. [Such an error now quotes nothing](S8-view-quotes-chosen-row.md).

@@ -11,4 +11,4 @@ table took the name, the view silently showed that one.
 
 **Tests.** `session/tests/stories/changes.txt`, and the script `view_of_feed_follows_name`.
 
-**Cost.** Dropping the table needs `CASCADE`. A view that was stored earlier has no record of which table it meant, and goes by name until it is replaced.
+**Cost.** Dropping the table needs `CASCADE`. A view that was stored earlier has no record of which table it meant, and goes by name until it is replaced or its table is renamed.

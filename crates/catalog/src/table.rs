@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_format::Space;
+use daybook_format::{Position, Space};
 use daybook_value::Type;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,10 @@ pub struct Index {
     /// Whether every row has its entry. Writes maintain an index either way; reads use only a
     /// valid one.
     pub valid: bool,
+    /// Where the transaction that ended its build read, if others could write during the build.
+    /// Releases up to 0.4.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished_at: Option<Position>,
     /// Whether the history of its entries leads to every retained version of every row.
     #[serde(default)]
     pub covers_past: bool,

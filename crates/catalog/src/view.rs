@@ -1,6 +1,6 @@
 //! A view's definition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Space;
 use daybook_value::Type;
@@ -54,20 +54,29 @@ impl View {
 
     /// The same text can mean other columns. A name that only one of the two knows is not in it.
     pub(crate) fn has_query_of(&self, other: &Self) -> bool {
-        let ids = |source: &Source| source.id;
-        let (own, theirs) = (self.meanings(), other.meanings());
-        self.sql == other.sql
-            && self.sources.iter().map(ids).eq(other.sources.iter().map(ids))
-            && own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
+        let is_other =
+            |it: &Source| other.sources.iter().any(|o| o.name == it.name && o.id != it.id);
+        if self.sql != other.sql || self.sources.iter().any(is_other) {
+            return false;
+        }
+        let (sql, theirs) = (self.sql.to_ascii_lowercase(), other.meanings(self));
+        self.meanings(other).iter().all(|(name, own)| {
+            theirs.get(name).filter(|theirs| own != *theirs).is_none_or(|theirs| {
+                match Naming::of(name, &sql) {
+                    Naming::Absent => true,
+                    Naming::Qualified => own.is_subset(theirs) || theirs.is_subset(own),
+                    Naming::Bare => false,
+                }
+            })
+        })
     }
 
-    /// What each name of a source or of a column stood for.
-    fn meanings(&self) -> BTreeMap<&str, Vec<(Space, Option<u16>)>> {
-        let mut meanings = BTreeMap::<_, Vec<_>>::new();
-        for Source { id, name, columns, .. } in &self.sources {
-            meanings.entry(name.as_str()).or_default().push((*id, None));
-            for (cell, name) in columns {
-                meanings.entry(name.as_str()).or_default().push((*id, Some(*cell)));
+    /// What each column's name stood for. A source that `other` lacks is only named to a system function.
+    fn meanings(&self, other: &Self) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
+        let mut meanings = BTreeMap::<_, BTreeSet<_>>::new();
+        for source in self.sources.iter().filter(|it| other.sources.iter().any(|o| o.id == it.id)) {
+            for (cell, name) in &source.columns {
+                meanings.entry(name.as_str()).or_default().insert((source.id, *cell));
             }
         }
         meanings
@@ -76,6 +85,34 @@ impl View {
     /// Whether 0.2.0 or an earlier release stored its query.
     pub fn is_early(&self) -> bool {
         self.zone.is_empty()
+    }
+}
+
+/// The loosest way in which a query's text may name a column.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Naming {
+    Absent,
+    Qualified,
+    /// A new column of another source could take the name over.
+    Bare,
+}
+
+impl Naming {
+    /// `sql` is in lower case.
+    fn of(name: &str, sql: &str) -> Self {
+        let is_word = |c: char| c.is_alphanumeric() || c == '_';
+        if !name.chars().all(is_word) || sql.contains("natural ") || sql.contains("u&\"") {
+            return Self::Bare;
+        }
+        let name = name.to_ascii_lowercase();
+        let around = sql.match_indices(&name).map(|(at, _)| (&sql[..at], &sql[at + name.len()..]));
+        let uses = around
+            .filter(|(before, after)| !before.ends_with(is_word) && !after.starts_with(is_word));
+        let each = uses.map(|(before, _)| match before.trim_end_matches('"').ends_with('.') {
+            true => Self::Qualified,
+            false => Self::Bare,
+        });
+        each.max().unwrap_or(Self::Absent)
     }
 }
 
@@ -98,7 +135,8 @@ impl Source {
         }
     }
 
-    /// Today's relation under the names of that day.
+    /// Today's relation under the names of that day. A later column stays only if it is in the
+    /// primary key, and then has an empty name.
     pub(crate) fn disguise(&self, today: &Relation) -> Relation {
         let name = self.name.clone();
         match today {
@@ -110,10 +148,12 @@ impl Source {
             }
             Relation::Table(table) => {
                 let mut table = Table { name, ..Table::clone(table) };
+                let key = table.added_key().map_or(Vec::new(), |index| index.columns.clone());
                 for place in (0..table.columns.len()).rev() {
                     let column = &mut table.columns[place];
                     match self.columns.iter().find(|(cell, _)| *cell == column.cell) {
                         Some((_, name)) => column.name.clone_from(name),
+                        None if key.contains(&place) => column.name.clear(),
                         None => table.remove_column(place),
                     }
                 }

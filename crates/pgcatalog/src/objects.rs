@@ -68,6 +68,7 @@ pub fn indexes(table: &Table) -> impl Iterator<Item = Cow<'_, Index>> {
         unique: true,
         constraint: Some(KeyKind::PrimaryKey),
         valid: true,
+        unfinished_at: None,
         covers_past: true,
         resumed: 0,
     });

@@ -33,7 +33,8 @@ pub(crate) enum Node {
     Limit { input: Box<Node>, offset: Expr, count: Expr, ties: Vec<SortKey> },
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
-    /// The same rows. No condition from above that can fail is tried below it.
+    /// The same rows. No condition from above that can fail is tried below it, and no error
+    /// from below quotes a value.
     Fence(Box<Node>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
@@ -57,6 +58,8 @@ pub(crate) struct Branch {
 #[derive(Clone, Debug)]
 pub(crate) struct Scan {
     pub table: Arc<Table>,
+    /// The same table under its own names, where a view knows it by others.
+    pub undisguised: Arc<Table>,
     pub slots: TableSlots,
     pub versions: Versions,
     /// For `history()`, the conditions anywhere above it on its positions and times. A new list
@@ -319,7 +322,7 @@ impl Window {
 pub(crate) const STAGE_DEPTH: usize = 8;
 
 impl Node {
-    fn inputs(&self) -> Vec<&Self> {
+    pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Scan(_) | Self::Generate(_) => Vec::new(),
             Self::Join(join) => join.members.iter().map(|member| &member.node).collect(),

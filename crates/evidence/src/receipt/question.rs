@@ -91,6 +91,11 @@ impl Question {
         Ok(Some(point))
     }
 
+    /// Refuses what a session would. A receipt that was signed earlier is still checked without this.
+    pub fn check_new(&self, bound: &Bound) -> Result<()> {
+        self.parsed()?.at.map_or(Ok(()), |clause| clause.check_mentions(bound))
+    }
+
     /// `catalog` is the snapshot's.
     pub fn prepare<'a>(&self, snapshot: &'a Snapshot, catalog: &Catalog) -> Result<Prepared<'a>> {
         let Parsed { statement: ast::Statement::Query(query), at } = self.parsed()? else {

@@ -137,11 +137,13 @@ impl Binder<'_> {
     }
 
     fn define(&mut self, cte: &ast::Cte, recursive: bool) -> Result<Query> {
-        if recursive && let Some(query) = self.recursion(cte)? {
-            return Ok(query);
-        }
-        let mut query = self.settled_query(&cte.query)?;
-        rename(&mut query.columns, &cte.alias).map(|()| query)
+        self.mentioning_within(identifier(&cte.alias.name), |binder| {
+            if recursive && let Some(query) = binder.recursion(cte)? {
+                return Ok(query);
+            }
+            let mut query = binder.settled_query(&cte.query)?;
+            rename(&mut query.columns, &cte.alias).map(|()| query)
+        })
     }
 
     /// `None` unless the query is a UNION whose right side names it.

@@ -13,6 +13,8 @@ pub(crate) struct Mention {
     pub read: Read,
     /// `None` if it is read through a view.
     pub name: Option<String>,
+    /// The WITH query whose text has it.
+    pub within: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +33,21 @@ impl Binder<'_> {
 
     pub(super) fn note_mention(&mut self, read: Read, name: &str) {
         let name = self.views.is_empty().then(|| name.to_owned());
-        self.mentions.extend(self.mentioned_at.map(|at| Mention { at, read, name }));
+        let within = self.mentioned_within.clone();
+        self.mentions.extend(self.mentioned_at.map(|at| Mention { at, read, name, within }));
+    }
+
+    pub(super) fn mentioning_within<T>(
+        &mut self,
+        name: String,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let outer = self.mentioned_within.clone();
+        if self.views.is_empty() {
+            self.mentioned_within = Some(name);
+        }
+        let bound = bind(self);
+        self.mentioned_within = outer;
+        bound
     }
 }

@@ -13,6 +13,7 @@ mod expr;
 mod fence;
 mod from;
 mod group;
+mod guards;
 mod locks;
 mod mentions;
 mod operators;
@@ -35,7 +36,7 @@ use sqlparser::ast;
 pub use self::call::is_value_word;
 use self::cte::Cte;
 use self::locks::Locked;
-use self::mentions::Mention;
+pub(crate) use self::mentions::{Mention, Read};
 use self::scope::{Clause, Column, Level, Scope};
 pub use self::table::is_catalog_name;
 use crate::expr::slots_of;
@@ -76,10 +77,12 @@ pub struct Binder<'a> {
     clock: ClockUse,
     uses_names: bool,
     named_tables: BTreeSet<Space>,
+    unrecorded_sources: BTreeSet<(Space, Space)>,
     mentions: BTreeSet<Mention>,
     mentioned_at: Option<sqlparser::tokenizer::Location>,
-    /// The scans of `history()`.
-    histories: Vec<TableSlots>,
+    /// The WITH query of the statement's own text that is being defined.
+    mentioned_within: Option<String>,
+    reads_history: bool,
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
@@ -135,6 +138,8 @@ pub struct Bound {
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
     pub named_tables: BTreeSet<Space>,
+    /// Each view that names a table so without having it as a source, and that table.
+    pub unrecorded_sources: BTreeSet<(Space, Space)>,
     pub(crate) mentions: BTreeSet<Mention>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
@@ -255,9 +260,11 @@ impl<'a> Binder<'a> {
             clock: ClockUse::Never,
             uses_names: false,
             named_tables: BTreeSet::new(),
+            unrecorded_sources: BTreeSet::new(),
             mentions: BTreeSet::new(),
             mentioned_at: None,
-            histories: Vec::new(),
+            mentioned_within: None,
+            reads_history: false,
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
             in_full_join: false,
@@ -412,6 +419,7 @@ impl<'a> Binder<'a> {
             clock: self.clock,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
+            unrecorded_sources: self.unrecorded_sources,
             mentions: self.mentions,
             zoned_views: self.zoned_views,
         })

@@ -1,10 +1,9 @@
 //! Telling each scan of `history()` what span the statement asks of it. See [`crate::horizon`].
 
-use std::sync::Arc;
-
-use super::Binder;
-use crate::horizon::{Term, stamp_slots};
-use crate::tree::{JoinKind, Node, Scan, Versions};
+use super::{Binder, guards};
+use crate::expr::slots_of;
+use crate::horizon::stamp_slots;
+use crate::tree::{JoinKind, Node, Scan, SortKey, Source, Versions, WindowFunction};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// Copies of copies would otherwise grow without bound through nested subqueries.
@@ -13,54 +12,67 @@ const LARGEST_INLINED: usize = 256;
 impl Binder<'_> {
     /// For a whole query or subquery.
     pub(super) fn note_spans(&self, node: &mut Node) {
-        if self.histories.is_empty() {
+        if !self.reads_history {
             return;
         }
-        let mut plain = &node.filled() - &stamp_slots(node);
+        pass_down(node, vec![Vec::new()]);
+        let mut plain = &(&node.filled() - &stamp_slots(node)) - &log_stamps(node);
         for (slots, ..) in &self.scanned {
             plain.extend((0..slots.columns).map(|place| slots.column(place)));
         }
-        self.guard_matches(node, &plain);
-        pass_down(node, vec![Vec::new()]);
+        guards::put_in(node, &plain);
     }
+}
 
-    /// Makes each `=` between a version's stamp and another table's value check that value.
-    fn guard_matches(&self, node: &mut Node, plain: &Slots) {
-        if let Node::Join(join) = node {
-            let on = join.members.iter_mut().flat_map(|member| &mut member.on);
-            on.chain(&mut join.filter).for_each(|condition| self.guard(condition, plain));
+/// The position and the time of `daybook.log`. It has every entry, so a join with it asks for none.
+fn log_stamps(node: &Node) -> Slots {
+    let each = node.nodes().filter_map(|node| match node {
+        Node::Generate(it) if matches!(&it.source, Source::Virtual { name, .. } if &**name == "log") => {
+            it.slots.get(..2)
         }
-        for input in node.inputs_mut() {
-            crate::with_stack(|| self.guard_matches(input, plain));
-        }
-    }
+        _ => None,
+    });
+    each.flatten().copied().collect()
+}
 
-    fn guard(&self, condition: &mut Expr, plain: &Slots) {
-        let guarded = |stamp: &Expr, value: &Expr| {
-            let read = value.slots();
-            if read.is_empty() || !read.is_subset(plain) || value.has_subquery() {
-                return None;
-            }
-            let term = self.histories.iter().find_map(|&slots| Term::rising(stamp, slots))?;
-            term.slots.all().all(|own| !read.contains(&own)).then(|| Expr::Unexpired {
-                value: Box::new(value.clone()),
-                floor: Box::new(Expr::AtHorizon(Arc::new(term))),
-            })
-        };
-        match condition {
-            Expr::And(parts) | Expr::Or(parts) => {
-                parts.iter_mut().for_each(|it| self.guard(it, plain))
-            }
-            Expr::Compare { op: Comparison::Eq, left, right } => {
-                if let Some(value) = guarded(left, right) {
-                    **right = value;
-                } else if let Some(value) = guarded(right, left) {
-                    **left = value;
-                }
-            }
-            _ => {}
+/// What the conditions ask of the log's entries, they ask of the versions that are joined to those.
+fn through_log(conditions: &[Expr], log: &Slots) -> Vec<Expr> {
+    let joined = conditions.iter().filter_map(|condition| {
+        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
+        [(left, right), (right, left)].into_iter().find_map(|(entry, version)| {
+            Some((entry.as_slot().filter(|it| log.contains(it))?, Expr::Slot(version.as_slot()?)))
+        })
+    });
+    let joined = Vec::from_iter(joined);
+    let of_log = conditions.iter().filter(|it| it.reads_any(log) && it.slots().len() == 1);
+    let mut copies = Vec::from_iter(of_log.cloned());
+    copies.iter_mut().for_each(|copy| copy.inline(&joined));
+    copies
+}
+
+/// Whether it picks or ranks versions from the newest back. The newest is retained however old it is.
+pub(super) fn latest_first(node: &Node) -> bool {
+    let is_latest = |key: Option<&SortKey>, input: &Node| {
+        let slot = key.filter(|key| key.descending).and_then(|key| key.expr.as_slot());
+        input.nodes().any(|node| {
+            matches!(node, Node::Scan(scan) if [scan.slots.position(), scan.slots.time()].map(Some).contains(&slot))
+        })
+    };
+    match node {
+        Node::Sort { input, keys, distinct_on: Some(first) } => is_latest(keys.get(*first), input),
+        Node::Window { input, window } => {
+            !ranks(node).is_empty() && is_latest(window.order.first(), input)
         }
+        _ => false,
     }
+}
+
+fn ranks(node: &Node) -> Slots {
+    use WindowFunction::{DenseRank, Rank, RowNumber};
+    let Node::Window { window, .. } = node else { return Slots::new() };
+    let calls =
+        window.calls.iter().filter(|it| matches!(it.1.function, RowNumber | Rank | DenseRank));
+    calls.map(|(slot, _)| *slot).collect()
 }
 
 fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
@@ -69,6 +81,12 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
     }
     let filled = node.filled();
     asked.iter_mut().for_each(|list| list.retain(|condition| condition.reads_any(&filled)));
+    let is_picked =
+        |ranks: Slots| ranks.is_empty() || !ranks.is_disjoint(&slots_of(asked.iter().flatten()));
+    if latest_first(node) && is_picked(ranks(node)) {
+        asked.clear();
+    }
+    let log = log_stamps(node);
     crate::with_stack(|| match node {
         Node::Scan(scan) => {
             let stamps = scan.slots.stamps().into();
@@ -82,7 +100,9 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
             for member in &mut join.members {
                 let mut asked = asked.clone();
                 let on = member.on.iter().filter(|_| member.kind != JoinKind::Inner);
-                asked.last_mut().expect("there is a list").extend(own.iter().chain(on).cloned());
+                let nearest = asked.last_mut().expect("there is a list");
+                nearest.extend(own.iter().chain(on).cloned());
+                nearest.extend(through_log(nearest, &log));
                 pass_down(&mut member.node, asked);
             }
         }
@@ -97,6 +117,13 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
         }
         Node::Fence(input) | Node::Sort { input, distinct_on: None, .. } => pass_down(input, asked),
         other => {
+            if let Node::Group { grouping, .. } = other {
+                let filters =
+                    Vec::from_iter(grouping.calls.iter().filter_map(|it| it.1.filter.clone()));
+                // An aggregate with no filter takes every row.
+                let others = (filters.len() < grouping.calls.len()).then(|| Expr::constant(true));
+                asked.push(vec![Expr::Or(filters.into_iter().chain(others).collect())]);
+            }
             asked.push(Vec::new());
             other.inputs_mut().into_iter().for_each(|input| pass_down(input, asked.clone()));
         }
@@ -105,10 +132,12 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
 
 fn inlined(mut asked: Vec<Vec<Expr>>, mut assignments: Vec<(Slot, Expr)>) -> Vec<Vec<Expr>> {
     assignments.retain(|(_, expr)| expr.is_cheap());
-    for condition in asked.iter_mut().flatten() {
-        if condition.terms().filter(|it| it.as_slot().is_some()).nth(LARGEST_INLINED).is_none() {
-            condition.inline(&assignments);
-        }
-    }
+    asked.iter_mut().flatten().for_each(|it| inline_within_bounds(it, &assignments));
     asked
+}
+
+pub(super) fn inline_within_bounds(expr: &mut Expr, assignments: &[(Slot, Expr)]) {
+    if expr.terms().filter(|it| it.as_slot().is_some()).nth(LARGEST_INLINED).is_none() {
+        expr.inline(assignments);
+    }
 }

@@ -204,7 +204,7 @@ impl Binder<'_> {
             self.new_slot([name, ".", column].into_iter().collect::<daybook_value::Text>())?;
         }
         self.scanned.push((slots, Arc::clone(table), self.open_view()));
-        let own = table.columns.iter().enumerate();
+        let own = table.columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty());
         let type_shown = |ty| match ty {
             // An earlier version may be longer than the column now allows.
             Type::Varchar(_) if versions != Versions::Live => Type::VARCHAR,
@@ -238,8 +238,12 @@ impl Binder<'_> {
         {
             named.key = Some((slots, places.iter().map(|&place| slots.column(place)).collect()));
         }
-        self.histories.extend(history.then_some(slots));
-        Ok((Scan { table: Arc::clone(table), slots, versions, asked: Vec::new() }, scope))
+        self.reads_history |= history;
+        let undisguised = Arc::clone(self.catalog.table_by_id(table.id).unwrap_or(table));
+        Ok((
+            Scan { table: Arc::clone(table), undisguised, slots, versions, asked: Vec::new() },
+            scope,
+        ))
     }
 
     pub(super) fn function_in_from(
@@ -347,8 +351,11 @@ impl Binder<'_> {
 
     /// In a stored view, a table's name that is a constant follows that table through renames.
     fn follow_table(&mut self, name: &mut Expr) {
-        let written = name.as_const().and_then(Value::as_str);
-        let Some(id) = written.and_then(|it| Some(self.catalog().table(it)?.id)) else { return };
+        let Some(written) = name.as_const().and_then(Value::as_str) else { return };
+        let Some(id) = self.catalog().table(written).map(|table| table.id) else {
+            let by_name = self.catalog.table(written).map(|table| table.id);
+            return self.unrecorded_sources.extend(self.open_view().zip(by_name));
+        };
         if self.views.is_empty() {
             self.named_tables.insert(id);
         } else if let Some(today) = self.catalog.table_by_id(id) {

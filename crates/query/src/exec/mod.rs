@@ -9,6 +9,7 @@ mod added;
 mod by_key;
 mod decode;
 mod eras;
+mod fence;
 mod group;
 mod join;
 mod merge;
@@ -35,6 +36,7 @@ use std::time::{Duration, Instant};
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
+pub(crate) use fence::without_values;
 pub use parallel::map as map_in_parallel;
 pub(crate) use past::PastCache;
 pub(crate) use rescan::Rescan;
@@ -235,7 +237,8 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             row,
             env,
         ),
-    })?;
+    });
+    let stream = if step.is_fenced { fence::around(stream) } else { stream }?;
     if stream.parts > 1 {
         match &step.op {
             Op::Scan(scan) => run_ahead(&scan.filter, env),

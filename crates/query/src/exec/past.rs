@@ -28,7 +28,8 @@ pub(crate) struct Past {
     /// The columns that were added with a default. Any other reads as NULL in an earlier row by itself.
     defaulted: Vec<Added>,
     pub(super) index_age: IndexAge,
-    namesakes: OnceLock<Result<Vec<Range<Position>>>>,
+    /// For the statement's name of it, and for its own.
+    namesakes: [OnceLock<Result<Vec<Range<Position>>>>; 2],
 }
 
 /// What is read through this is no part of a transaction's reads.
@@ -82,7 +83,7 @@ impl Past {
     }
 
     /// Refuses a diff whose rows, in the columns read, could not tell the two states apart.
-    fn check_diff(&self, from: Position, to: Position, env: &Env) -> Result<()> {
+    fn check_diff(&self, scan: &Scan, from: Position, to: Position, env: &Env) -> Result<()> {
         let name = &self.table.name;
         let refuse = |reason: String, change: Position| {
             let message = format!("diff('{name}', {from}, {to}) has no true answer here: {reason}");
@@ -100,10 +101,12 @@ impl Past {
             let later = self.lineage.definitions().iter().filter(|(since, _)| *since > end);
             { later }.find(|(_, table)| test(table)).map_or(Position::UNCOMMITTED, |found| found.0)
         };
-        for end in [to, from] {
+        let misnamed = |end: Position,
+                        named: &Table,
+                        cache: &OnceLock<Result<Vec<Range<Position>>>>| {
             let then = self.lineage.at(end);
-            if then.is_none_or(|then| then.name != *name) {
-                let spans = self.namesakes.get_or_init(|| namesakes(&committed(env)?, &self.table));
+            if then.is_none_or(|then| then.name != named.name) {
+                let spans = cache.get_or_init(|| namesakes(&committed(env)?, named));
                 let spans = spans.as_ref().map_err(Clone::clone)?;
                 if let Some(span) = spans.iter().find(|span| span.contains(&end)) {
                     let reason = format!("at position {end}, that was another table's name");
@@ -114,12 +117,18 @@ impl Past {
                 let is_other = |table: &Table| {
                     table.place(&column.name).is_some_and(|p| table.columns[p].cell != column.cell)
                 };
-                if is_other(&self.table) {
+                if is_other(named) {
                     let reason =
                         format!("column \"{}\" is not the one of position {end}", column.name);
                     return refuse(reason, first_after(end, &is_other));
                 }
             }
+            Ok(())
+        };
+        // A view follows renames, so its names of the table are as good as today's.
+        for end in [to, from] {
+            misnamed(end, &self.table, &self.namesakes[0])
+                .or_else(|_| misnamed(end, &scan.undisguised, &self.namesakes[1]))?;
         }
         let (Some(old), Some(new)) = (self.lineage.at(from), self.lineage.at(to)) else {
             return Ok(());
@@ -158,7 +167,7 @@ impl Ends {
             return Err(StoreError::Backward { from, to }.into());
         }
         let past = Past::of(&scan.table, env)?;
-        past.check_diff(from, to, env)?;
+        past.check_diff(scan, from, to, env)?;
         Ok(Self { from, to, table: Arc::clone(past.lineage.at(to).unwrap_or(&scan.table)) })
     }
 

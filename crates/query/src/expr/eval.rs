@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use daybook_format::Position;
 use daybook_value::{Function, Result, SqlError, SqlState, Value};
 use smallvec::SmallVec;
 
@@ -105,16 +104,16 @@ impl Expr {
             Self::Extreme { wanted, args } => extreme(*wanted, args, row, env),
             Self::Array(items) => Self::eval_all(items, row, env).map(Value::from),
             Self::Subquery { query, operands } => query.eval(operands, row, env),
-            Self::Unexpired { value, floor } => {
+            Self::Unexpired { value, floor, or_equal } => {
                 match (value.eval(row, env)?, floor.eval(row, env)?) {
                     (value, floor) if value.is_null() || floor.is_null() || value > floor => {
                         Ok(value)
                     }
+                    (value, floor) if *or_equal && value == floor => Ok(value),
                     _ => Err(crate::horizon::expired("that the join asks for,", env)),
                 }
             }
-            Self::AtHorizon(_) if env.reader.horizon() == Position::ORIGIN => Ok(Value::Null),
-            Self::AtHorizon(term) => term.last_expired(env),
+            Self::AtHorizon(floor) => floor.value(env),
             Self::Compare { .. }
             | Self::And(_)
             | Self::Or(_)

@@ -15,7 +15,7 @@ impl Expr {
     /// execution. A term that fails is left to fail if a row ever reaches it.
     pub(crate) fn fold(&mut self, env: &Env) {
         self.children_mut().for_each(|child| child.fold(env));
-        if let Self::Unexpired { value, floor } = self
+        if let Self::Unexpired { value, floor, .. } = self
             && **floor == Self::NULL
         {
             *self = std::mem::replace(value, Self::NULL);

@@ -86,9 +86,10 @@ pub enum Expr {
     Unexpired {
         value: Box<Expr>,
         floor: Box<Expr>,
+        or_equal: bool,
     },
-    /// NULL while nothing has expired.
-    AtHorizon(Arc<crate::Term>),
+    /// NULL where any value will do.
+    AtHorizon(Arc<crate::Floor>),
 }
 
 /// A value in an expression. Unlike values, `1.0` and `1.00` are different constants.
@@ -119,7 +120,7 @@ pub enum Test {
 }
 
 /// A query inside an expression.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Subquery {
     /// Unique in the process. Names the subquery in an execution's cache.
     pub(crate) id: u64,
@@ -214,7 +215,7 @@ macro_rules! operands {
             | Expr::In { input, .. } => (Some(input), None, None),
             Expr::Compare { left, right, .. }
             | Expr::Same(left, right)
-            | Expr::Unexpired { value: left, floor: right }
+            | Expr::Unexpired { value: left, floor: right, .. }
             | Expr::Quantified { input: left, array: right, .. } => (Some(left), Some(right), None),
             Expr::And(args)
             | Expr::Or(args)

@@ -4,6 +4,7 @@
 //! before that entry, or if it has a start, and that start is not after it. Any other comparison of
 //! a stamp with constants counts as cut, unless a bound beside it keeps it after the horizon.
 
+mod floor;
 mod term;
 
 use std::cmp::Ordering;
@@ -12,12 +13,12 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Value};
 
-pub use self::term::Term;
+pub use self::floor::Floor;
+pub(crate) use self::term::{Term, is_from_stamps, stamp_slots};
 use self::term::{Trend, gives_stamps, trend};
-pub(crate) use self::term::{is_from_stamps, stamp_slots};
 use crate::expr::SubqueryKind;
 use crate::tree::Scan;
-use crate::{Comparison, Env, Expr, Test};
+use crate::{Comparison, Env, Expr, TableSlots, Test};
 
 /// One stretch that conditions allow, as seen from the horizon. Of two that must both hold, the
 /// greater decides.
@@ -25,6 +26,8 @@ use crate::{Comparison, Env, Expr, Test};
 enum Stretch {
     /// It starts wherever the retained history does.
     Open,
+    /// It has only records' last versions, or those that outlast the horizon.
+    Lasting,
     Cut,
     /// It is wholly after the horizon, or empty.
     Retained,
@@ -39,7 +42,7 @@ pub(crate) fn check(scan: &Scan, env: &Env) -> Result<()> {
     }
     let mut so_far = [Stretch::Open].into();
     for conditions in scan.asked.iter().rev() {
-        so_far = both(so_far, &Question { scan, env }.all(conditions, false)?);
+        so_far = both(so_far, &Question { slots: scan.slots, env }.all(conditions, false)?);
         if so_far.contains(&Stretch::Cut) {
             return Err(expired(&format!("of \"{}\"", scan.table.name), env));
         }
@@ -57,22 +60,13 @@ pub(crate) fn expired(which: &str, env: &Env) -> SqlError {
     ))
 }
 
-/// False if it asks of its slots only whether they are NULL.
-fn looks_at_values(expr: &Expr) -> bool {
-    match expr {
-        Expr::IsNull(_) => false,
-        Expr::Slot(_) => true,
-        other => other.children().any(looks_at_values),
-    }
-}
-
 fn both(one: Stretches, other: &Stretches) -> Stretches {
     itertools::iproduct!(one, other).map(|(a, b)| a.max(*b)).collect()
 }
 
 #[derive(Clone, Copy)]
 struct Question<'a> {
-    scan: &'a Scan,
+    slots: TableSlots,
     env: &'a Env<'a>,
 }
 
@@ -108,13 +102,17 @@ impl Question<'_> {
             }
             _ if !self.is_of_one_stamp(condition) => open(),
             (Expr::Subquery { .. }, _) => open(),
-            _ if !looks_at_values(condition) => open(),
+            (Expr::IsNull(inner), false) if inner.as_slot() == Some(self.slots.until()) => {
+                Ok([Stretch::Lasting].into())
+            }
+            (Expr::IsNull(_), _) => open(),
             (Expr::Compare { op: Comparison::Eq, left, right } | Expr::Same(left, right), _)
                 if right.slots().is_empty()
                     && let Ok(Value::Bool(wanted)) = right.eval(&[], self.env) =>
             {
                 self.stretches(left, negated == wanted)
             }
+            _ if condition.children().all(|part| self.names_no_cut_span(part)) => open(),
             (Expr::Compare { op, left, right }, _) => {
                 self.bound(left, if negated { op.negated() } else { *op }, right)
             }
@@ -135,11 +133,26 @@ impl Question<'_> {
         }
     }
 
+    /// Whether it looks at the stamp only in ways that an expired span is no part of.
+    fn names_no_cut_span(self, expr: &Expr) -> bool {
+        let is_test = |it: &Expr| matches!(it, Expr::Compare { .. });
+        match expr {
+            Expr::IsNull(_) => true,
+            Expr::Slot(_) => false,
+            _ if trend(expr, self.slots) == Some(Trend::Repeats) => true,
+            Expr::Compare { .. } if !expr.children().any(|side| side.any(is_test)) => {
+                let ways = [false, true].map(|negated| self.stretches(expr, negated));
+                ways.into_iter().all(|it| it.is_ok_and(|it| !it.contains(&Stretch::Cut)))
+            }
+            other => other.children().all(|part| self.names_no_cut_span(part)),
+        }
+    }
+
     /// Other conditions compare versions with each other, or parts of one row.
     fn is_of_one_stamp(self, expr: &Expr) -> bool {
         let read = expr.slots();
         read.len() == 1
-            && self.scan.slots.stamps().iter().any(|stamp| read.contains(stamp))
+            && self.slots.stamps().iter().any(|stamp| read.contains(stamp))
             && !(expr.is_volatile() || expr.has_correlated_subquery())
     }
 
@@ -160,7 +173,7 @@ impl Question<'_> {
 
     /// What `term op value` allows, for any one of the values.
     fn compared(self, expr: &Expr, op: Comparison, values: &[Value]) -> Result<Stretches> {
-        let slots = self.scan.slots;
+        let slots = self.slots;
         let falls = match trend(expr, slots) {
             _ if op == Comparison::NotEq => return Ok([Stretch::Open].into()),
             Some(Trend::Repeats) => return Ok([Stretch::Open].into()),
@@ -173,12 +186,18 @@ impl Question<'_> {
         let at =
             if has_start { term.last_expired(self.env)? } else { term.first_retained(self.env)? };
         // A delete that has expired may have lasted beyond the horizon.
-        let is_end = expr.slots().contains(&slots.until());
+        let (is_end, stand_in) = (term.is_of_end(), term.without_end(self.env));
         let stretch = |value: &Value| {
             let ordering = if falls { value.cmp(&at) } else { at.cmp(value) };
             match (has_start, op.holds(ordering)) {
                 _ if value.is_null() => Stretch::Retained,
-                (true, false) if ordering.is_le() && is_end => Stretch::Open,
+                // As in `coalesce(_until, 0) = 0`, which asks only whether there is an end.
+                _ if stand_in.as_ref() == Some(value)
+                    && (op == Comparison::Eq || *value == Value::Int(0)) =>
+                {
+                    Stretch::Open
+                }
+                (true, false) if ordering.is_le() && is_end => Stretch::Lasting,
                 (true, false) if ordering.is_le() => Stretch::Retained,
                 (false, true) => Stretch::Open,
                 _ => Stretch::Cut,

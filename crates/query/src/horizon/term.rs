@@ -24,7 +24,7 @@ pub(super) enum Trend {
 
 /// An expression of one history's stamp that rises or falls with it.
 #[derive(Debug, PartialEq)]
-pub struct Term {
+pub(crate) struct Term {
     pub(super) expr: Expr,
     pub(crate) slots: TableSlots,
     pub(super) falls: bool,
@@ -39,8 +39,19 @@ impl Term {
         })
     }
 
+    /// Whether it is of `_until`.
+    pub(crate) fn is_of_end(&self) -> bool {
+        self.expr.slots().contains(&self.slots.until())
+    }
+
+    /// What it gives for a record's last version, if it is of `_until`.
+    pub(super) fn without_end(&self, env: &Env) -> Option<Value> {
+        let row = vec![Value::Null; self.slots.first + self.slots.width()];
+        self.is_of_end().then(|| self.expr.eval(&row, env).ok())?
+    }
+
     /// The furthest that it got in any entry up to the horizon.
-    pub(crate) fn last_expired(&self, env: &Env) -> Result<Value> {
+    pub(super) fn last_expired(&self, env: &Env) -> Result<Value> {
         let time = env.reader.stamp(env.reader.horizon())?.time;
         let quarter = time.0 - time.0.rem_euclid(QUARTER_MICROS);
         let mut furthest = self.at(time, 0, env)?;
@@ -98,6 +109,8 @@ pub(super) fn trend(expr: &Expr, slots: TableSlots) -> Option<Trend> {
             }
             ("+" | "-" | "age", [term, fixed]) if is_fixed(fixed) => of(term),
             ("-" | "age", [fixed, term]) if is_fixed(fixed) => opposite(term),
+            ("-", [term, start]) if is_start_of(start, term) => of(term).and(Some(Trend::Repeats)),
+            ("%" | "mod", [term, fixed]) if is_fixed(fixed) => of(term).and(Some(Trend::Repeats)),
             ("-" | "age", [term]) => opposite(term),
             ("date" | "floor" | "ceil" | "round" | "trunc", [term]) => of(term),
             ("extract" | "date_part", [unit, term]) => match &*word(unit)? {
@@ -118,6 +131,11 @@ pub(super) fn trend(expr: &Expr, slots: TableSlots) -> Option<Trend> {
         },
         _ => None,
     }
+}
+
+/// Whether `start` is `date_trunc` of `term`.
+fn is_start_of(start: &Expr, term: &Expr) -> bool {
+    matches!(start, Expr::Call { function, args } if function.name == "date_trunc" && args.get(1) == Some(term))
 }
 
 /// The slots that hold some version's stamp, or something worked out from one.

@@ -10,6 +10,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::respell::is_word;
 use super::{parameter_index, parse_whole};
+use crate::bind::{Mention, Read};
 use crate::{Bound, type_from};
 
 /// The position that a statement asks for.
@@ -68,13 +69,31 @@ impl ReadClause {
             return Ok(());
         }
         let names: BTreeSet<_> = self.names.iter().collect();
+        // A clause on a WITH query stands on all that its text names.
+        let mut dated_queries = BTreeSet::new();
+        let has_clause = |it: &Mention, queries: &BTreeSet<&String>| {
+            names.contains(&it.at) || it.within.as_ref().is_some_and(|name| queries.contains(name))
+        };
+        loop {
+            let known = dated_queries.len();
+            for mention in &bound.mentions {
+                if let Read::WithQuery(name) = &mention.read
+                    && has_clause(mention, &dated_queries)
+                {
+                    dated_queries.insert(name);
+                }
+            }
+            if dated_queries.len() == known {
+                break;
+            }
+        }
         // For each thing read: whether it is named itself with a clause.
         let mut dated = BTreeMap::new();
-        for mention in bound.mentions.iter().filter(|it| names.contains(&it.at)) {
+        for mention in bound.mentions.iter().filter(|it| has_clause(it, &dated_queries)) {
             *dated.entry(&mention.read).or_default() |= mention.name.is_some();
         }
         // Two views that merely share a source are not a comparison.
-        let mut bare = bound.mentions.iter().filter(|it| !names.contains(&it.at));
+        let mut bare = bound.mentions.iter().filter(|it| !has_clause(it, &dated_queries));
         let Some(both) = bare
             .find(|it| dated.get(&it.read).is_some_and(|&named: &bool| named || it.name.is_some()))
         else {

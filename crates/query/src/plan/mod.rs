@@ -22,6 +22,7 @@ pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
+use crate::exec::without_values;
 use crate::expr::slots_of;
 use crate::tree::{AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Window};
 use crate::{Env, Expr, Slot, Slots, with_stack};
@@ -114,7 +115,12 @@ impl<'a> Planner<'a> {
                 // Below, a condition on a computed column would take in that column's expression.
                 let risky = input.fallible_slots();
                 let held = wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky));
-                Ok(self.plan(*input, wanted)?.filtered(held))
+                let varying = input.filled();
+                let is_fenced = (input.nodes().flat_map(Node::exprs))
+                    .any(|it| it.can_fail(&varying) || it.has_subquery());
+                let mut step = self.plan(*input, wanted).map_err(without_values)?;
+                step.is_fenced |= is_fenced;
+                Ok(step.filtered(held))
             }
             Node::Number { input, slot } => {
                 let held = wanted.hold_back(|_| false);

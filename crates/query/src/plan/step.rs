@@ -40,6 +40,8 @@ pub(crate) struct Step {
     pub order: Vec<Slot>,
     /// The rows given so far, when EXPLAIN ANALYZE counts them.
     pub seen: AtomicU64,
+    /// Whether it may fail for a row that a view leaves out.
+    pub is_fenced: bool,
 }
 
 #[derive(Debug)]
@@ -166,7 +168,7 @@ impl Step {
     pub(super) fn new(op: Op, rows: f64, cost: f64) -> Self {
         // Products of many guesses must stay finite.
         let (rows, cost) = (rows.min(1e30), cost.min(1e35));
-        Self { op, rows, cost, order: Vec::new(), seen: AtomicU64::new(0) }
+        Self { op, rows, cost, order: Vec::new(), seen: AtomicU64::new(0), is_fenced: false }
     }
 
     /// A step above this one that keeps its rows and their order, and costs `each` for a row.
@@ -210,7 +212,7 @@ impl Step {
     }
 
     pub fn as_scan(&self) -> Option<&ScanPlan> {
-        if let Op::Scan(scan) = &self.op { Some(scan) } else { None }
+        if let (Op::Scan(scan), false) = (&self.op, self.is_fenced) { Some(scan) } else { None }
     }
 
     /// A scan that is not worth threads, and so can be run without being opened.

@@ -130,6 +130,7 @@ impl Database {
             resumed: 0,
             constraint: None,
             valid: true,
+            unfinished_at: None,
             covers_past: true,
         });
         self.catalog.put_relation(table);

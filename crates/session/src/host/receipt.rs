@@ -39,6 +39,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
 
     let prepared = question.prepare(&snapshot, &*shared.catalogs.of(&snapshot)?)?;
     prepared.bound.check(&today, caller.role)?;
+    question.check_new(&prepared.bound)?;
     if !prepared.bound.virtual_tables.is_empty() {
         host.check_may_read_reads(&today)?;
     }

@@ -230,7 +230,9 @@ impl Build {
         let before = writer.catalogs.of(txn.snapshot())?;
         let mut table = self.find(&before)?.0.clone();
         table.indexes.retain_mut(|index| {
-            index.valid |= is_filled && index.space == self.index;
+            if is_filled && index.space == self.index && !index.valid {
+                (index.valid, index.unfinished_at) = (true, Some(txn.position()));
+            }
             index.covers_past |= is_traced && index.space == self.index;
             index.valid || index.space != self.index
         });

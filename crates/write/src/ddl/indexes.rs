@@ -154,6 +154,7 @@ impl Editor<'_, '_> {
             unique: wanted.unique,
             constraint: wanted.constraint,
             valid: false,
+            unfinished_at: None,
             covers_past: false,
             resumed: 0,
         });
@@ -181,6 +182,7 @@ impl Editor<'_, '_> {
             let covers_past = self.is_new(table.id) || backfill::at_once(self.run, &table, space)?;
             for index in table.indexes.iter_mut().filter(|index| index.space == space) {
                 (index.valid, index.covers_past) = (true, covers_past);
+                index.unfinished_at = (index.resumed > 0).then(|| self.run.txn.position());
             }
         } else {
             let resumed = table.index(space).map_or(0, |index| index.resumed);

@@ -237,6 +237,7 @@ impl Editor<'_, '_> {
     fn rename_relation(&mut self, relation: &Relation, new: &ast::ObjectName) -> Result<()> {
         let name = names::bare(new)?;
         self.check_free(&name)?;
+        self.record_as_source(relation);
         let mut relation = relation.clone();
         relation.rename(name);
         self.catalog.put_relation(relation);

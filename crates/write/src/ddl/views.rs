@@ -142,6 +142,22 @@ impl Editor<'_, '_> {
         }
     }
 
+    /// Up to 0.4.0, a table that a view named to a system function was not stored as its source.
+    pub(super) fn record_as_source(&mut self, table: &Relation) {
+        let names_it = |view: &View| {
+            view.sql.to_ascii_lowercase().contains("daybook")
+                && (self.read(&self.catalog, view))
+                    .is_ok_and(|bound| bound.unrecorded_sources.contains(&(view.id, table.id())))
+        };
+        let views = self.catalog.views().filter(|view| names_it(view));
+        for mut view in Vec::from_iter(views.map(|view| View::clone(view))) {
+            if view.sources.iter().all(|source| source.id != table.id()) {
+                view.sources.push(Source::of(table));
+                self.catalog.put_relation(view);
+            }
+        }
+    }
+
     /// Keeps the views over `old` from seeing the columns that its replacement adds.
     fn hide_new_columns(&mut self, old: &View) {
         for outer in self.views_over(old.id) {

@@ -210,3 +210,15 @@ fn a_projection_whose_view_is_from_before_a_truncate_builds_from_the_rows_of_tod
     });
     assert_eq!(cluster.ok("SELECT id FROM t WHERE u = -77"), cluster.ok("SELECT 77"));
 }
+
+#[test]
+fn a_key_changed_during_its_build_is_still_an_update_past_the_horizon() {
+    let cluster = unfinished_key();
+    cluster.ok("UPDATE t SET id = -1 WHERE n = 1");
+    cluster.ok("ALTER TABLE t ADD PRIMARY KEY (id)");
+    let question = "SELECT _op FROM history('t') WHERE id = -1";
+    assert_eq!(cluster.ok(question), "update");
+    let last = daybook_store::Reader::position(&cluster.latest());
+    cluster.ok(&format!("CALL daybook.advance_horizon({last})"));
+    assert_eq!(cluster.ok(question), "update");
+}

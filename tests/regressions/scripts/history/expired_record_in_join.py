@@ -1,9 +1,9 @@
-"""Three ways to ask history() about an expired span still give no rows, and not YD002.
+"""Two of three ways to ask history() about an expired span still give no rows, and not YD002.
 
 Steps: change a record at position p, delete it, and move the horizon past both. Ask for the change at p by a join on key and
 position, by a range between another table's columns, and from outside a materialized query.
 Expected: YD002.
-Got: no rows and no error, where before the horizon moved each gave the change.
+Got: for the first and the last, no rows and no error, where before the horizon moved each gave the change.
 """
 
 import psycopg

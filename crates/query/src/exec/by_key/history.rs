@@ -1,5 +1,6 @@
 //! One key's history, from those of its holders.
 
+use daybook_catalog::{Index, Table, defined_by};
 use daybook_format::{Entry, Op, Position, Space};
 use daybook_store::{Reader, VersionRef};
 use daybook_value::Result;
@@ -65,8 +66,10 @@ impl ByKey<'_> {
         let entry = self.reader().snapshot_at(self.after)?.get(&key)?;
         Ok(match entry.filter(|entry| entry.position == version.position).map(|entry| entry.op) {
             Some(Op::Insert) if version.op == Op::Update => {
+                let age = &self.past.index_age;
                 let is_older = version.position > self.since
-                    || self.past.index_age.is_older(index.space, version.position, self.env)?;
+                    || !age.was_unfinished(table, index, version.position, self.env)?
+                        && age.is_older(index.space, version.position, self.env)?;
                 if is_older { Op::Insert } else { Op::Update }
             }
             Some(op) => op,
@@ -84,9 +87,37 @@ pub(in crate::exec) struct IndexAge(Mutex<Known>);
 struct Known {
     built_at: Option<Position>,
     is_older_than: Option<Position>,
+    /// The index was still not valid after this entry.
+    unfinished_through: Position,
+    is_end_found: bool,
 }
 
 impl IndexAge {
+    /// Whether the index is known not to have been valid before this log entry.
+    fn was_unfinished(
+        &self,
+        table: &Table,
+        index: &Index,
+        position: Position,
+        env: &Env,
+    ) -> Result<bool> {
+        let Some(start) = index.unfinished_at else { return Ok(false) };
+        env.may_wait()?;
+        let mut known = self.0.lock();
+        known.unfinished_through = known.unfinished_through.max(start);
+        while !known.is_end_found && known.unfinished_through.next() < position {
+            env.check()?;
+            let next = known.unfinished_through.next();
+            let entry = env.context.host.entry(next)?;
+            // Any other change of the table in between would have failed the build's last transaction.
+            known.is_end_found = defined_by(&Entry::decode(&entry)?.body, table.id)?.is_some();
+            if !known.is_end_found {
+                known.unfinished_through = next;
+            }
+        }
+        Ok(position <= known.unfinished_through.next())
+    }
+
     /// Whether the index had entries before this log entry, which is one of those two kinds.
     fn is_older(&self, index: Space, position: Position, env: &Env) -> Result<bool> {
         env.may_wait()?;

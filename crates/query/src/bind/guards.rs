@@ -1,0 +1,141 @@
+//! Making a comparison of a version's stamp with another table's value check that value.
+//!
+//! A value that a version only looks up, in an outer join or a scalar subquery, asks for no span.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::spans::{inline_within_bounds, latest_first};
+use crate::expr::SubqueryKind;
+use crate::horizon::{Floor, Term};
+use crate::tree::{JoinKind, Node, Scan, Versions};
+use crate::{Comparison, Expr, Slot, Slots};
+
+/// `plain` are the slots whose values come from no version's stamp.
+pub(super) fn put_in(node: &mut Node, plain: &Slots) {
+    for input in node.inputs_mut() {
+        crate::with_stack(|| put_in(input, plain));
+    }
+    let Node::Join(join) = node else { return };
+    let mut all = Guards { plain, scans: Vec::new(), computed: Vec::new() };
+    for member in &mut join.members {
+        let mut own = Guards { plain, scans: Vec::new(), computed: Vec::new() };
+        own.gather(&member.node);
+        if member.kind != JoinKind::Inner {
+            own.guard_all(member.on.iter_mut().collect());
+        }
+        all.scans.extend(own.scans);
+        all.computed.extend(own.computed);
+    }
+    let inner = join.members.iter_mut().filter(|member| member.kind == JoinKind::Inner);
+    all.guard_all(inner.flat_map(|member| &mut member.on).chain(&mut join.filter).collect());
+}
+
+struct Guards<'a> {
+    plain: &'a Slots,
+    scans: Vec<Scan>,
+    /// Outermost first.
+    computed: Vec<Vec<(Slot, Expr)>>,
+}
+
+impl Guards<'_> {
+    fn gather(&mut self, node: &Node) {
+        let mut pending = vec![node];
+        while let Some(node) = pending.pop() {
+            match node {
+                Node::Scan(scan) if scan.versions == Versions::History => {
+                    self.scans.push(scan.clone())
+                }
+                Node::Compute { assignments, .. } => self
+                    .computed
+                    .push(assignments.iter().filter(|it| it.1.is_cheap()).cloned().collect()),
+                _ if latest_first(node) => continue,
+                _ => {}
+            }
+            pending.extend(node.inputs());
+        }
+    }
+
+    /// Conditions that must all hold.
+    fn guard_all(&self, mut conditions: Vec<&mut Expr>) {
+        if self.scans.is_empty() {
+            return;
+        }
+        let mut ended = BTreeSet::new();
+        for condition in &mut conditions {
+            ended.extend(self.guard(condition, &|op, _| !is_start(op)));
+        }
+        // A start with no end asks what has changed since, which each record's last version says.
+        for condition in conditions.into_iter().filter(|it| matches!(it, Expr::Compare { .. })) {
+            self.guard(condition, &|op, term| {
+                is_start(op) && ended.contains(&term.slots.first) && !term.is_of_end()
+            });
+        }
+    }
+
+    /// If it was a comparison, gives the first slot of the history that it is now guarded for.
+    fn guard(
+        &self,
+        condition: &mut Expr,
+        wants: &dyn Fn(Comparison, &Term) -> bool,
+    ) -> Option<usize> {
+        match condition {
+            Expr::And(parts) => self.guard_all(parts.iter_mut().collect()),
+            Expr::Or(parts) => parts.iter_mut().for_each(|part| self.guard_all(vec![part])),
+            Expr::Compare { op, left, right } if *op != Comparison::NotEq => {
+                let (floor, value) = match self.floor(left, *op, right) {
+                    Some(floor) => (floor, right),
+                    None => (self.floor(right, op.flipped(), left)?, left),
+                };
+                let first = wants(floor.op, &floor.term).then_some(floor.term.slots.first);
+                return first.inspect(|_| floor.put_under(value));
+            }
+            Expr::Subquery { query, operands } if !query.free.is_empty() => match query.kind {
+                SubqueryKind::Exists => {
+                    if let Node::Join(join) = &mut Arc::make_mut(query).node {
+                        // A version that looks for a later or an earlier row asks for no span.
+                        for condition in &mut join.filter {
+                            self.guard(condition, &|op, _| op == Comparison::Eq);
+                        }
+                    }
+                }
+                SubqueryKind::Any(op @ Comparison::Eq) if !query.has_stamps => {
+                    for (stamp, value) in operands.iter().zip(&mut Arc::make_mut(query).outputs) {
+                        if let Some(floor) = self.floor(stamp, op, value) {
+                            floor.put_under(value);
+                        }
+                    }
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        None
+    }
+
+    /// For `stamp op value`, unless the value comes from a version, or from the same row.
+    fn floor(&self, stamp: &Expr, op: Comparison, value: &Expr) -> Option<Floor> {
+        let read = value.slots();
+        if read.is_empty() || !read.is_subset(self.plain) || matches!(value, Expr::Unexpired { .. })
+        {
+            return None;
+        }
+        let mut stamp = stamp.clone();
+        self.computed.iter().for_each(|assignments| inline_within_bounds(&mut stamp, assignments));
+        let (term, scan) =
+            self.scans.iter().find_map(|scan| Some((Term::rising(&stamp, scan.slots)?, scan)))?;
+        let mut value = value.clone();
+        self.computed.iter().for_each(|assignments| inline_within_bounds(&mut value, assignments));
+        let is_own = value.reads_any(&scan.slots.all().collect());
+        let is_guarded = match &value {
+            // Any other subquery may be a join's key, which is tried on rows that are later dropped.
+            Expr::Subquery { query, .. } => is_own && op == Comparison::Eq && !query.has_stamps,
+            _ => !is_own && !value.has_subquery(),
+        };
+        is_guarded.then(|| Floor::new(term, op, scan))
+    }
+}
+
+fn is_start(op: Comparison) -> bool {
+    matches!(op, Comparison::Gt | Comparison::GtEq)
+}
