@@ -13,3 +13,5 @@ so that leaves a read that is `possible` for every record too.
 **Test.** `read_log/errors_hide_reader`, and two tests in `crates/session/tests/session/shown.rs`.
 
 **Cost.** More `possible` rows: each unsupported statement for the tables that it names, and each failed deferred key for all.
+
+A receipt of `readers()` that `ffdf4f4` made can fail its replay for that reason. Tried on real processes, it gets the note for receipts from before the corrections.
