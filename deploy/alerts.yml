@@ -21,6 +21,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Writes stop if one more log replica does"}
 
+      - alert: DaybookReplicaUnsound
+        expr: max(daybook_log_sound_replicas) < 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value }} log replicas can help to commit"}
+
+      - alert: DaybookDiskHung
+        expr: daybook_log_disk_hung == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a disk that does not finish its writes"}
+
       - alert: DaybookReadLogBehind
         expr: daybook_read_log_waiting_bytes > 16 * 1024 * 1024
         for: 15s

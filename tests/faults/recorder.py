@@ -78,12 +78,14 @@ def health(address: str) -> dict[str, Any]:
 def watch(address: str, out: Writer, stop: threading.Event) -> None:
     while not stop.wait(SAMPLE_SECONDS):
         began, page = _timed_health(address)
+        # A projection that has lost the log still answers its sessions, so it earns no excuse.
+        state = page.get("state", "down").replace("unavailable", "serving")
         out.write(
             Sample(
                 address,
                 began,
                 ended=time.monotonic(),
-                state=page.get("state", "down"),
+                state=state,
                 name=page.get("name", ""),
                 position=page.get("applied_position", page.get("commit_position")),
                 hash=page.get("applied_hash"),

@@ -1,6 +1,7 @@
 //! `daybook member`.
 
 use std::fs::File;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer};
@@ -39,7 +40,7 @@ enum Action {
         /// The new machine's address, or the old one again
         #[arg(value_name = "HOST:PORT")]
         address: Address,
-        /// Replace a log replica even though the others are no confirmed majority. Only for a
+        /// Replace a log replica even though the others are no sound majority. Only for a
         /// disk that is really lost
         #[arg(long)]
         disk_is_lost: bool,
@@ -59,10 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             block_on(async { Change::begin(home).await?.remove(name).await })?
         }
         Action::Replace { name, address, disk_is_lost } => block_on(async {
-            let change = Change::begin(home).await?;
+            let mut change = Change::begin(home).await?;
             change.config.member(name)?;
             if name.is_log() && !disk_is_lost {
-                change.require_majority_without(name)?;
+                change.require_majority_without(name).await?;
             }
             let needs = if disk_is_lost { Needs::NoMajority } else { Needs::Majority };
             change.admit(name, address, needs).await
@@ -90,6 +91,9 @@ enum Needs {
     Majority,
     NoMajority,
 }
+
+/// How long an election, or one slow write, may keep serving replicas from being sound.
+const SOUNDNESS_WAIT: Duration = Duration::from_secs(10);
 
 type Outcomes = Vec<(Peer, Result<(), ControlError>)>;
 
@@ -138,20 +142,28 @@ impl Change {
         join_all(nodes.map(async |node| (node, self.tell(node).await))).await
     }
 
-    fn require_majority_without(&self, name: Peer) -> anyhow::Result<()> {
+    async fn require_majority_without(&mut self, name: Peer) -> anyhow::Result<()> {
         let all = self.survey.logs().count();
         ensure!(
             all > 1,
             "{name} is the only log replica; move its data folder, or restore a backup"
         );
-        let others = self.survey.logs().filter(|(node, _)| node.name != name && node.is_serving());
-        let others = others.count();
-        ensure!(
-            others > all / 2,
-            "only {others} of the other log replicas are serving, so {name} may hold the last copy \
-             of an acknowledged write; start the others first, or pass --disk-is-lost"
-        );
-        Ok(())
+        let deadline = Instant::now() + SOUNDNESS_WAIT;
+        loop {
+            self.survey = survey_members(&self.config).await?;
+            let others = || self.survey.logs().map(|it| it.0).filter(|node| node.name != name);
+            let sound = others().filter(|node| self.survey.is_sound(node)).count();
+            if sound > all / 2 {
+                return Ok(());
+            }
+            ensure!(
+                others().filter(|node| node.is_serving()).count() > all / 2
+                    && Instant::now() < deadline,
+                "only {sound} of the other log replicas are sound, so {name} may hold the last copy \
+                 of an acknowledged write; mend what `daybook status` names, or pass --disk-is-lost"
+            );
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     async fn admit(mut self, name: Peer, address: Address, needs: Needs) -> anyhow::Result<()> {

@@ -23,7 +23,7 @@ pub struct Args {
     /// Print {"nodes": [...], "advice": [...]}
     #[arg(long)]
     json: bool,
-    /// First wait up to this long for a leader and for every node to serve, and fail otherwise
+    /// First wait up to this long for writes to be taken and for every node to be sound, and fail otherwise
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
 }

@@ -137,6 +137,8 @@ impl Replica {
             sealed_segments: 0,
             open_segments: 0,
             feeds: 0,
+            sound: Vec::new(),
+            wrong_clocks: Vec::new(),
             measured: Measurements::default(),
             troubles: hole
                 .map(|hole| Trouble::Damaged { after: hole.before.position })

@@ -199,7 +199,12 @@ impl Running {
     pub fn status(&self) -> Status {
         let (core, storage) = (&self.core, &self.core.storage);
         let (sealed_segments, open_segments) = storage.segment_counts();
-        let clocks = self.raft.leader.as_ref().and_then(|_| core.clock_trouble());
+        let leader = self.raft.leader.as_ref();
+        let clocks = leader.and_then(|_| core.clock_trouble());
+        let hung = storage.is_hung(core.now.time).then_some(crate::Trouble::DiskHung);
+        let troubles = storage.troubles().chain(hung).chain(self.raft.trouble(core)).chain(clocks);
+        let wrong_clocks =
+            |_| core.clock.outliers(core.config.id, core.now, core.config.majority());
         Status {
             role: self.raft.role(),
             term: core.term(),
@@ -212,8 +217,10 @@ impl Running {
             sealed_segments,
             open_segments,
             feeds: self.feeds.count(),
+            sound: leader.map(|leader| leader.sound(core)).unwrap_or_default(),
+            wrong_clocks: leader.map(wrong_clocks).unwrap_or_default(),
             measured: self.raft.measured(core),
-            troubles: storage.troubles().chain(self.raft.trouble(core)).chain(clocks).collect(),
+            troubles: troubles.collect(),
             counters: storage.counters,
         }
     }

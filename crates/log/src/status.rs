@@ -20,6 +20,10 @@ pub struct Status {
     pub sealed_segments: usize,
     pub open_segments: usize,
     pub feeds: usize,
+    /// From the leader: the replicas that count, answer, can write and are near the commit point.
+    pub sound: Vec<LogId>,
+    /// From the leader: the replicas whose clocks are too far from a majority's to help date entries.
+    pub wrong_clocks: Vec<LogId>,
     pub measured: Measurements,
     /// What is wrong, each with the next move in its `Display`.
     pub troubles: Vec<Trouble>,
@@ -60,6 +64,8 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trouble {
     DiskFull,
+    /// A write has been under way for seconds.
+    DiskHung,
     /// Entries after this position cannot be read here.
     Damaged {
         after: Position,
@@ -87,6 +93,9 @@ impl fmt::Display for Trouble {
         let list = |ids: &[LogId]| ids.iter().map(LogId::to_string).collect::<Vec<_>>().join(", ");
         match self {
             Self::DiskFull => write!(f, "the disk is full; free some space and writing resumes"),
+            Self::DiskHung => {
+                write!(f, "the disk has taken seconds over one write, and is not done")
+            }
             Self::Damaged { after } => write!(
                 f,
                 "entries after position {after} are damaged and are being fetched from a peer; \

@@ -83,6 +83,8 @@ fn log(page: &mut Page, status: &Status) {
     page.flag("log_confirmed", status.confirmed, "Whether it counts toward a majority.");
     page.flag("log_damaged", has(|t| matches!(t, Trouble::Damaged { .. })), "Whether it has entries to repair.");
     page.flag("log_disk_full", has(|t| *t == Trouble::DiskFull), "Whether a full disk has stopped its writes.");
+    page.flag("log_disk_hung", has(|t| *t == Trouble::DiskHung), "Whether one write has taken its disk two seconds so far.");
+    page.add("log_sound_replicas", status.sound.len(), "On the leader, the replicas that count, answer, can write and are near the commit point.");
     page.add("log_term", status.term.0, "Its term.");
     page.add("log_commit_position", status.commit, "The commit point that it knows.");
     page.add("log_durable_position", status.durable, "The last entry that it has synced.");

@@ -72,7 +72,11 @@ impl Node {
         if state == NodeState::Serving && self.stopping.load(Relaxed) {
             state = NodeState::Recovering;
         }
-        Report { name: self.membership.me(), state, problem, role, process: Some(self.process()) }
+        let process = self.process();
+        if state == NodeState::Serving && process.has_expired_certificate() {
+            state = NodeState::Unavailable;
+        }
+        Report { name: self.membership.me(), state, problem, role, process: Some(process) }
     }
 
     pub fn process(&self) -> Process {

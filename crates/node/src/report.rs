@@ -25,6 +25,8 @@ pub struct Report {
 pub enum NodeState {
     Serving,
     Recovering,
+    /// Its data is in order, but new connections fail: it has lost the log, or its certificate has expired.
+    Unavailable,
     Down,
     Failed,
 }
@@ -34,6 +36,7 @@ impl NodeState {
         match self {
             Self::Serving => "serving",
             Self::Recovering => "recovering",
+            Self::Unavailable => "unavailable",
             Self::Down => "down",
             Self::Failed => "failed",
         }
@@ -59,6 +62,12 @@ pub struct Process {
     pub refusals: BTreeMap<Peer, String>,
 }
 
+impl Process {
+    pub fn has_expired_certificate(&self) -> bool {
+        self.certificate_expires < self.clock
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "lowercase")]
 pub enum RoleReport {
@@ -82,6 +91,15 @@ pub struct LogReport {
     pub slow: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
+    /// From the leader: whether that stops writes.
+    #[serde(default)]
+    pub clocks_disagree: bool,
+    /// From the leader: the replicas whose clocks are too far from a majority's to help date entries.
+    #[serde(default)]
+    pub wrong_clocks: Vec<Peer>,
+    /// From the leader: the replicas that count, answer, can write and are near the commit point.
+    #[serde(default)]
+    pub sound: Vec<Peer>,
     /// How many replicas' disks it found empty or newly installed, if that prevents an election.
     #[serde(default)]
     pub blank_disks: usize,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-use crate::report::{LogReport, Report, RoleReport};
+use crate::report::{LogReport, Process, Report, RoleReport};
 
 /// A node that takes longer than this counts as down.
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
@@ -56,15 +56,26 @@ impl Survey {
         self.logs().filter_map(|(_, log)| log.commit_position).max()
     }
 
-    /// Whether there is a leader, and every node is serving.
-    pub fn is_whole(&self) -> bool {
-        self.leader().is_some() && self.nodes.iter().all(Report::is_serving)
+    /// Whether a node may be relied on while another is away. A log replica's own word is not
+    /// enough: it does not know that its peers refuse it, or how far behind it is.
+    pub fn is_sound(&self, node: &Report) -> bool {
+        let vouches = |(leader, log): (&Report, &LogReport)| {
+            let is_linked = |process: &Process| !process.unreachable.contains(&node.name);
+            log.leader && log.sound.contains(&node.name) && leader.process.iter().all(is_linked)
+        };
+        node.is_serving() && (!node.name.is_log() || self.logs().any(vouches))
     }
 
-    /// Whether there is a leader, and a projection through which to reach it.
+    /// Whether writes are taken, and every node is sound.
+    pub fn is_whole(&self) -> bool {
+        self.takes_writes() && self.nodes.iter().all(|node| self.is_sound(node))
+    }
+
+    /// Whether there is a leader that can date entries, and a projection through which to reach it.
     pub fn takes_writes(&self) -> bool {
         let serving_projection = |node: &Report| !node.name.is_log() && node.is_serving();
-        self.leader().is_some() && self.nodes.iter().any(serving_projection)
+        self.logs().any(|(_, log)| log.leader && !log.clocks_disagree)
+            && self.nodes.iter().any(serving_projection)
     }
 }
 

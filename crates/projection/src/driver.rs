@@ -288,6 +288,7 @@ impl Projection {
             horizon: desk.view().horizon(),
             commit: desk.commit(),
             staleness: desk.staleness(shared.host.now()),
+            is_cut_off: desk.is_cut_off(shared.host.now()),
             apply_rate,
             source,
             leader: desk.leader(),

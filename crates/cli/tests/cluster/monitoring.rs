@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use daybook_cluster::{KeyFile, Peer};
+use daybook_node::report::NodeState;
 
 use rustix::process::{Signal, kill_process};
 
@@ -89,4 +90,14 @@ async fn replicas_do_not_echo_each_others_busy_notices_after_a_large_entry() {
     let per_second = (writes().await - before) as f64 / started.elapsed().as_secs_f64();
     // A tick's busy notice goes over six connections, a hundred times a second.
     assert!(per_second < 3000.0, "{per_second} writes a second");
+}
+
+#[tokio::test]
+async fn a_projection_that_has_lost_the_log_is_unavailable_until_it_is_back() {
+    let cluster = Cluster::up(1, 1).await;
+    let log = cluster.pid("log1").await;
+    kill_process(log, Signal::STOP).unwrap();
+    cluster.await_state("proj1", NodeState::Unavailable).await;
+    kill_process(log, Signal::CONT).unwrap();
+    cluster.await_whole().await;
 }

@@ -58,17 +58,29 @@ impl Clock {
 
     /// What each peer bears out. A silent one's clock is carried forward on this replica's, which
     /// may drift. That uses up the tolerance, so after five seconds it has no say.
-    fn ranges(&self, now: Time) -> impl Iterator<Item = RangeInclusive<Offset>> {
-        self.0.values().filter_map(move |&(bounds, heard)| {
+    fn ranges(&self, now: Time) -> impl Iterator<Item = (LogId, RangeInclusive<Offset>)> {
+        self.0.iter().filter_map(move |(&id, &(bounds, heard))| {
             let tolerance =
                 TOLERANCE_MICROS - (now.since(heard) / DRIFT_DIVISOR).as_micros() as i64;
-            (tolerance >= 0).then(|| bounds.bears_out(tolerance))
+            (tolerance >= 0).then(|| (id, bounds.bears_out(tolerance)))
         })
     }
 
     /// How many peers' clocks have a say.
     pub fn witnesses(&self, now: Time) -> usize {
         self.ranges(now).count()
+    }
+
+    /// While a majority agrees, the clocks that could be part of none. `me` is this replica.
+    pub fn outliers(&self, me: LogId, now: Now, majority: usize) -> Vec<LogId> {
+        let own = offset(now.wall, now.time);
+        let own = (me, Bounds { least: own, most: own }.bears_out(TOLERANCE_MICROS));
+        let all: Vec<_> = self.ranges(now.time).chain([own]).collect();
+        let meeting = |a: &RangeInclusive<Offset>| {
+            all.iter().filter(|(_, b)| a.start() <= b.end() && b.start() <= a.end()).count()
+        };
+        let outliers = all.iter().filter(|(_, range)| meeting(range) < majority);
+        self.read(now, majority).map_or(Vec::new(), |_| outliers.map(|(id, _)| *id).collect())
     }
 
     /// The time nearest to this replica's own that `majority` clocks bear out, if there is one.
@@ -79,7 +91,7 @@ impl Clock {
         let own = offset(now.wall, now.time);
         let own_range = Bounds { least: own, most: own }.bears_out(TOLERANCE_MICROS);
         let ranges: SmallVec<[_; MAX_REPLICAS]> =
-            self.ranges(now.time).chain([own_range]).collect();
+            self.ranges(now.time).map(|(_, range)| range).chain([own_range]).collect();
         let is_agreed = |it: &Offset| ranges.iter().filter(|r| r.contains(it)).count() >= majority;
         let agreed = Some(own).filter(is_agreed).or_else(|| {
             let ends = ranges.iter().flat_map(|range| [*range.start(), *range.end()]);
@@ -155,6 +167,26 @@ mod tests {
             // This machine runs 2% slow, so the live peer's right clock gains on it.
             hear(&mut clock, PEERS[1], ms, 0, ms / 50);
             assert!(error(&clock, ms, 0).is_none_or(|it| (it - ms / 50).abs() <= 100), "{ms}");
+        }
+    }
+
+    #[test]
+    fn a_clock_is_an_outlier_once_it_could_not_agree_with_a_right_one() {
+        let outliers = |delay, own: i64, peers| {
+            let mut clock = Clock::default();
+            hear(&mut clock, PEERS[0], 1000, delay, 0);
+            hear(&mut clock, PEERS[1], 1000, delay, peers);
+            let ms = 1000 + 2 * delay;
+            clock.outliers(LogId(0), Now { time: time(ms), wall: wall(ms + own) }, 2)
+        };
+        for delay in [0, 1, 50, 200, 5000] {
+            assert_eq!(outliers(delay, 0, 0), [], "{delay}");
+            assert_eq!(outliers(delay, 0, HOUR), [PEERS[1]], "{delay}");
+        }
+        for wrong_by in [-250, 250] {
+            assert_eq!(outliers(1, 0, wrong_by), [PEERS[1]]);
+            assert_eq!(outliers(1, wrong_by, 0), [LogId(0)]);
+            assert_eq!(outliers(1, wrong_by, -wrong_by), [], "no clock is known to be right");
         }
     }
 

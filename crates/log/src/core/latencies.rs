@@ -218,6 +218,14 @@ impl Latencies {
         (is_better && !core.latencies.carries_large_entry(now)).then_some(best.member.id)
     }
 
+    /// Whether that replica, which may be this one, would help to commit an entry.
+    pub fn is_ready(core: &Core, id: LogId) -> bool {
+        match id == core.config.id {
+            true => Self::with_own(core, 0) > 0,
+            false => Self::ready(core).any(|it| it.member.id == id),
+        }
+    }
+
     /// The peers that would help to commit an entry.
     fn ready(core: &Core) -> impl Iterator<Item = &Heard> {
         core.latencies.live(core.now.time).filter(|it| it.ping.is_ready && core.counts(it.member))

@@ -13,7 +13,7 @@ use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
 use super::streak::Streak;
 use crate::ClientId;
-use crate::core::{Core, Member};
+use crate::core::{Core, Latencies, Member};
 use crate::message::Ack;
 use crate::serve::{Appender, KeyTable, Sequencer};
 
@@ -160,6 +160,17 @@ impl Leader {
             heard_at: core.now.time,
         };
         self.followers.iter().filter_map(|follower| follower.report).chain([own])
+    }
+
+    /// The replicas that an operator may rely on while another is away. Quorums do not use it.
+    pub fn sound(&self, core: &Core) -> Vec<LogId> {
+        let is_sound = |it: &Report| {
+            core.counts(it.member)
+                && core.now.time.since(it.heard_at) < Self::patience(core)
+                && it.durable >= self.incarnations_at
+                && Latencies::is_ready(core, it.member.id)
+        };
+        self.reports(core).filter(is_sound).map(|report| report.member.id).collect()
     }
 
     fn has_quorum(&self, core: &Core, test: impl Fn(&Report) -> bool) -> bool {

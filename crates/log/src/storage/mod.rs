@@ -198,8 +198,11 @@ impl Storage {
 
     /// Whether its disk has room, and has not hung.
     pub fn can_write(&self, now: Time) -> bool {
-        let is_hung = self.writing_since.is_some_and(|since| now.since(since) >= HUNG_WRITE);
-        !self.is_stalled() && !is_hung
+        !self.is_stalled() && !self.is_hung(now)
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.writing_since.is_some_and(|since| now.since(since) >= HUNG_WRITE)
     }
 
     /// Whether sealing, which has work that it can do, has fallen behind the writes.

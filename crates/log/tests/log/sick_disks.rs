@@ -140,3 +140,22 @@ fn a_slow_disk_stays_confirmed_if_the_replica_that_would_replace_it_has_just_die
     cluster.run(2000);
     assert!(cluster.status(slow).confirmed);
 }
+
+#[test]
+fn the_leader_calls_no_full_hung_or_cut_off_replica_sound() {
+    let cut_off: fn(&mut Cluster, usize) = |cluster, machine| cluster.split(&[machine]);
+    for sicken in [fill, hang, cut_off] {
+        let mut cluster = Cluster::running(3, 1);
+        cluster.write(20);
+        let [leader, sick, ..] = cluster.cast();
+        assert_eq!(cluster.status(leader).sound.len(), 3);
+        sicken(&mut cluster, sick);
+        cluster.write(20);
+        cluster.run(2500);
+        let (sound, status) = (cluster.status(leader).sound, cluster.status(sick));
+        assert!(sound.len() == 2 && !sound.contains(&cluster.machines[sick].id), "{sound:?}");
+        assert!(status.confirmed && status.sound.is_empty());
+        let is_hung = cluster.machines[sick].write_ms == HUNG_MS;
+        assert_eq!(status.troubles.contains(&Trouble::DiskHung), is_hung);
+    }
+}

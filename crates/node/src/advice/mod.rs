@@ -34,7 +34,8 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
             "Start them with `daybook up`, or with `daybook node` on each machine.",
         )];
     }
-    let mut found = Vec::from_iter(quorum(survey));
+    let mut found = Vec::from_iter(expiry(survey));
+    found.extend(quorum(survey));
     found.extend(entry_times(survey));
     found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
     found.extend(down(survey));
@@ -84,7 +85,15 @@ fn names(survey: &Survey, test: impl Fn(&Report) -> bool) -> Vec<Peer> {
 }
 
 fn is_running(node: &Report) -> bool {
-    matches!(node.state, NodeState::Serving | NodeState::Recovering)
+    matches!(node.state, NodeState::Serving | NodeState::Recovering | NodeState::Unavailable)
+}
+
+fn expiry(survey: &Survey) -> Option<Advice> {
+    let expired = names(survey, |node| node.process.iter().any(Process::has_expired_certificate));
+    let remedy = "Run `daybook renew`, unless the clock there is wrong.";
+    let wrong =
+        format!("A certificate has expired, so no connection opens, on {}.", list(&expired));
+    (!expired.is_empty()).then(|| advice(wrong, remedy))
 }
 
 fn quorum(survey: &Survey) -> Option<Advice> {
@@ -207,7 +216,18 @@ fn condition(node: &Report, survey: &Survey) -> Option<Advice> {
             ),
             format!("{wait} Stop no other log replica until it is serving."),
         )),
-        (Some(log), _) if survey.leader().is_some() => hindrance(name, log, commit),
+        // `expiry` says it.
+        _ if node.process.iter().any(Process::has_expired_certificate) => None,
+        (Some(log), _) if node.is_serving() && survey.leader().is_some() => {
+            hindrance(name, log, commit).or_else(|| unsoundness(node, survey))
+        }
+        (_, Some(projection)) if node.state == NodeState::Unavailable => Some(advice(
+            format!(
+                "{name} has not been level with the log for {} s, and refuses clients.",
+                projection.staleness_ms? / 1000
+            ),
+            "If the log takes writes, check its network to the log replicas, its processor and its disk.",
+        )),
         (_, Some(projection)) if projection.sheds_clients => Some(advice(
             format!("{name} cannot answer in time, and sends its clients to other projections."),
             "Check its disk, its processor and its network. It takes clients again by itself.",
@@ -250,6 +270,13 @@ fn hindrance(name: Peer, log: &LogReport, commit: u64) -> Option<Advice> {
         Some(_) => return None,
     };
     Some(advice(wrong, "Check its network, its processor and its disk. No write is lost."))
+}
+
+fn unsoundness(node: &Report, survey: &Survey) -> Option<Advice> {
+    let wrong = format!("{} runs, but the leader cannot count on it to commit.", node.name);
+    let remedy = "If this lasts, check its network and its disk, and that it has its newest \
+                  bundle. Stop no other log replica until `daybook status --wait` passes.";
+    (!survey.is_sound(node)).then(|| advice(wrong, remedy))
 }
 
 fn down(survey: &Survey) -> Option<Advice> {
@@ -303,9 +330,18 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
             "Free some or enlarge the disk. A full node stops writing, and loses nothing.",
         ),
         (
-            having(&|p| p.certificate_expires < now + RENEW_WITHIN_SECONDS),
+            having(&|p| {
+                p.certificate_expires < now + RENEW_WITHIN_SECONDS && !p.has_expired_certificate()
+            }),
             "A certificate expires within 30 days on",
             "Run `daybook renew`. No node needs to stop.",
+        ),
+        (
+            names(survey, |node| {
+                survey.logs().any(|(_, log)| log.leader && log.wrong_clocks.contains(&node.name))
+            }),
+            "The clock is too far from the other log replicas' to help date entries on",
+            "Set it by NTP, before you stop another log replica. Writes need a majority of clocks that agree.",
         ),
         (
             having(&|p| p.clock.abs_diff(now) > CLOCK_SKEW_SECONDS),

@@ -22,6 +22,9 @@ fn healthy() -> Survey {
         let (leader, term) = (number == 1, Some(1));
         let log = LogReport {
             clock_problem: None,
+            clocks_disagree: false,
+            wrong_clocks: Vec::new(),
+            sound: (1..=5).filter(|_| leader).map(|n| format!("log{n}").parse().unwrap()).collect(),
             tree: None,
             quorum_round_trip_us: Some(900),
             slow: false,
@@ -50,6 +53,42 @@ fn the_leaders_trouble_with_the_time_is_passed_on() {
     let RoleReport::Log(log) = &mut survey.nodes[0].role else { unreachable!() };
     log.clock_problem = Some("writes are refused".into());
     assert_eq!(advise(&survey, 1)[0].wrong, "log1: writes are refused.");
+}
+
+fn leaders_report(survey: &mut Survey) -> &mut LogReport {
+    let RoleReport::Log(log) = &mut survey.nodes[0].role else { unreachable!() };
+    log
+}
+
+#[test]
+fn a_replica_is_sound_only_on_the_leaders_word() {
+    let mut survey = healthy();
+    assert!(survey.is_whole());
+    leaders_report(&mut survey).sound.pop();
+    assert!(!survey.is_whole() && survey.is_sound(&survey.nodes[3]));
+    assert_eq!(wrongs(&survey), ["log5 runs, but the leader cannot count on it to commit."]);
+
+    let mut survey = healthy();
+    survey.nodes[0].process.as_mut().unwrap().unreachable = vec!["log5".parse().unwrap()];
+    assert!(!survey.is_whole());
+}
+
+#[test]
+fn one_wrong_clock_is_named_and_clocks_that_stop_writes_leave_the_cluster_not_whole() {
+    let mut survey = healthy();
+    leaders_report(&mut survey).wrong_clocks = vec!["log2".parse().unwrap()];
+    assert!(survey.is_whole() && wrongs(&survey)[0].ends_with("to help date entries on log2."));
+    leaders_report(&mut survey).clocks_disagree = true;
+    assert!(!survey.is_whole());
+}
+
+#[test]
+fn an_expired_certificate_is_not_said_to_expire_soon() {
+    let mut survey = healthy();
+    survey.nodes.iter_mut().flat_map(|node| &mut node.process).for_each(|it| it.clock = DAY);
+    survey.nodes[5].state = NodeState::Unavailable;
+    survey.nodes[5].process.as_mut().unwrap().certificate_expires = DAY - 1;
+    assert_eq!(wrongs(&survey), ["A certificate has expired, so no connection opens, on proj1."]);
 }
 
 fn unconfirm(node: &mut Report, last: u64) {

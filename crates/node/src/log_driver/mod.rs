@@ -14,7 +14,7 @@ mod sender;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_cluster::{Event, KeyFile, Membership, Network};
+use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, OWN_WAIT_LIMIT, Query};
 use daybook_format::{LogId, Position};
@@ -97,8 +97,9 @@ impl LogHandle {
         let status = self.status();
         let serving = status.confirmed && status.role != Role::Mending;
         // `status` works out the rest from all the replicas' reports.
-        let own =
-            |trouble: &&Trouble| matches!(trouble, Trouble::DiskFull | Trouble::Damaged { .. });
+        let own = |trouble: &&Trouble| {
+            matches!(trouble, Trouble::DiskFull | Trouble::DiskHung | Trouble::Damaged { .. })
+        };
         let of_time =
             |it: &&Trouble| matches!(it, Trouble::ClocksDisagree | Trouble::DatedAhead { .. });
         Condition {
@@ -117,6 +118,9 @@ impl LogHandle {
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
+                clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),
+                wrong_clocks: status.wrong_clocks.iter().copied().map(Peer::Log).collect(),
+                sound: status.sound.iter().copied().map(Peer::Log).collect(),
                 blank_disks: status.blank_disks(),
                 tree: Some(self.tree.status()),
             }),

@@ -148,6 +148,7 @@ impl ProjectionHandle {
     pub fn condition(&self, address: &Address) -> Condition {
         let status = self.projection.status();
         let (state, problem) = match &status.state {
+            State::Serving if status.is_cut_off => (NodeState::Unavailable, self.health.problem()),
             State::Serving if self.engine.is_upgraded() => {
                 (NodeState::Serving, self.health.problem())
             }

@@ -144,6 +144,12 @@ impl Desk {
         self.serving(position).filter(|_| lately || planted("endless-freshness"))
     }
 
+    /// Whether a login would fail. One that finds the view stale asks the log, so a very short
+    /// `freshness` alone stops nobody.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.staleness(now).is_none_or(|age| age >= self.freshness.max(Duration::from_secs(2)))
+    }
+
     /// A query whose footprint no poll would carry would only run twice.
     pub fn for_early_read(&self) -> Option<&View> {
         self.serving(Position::ORIGIN).filter(|_| self.commit_points.has_room_for_footprint())
