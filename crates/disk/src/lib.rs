@@ -15,6 +15,12 @@ mod sim;
 pub use real::{RealDisk, Waiting};
 pub use sim::{SimDisk, WriteFault};
 
+/// Whether a failure to open or read says that the file itself is spoiled: a bad sector, or an
+/// inode that the file system finds corrupt. A lack of descriptors, memory or rights does not.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
+}
+
 pub trait Disk: Debug + Send + Sync {
     /// Makes an empty file, replacing any of that name. Open handles keep the old contents.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;

@@ -240,7 +240,10 @@ impl Folder {
     }
 
     pub fn read_small(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        self.disk.read(name).map_err(|cause| io_error(name, cause))
+        self.disk.read(name).map_err(|cause| match daybook_disk::is_damage(&cause) {
+            true => StoreError::Damaged { file: name.into(), problem: cause.to_string() },
+            false => io_error(name, cause),
+        })
     }
 
     pub fn remove_small(&self, name: &str) -> Result<()> {
@@ -337,7 +340,7 @@ impl StoredFile {
         match cause.kind() {
             io::ErrorKind::NotFound => self.damaged("it is missing"),
             io::ErrorKind::UnexpectedEof => self.damaged("it is too short"),
-            _ if cause.raw_os_error() == Some(libc::EIO) => self.damaged(cause),
+            _ if daybook_disk::is_damage(&cause) => self.damaged(cause),
             _ => io_error(self.file.id, cause),
         }
     }

@@ -87,7 +87,11 @@ impl Export {
 
 /// The layout of an import that a restart cut short, if there is one.
 pub(crate) fn unfinished(folder: &Arc<Folder>, installed: Option<&[u8]>) -> Result<Option<Layout>> {
-    let Some(manifest) = folder.read_small(IMPORT)? else { return Ok(None) };
+    let manifest = match folder.read_small(IMPORT) {
+        Ok(Some(manifest)) => manifest,
+        Ok(None) | Err(StoreError::Damaged { .. }) => return Ok(None),
+        Err(error) => return Err(error),
+    };
     if installed == Some(&manifest) {
         return folder.remove_small(IMPORT).map(|()| None);
     }

@@ -131,6 +131,14 @@ impl SimDisk {
         offset < contents.cached.len() as u64
     }
 
+    /// From now on that file fails to open, as with a damaged inode. One that replaces it is sound.
+    pub fn spoil_inode(&self, name: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let inode = state.find(name)?;
+        state.spoiled.push(inode);
+        Ok(())
+    }
+
     fn alive(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.0.lock();
         state.check_alive(state.life)?;
@@ -154,7 +162,11 @@ impl Disk for SimDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let state = self.alive()?;
-        Ok(Arc::new(SimFile { disk: self.clone(), life: state.life, inode: state.find(name)? }))
+        let inode = state.find(name)?;
+        if state.spoiled.iter().any(|it| Arc::ptr_eq(it, &inode)) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        Ok(Arc::new(SimFile { disk: self.clone(), life: state.life, inode }))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -44,6 +44,8 @@ pub(super) struct State {
     pub crashed: bool,
     pub fail_next_sync: bool,
     pub fail_next_read: bool,
+    /// Files that no longer open, under any name.
+    pub spoiled: Vec<Inode>,
     pub next_write_fault: Option<WriteFault>,
     pub capacity_bytes: Option<u64>,
 }
@@ -62,6 +64,7 @@ impl State {
             crashed: false,
             fail_next_sync: false,
             fail_next_read: false,
+            spoiled: Vec::new(),
             next_write_fault: None,
             capacity_bytes: None,
         }

@@ -12,9 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Slice, Stamp};
 use super::parsed::Parsed;
-use super::segment::{
-    Index, Layout, Segment, open_if_present, read_span, remove_if_present, sync_folder,
-};
+use super::segment::{Index, Layout, Segment, read_span, remove_if_present, sync_folder};
 use crate::incarnations::Incarnations;
 use crate::{LogError, record};
 
@@ -89,7 +87,7 @@ pub fn read_footer(segment: &Segment, file: &dyn File) -> Result<Option<Footer>,
 
 /// The footer's summary, or `None` if there is no file or no sound footer.
 pub fn read_summary(disk: &dyn Disk, segment: &Segment) -> Result<Option<Summary>, LogError> {
-    let Some(file) = open_if_present(disk, &segment.name())? else { return Ok(None) };
+    let Some(file) = segment.file(disk)? else { return Ok(None) };
     Ok(read_footer(segment, &*file)?.map(|footer| footer.summary))
 }
 
@@ -126,7 +124,7 @@ pub fn read_blocks(
     max_bytes: usize,
 ) -> Option<Vec<Block>> {
     let name = segment.name();
-    let file = open_if_present(disk, &name).ok()??;
+    let file = segment.file(disk).ok()??;
     let index = read_footer(segment, &*file).ok()??.index;
     let mut spans = index.spans_from(wanted.start.next());
     let Range { start, end } = spans.next()?;

@@ -16,8 +16,6 @@ use super::frame::{self, Frame, Slice};
 use super::sealed;
 use crate::LogError;
 
-/// The system's code for a sector that cannot be read.
-const EIO: i32 = 5;
 const PAGE_BYTES: usize = 4096;
 
 /// The file that holds `after + 1..=last`.
@@ -192,7 +190,7 @@ impl Segment {
         max_bytes: usize,
     ) -> Result<Stretch, LogError> {
         let (name, wanted) = (self.name(), after.next().min(last));
-        let file = open_if_present(disk, &name)?.ok_or_else(|| self.damaged(wanted))?;
+        let file = self.file(disk)?.ok_or_else(|| self.damaged(wanted))?;
         let footer;
         let index = match (&self.layout, index) {
             (Layout::Open { index, .. }, _) | (_, Some(index)) => index,
@@ -222,10 +220,23 @@ impl Segment {
         Ok(Stretch { before, entries: Batch::new(joiner.bytes.into()), after })
     }
 
+    /// Its file, to read. A sealed one that is too damaged to open counts as missing, and so is
+    /// fetched again. An open one does not, since its absence would pass for the end of the log.
+    pub fn file(&self, disk: &dyn Disk) -> Result<Option<std::sync::Arc<dyn File>>, LogError> {
+        match open_if_present(disk, &self.name()) {
+            Err(LogError::Io { source, .. })
+                if self.is_sealed() && daybook_disk::is_damage(&source) =>
+            {
+                Ok(None)
+            }
+            file => file,
+        }
+    }
+
     /// The file's bytes, or none if it is missing.
     pub fn read_whole(&self, disk: &dyn Disk) -> Result<Vec<u8>, LogError> {
         let name = self.name();
-        let Some(file) = open_if_present(disk, &name)? else { return Ok(Vec::new()) };
+        let Some(file) = self.file(disk)? else { return Ok(Vec::new()) };
         read_span(&*file, &name, 0..file.size().map_err(LogError::io("read", &name))?)
     }
 
@@ -327,7 +338,7 @@ pub fn sync_folder(disk: &dyn Disk) -> Result<(), LogError> {
 /// Reads part of a file. What is missing or unreadable comes back as zeros, for checksums to judge.
 pub fn read_span(file: &dyn File, name: &str, span: Range<u64>) -> Result<Vec<u8>, LogError> {
     let is_damage = |error: &io::Error| {
-        error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(EIO)
+        error.kind() == io::ErrorKind::UnexpectedEof || daybook_disk::is_damage(error)
     };
     let mut bytes = vec![0; span.end.saturating_sub(span.start) as usize];
     let pages = match file.read_at(span.start, &mut bytes) {

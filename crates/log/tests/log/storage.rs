@@ -108,6 +108,26 @@ fn damage_that_no_other_replica_ever_held_is_given_up() {
 }
 
 #[test]
+fn a_sealed_file_that_does_not_open_is_replaced_while_running_and_at_a_start() {
+    let mut cluster = Cluster::running(3, 2);
+    cluster.write(600);
+    let [_, running, starting, ..] = cluster.cast();
+    cluster.kill(starting);
+    for machine in [running, starting] {
+        let disk = &cluster.machines[machine].disk;
+        let sealed = files(disk, ".sealed");
+        disk.spoil_inode(if machine == running { &sealed[0] } else { sealed.last().unwrap() })
+            .unwrap();
+    }
+    cluster.start(starting);
+    cluster.heal_and_check();
+    assert_eq!(cluster.status(running).counters.segments_repaired, 1);
+    for disk in [running, starting].map(|it| &cluster.machines[it].disk) {
+        assert!(files(disk, ".sealed").iter().all(|name| disk.open(name).is_ok()));
+    }
+}
+
+#[test]
 fn every_replica_may_be_damaged_in_a_different_place() {
     let mut cluster = Cluster::running(3, 2);
     cluster.write(600);

@@ -77,6 +77,22 @@ fn a_damaged_manifest_is_refused_until_erased() {
 }
 
 #[test]
+fn an_unreadable_manifest_is_damage_and_an_unreadable_import_is_ignored() {
+    let (mut node, model) = filled(1, 200);
+    node.disk.replace("import", b"any").unwrap();
+    node.disk.spoil_inode("import").unwrap();
+    node.reopen();
+    check_all(&node.store.view(), &model).unwrap();
+
+    node.disk.spoil_inode("manifest").unwrap();
+    let error = Store::open(Arc::new(node.disk.clone()), Options::tiny()).unwrap_err();
+    assert!(names(&error, "manifest"));
+    Store::erase(&node.disk).unwrap();
+    node.reopen();
+    assert!(node.store.is_under_repair());
+}
+
+#[test]
 fn a_full_disk_stops_writing_and_freeing_space_is_enough() {
     for seed in 0..30 {
         let (mut node, mut model) = (Node::new(seed), Model::new(seed));
