@@ -13,6 +13,8 @@ pub(crate) struct Contacts {
     connected: BTreeSet<LogId>,
     /// When a leader last answered an ask, however late.
     leader_heard_at: Time,
+    /// When each replica last answered that it does not lead.
+    redirected_at: BTreeMap<LogId, Time>,
     /// When part of a long answer last came from each replica.
     bytes_heard_at: BTreeMap<LogId, Time>,
 }
@@ -30,9 +32,16 @@ impl Contacts {
         self.leader_heard_at = now;
     }
 
-    /// With a connection, the asks may only be waiting behind a large proposal.
+    pub fn hear_redirect(&mut self, now: Time, log: LogId) {
+        self.redirected_at.insert(log, now);
+    }
+
+    /// With a connection, the asks may only be waiting behind a large proposal. A new leader holds
+    /// them until it is informed, but it answered while it stood.
     pub fn has_lost(&self, now: Time, leader: LogId) -> bool {
-        !self.connected.contains(&leader) && now.since(self.leader_heard_at) >= OUT_OF_REACH
+        let redirected_at = self.redirected_at.get(&leader).copied().unwrap_or_default();
+        !self.connected.contains(&leader)
+            && now.since(self.leader_heard_at.max(redirected_at)) >= OUT_OF_REACH
     }
 
     pub fn hear_bytes(&mut self, now: Time, log: LogId) {

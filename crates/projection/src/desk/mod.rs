@@ -291,6 +291,7 @@ impl Desk {
     /// leader is told too, since it may hear the asks whose answers are lost.
     pub fn redirected(&mut self, now: Time, follower: LogId, leadership: Leadership) {
         self.heard_of(leadership);
+        self.contacts.hear_redirect(now, follower);
         if let Some(leader) = leadership.leader.filter(|_| leadership == self.leadership)
             && self.commit_points.silence(now) >= OUT_OF_REACH
             && self.contacts.has_lost(now, leader)
