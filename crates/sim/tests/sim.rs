@@ -5,6 +5,9 @@ use daybook_sim::{SCENARIOS, Tally, campaign, run, run_script};
 
 const FIXED_SEEDS: std::ops::Range<u64> = 0..300;
 
+/// Each scenario runs on seeds 1 to this.
+const SCENARIO_SEEDS: u64 = 5;
+
 /// Paths that those seeds are too few to reach. Larger campaigns do.
 const MOST_UNREACHED: usize = 8;
 
@@ -42,13 +45,17 @@ fn seeds_cross_position_two_to_the_thirty_second() {
 
 #[test]
 fn every_scenario_prints_what_its_script_says() {
-    let scenario = |number: u64| SCENARIOS[number as usize];
+    let scenario = |number: u64| SCENARIOS[(number / SCENARIO_SEEDS) as usize];
+    let seed = |number: u64| 1 + number % SCENARIO_SEEDS;
     campaign(
-        0..SCENARIOS.len() as u64,
-        |number| run_script(scenario(number).1, 1, false),
+        0..SCENARIOS.len() as u64 * SCENARIO_SEEDS,
+        |number| run_script(scenario(number).1, seed(number), false),
         |number, report| {
-            let name = scenario(number).0;
-            assert_eq!(report.violation, None, "replay: daybook sim --scenario {name} --seed 1");
+            let (name, seed) = (scenario(number).0, seed(number));
+            assert_eq!(
+                report.violation, None,
+                "replay: daybook sim --scenario {name} --seed {seed}"
+            );
             true
         },
     );

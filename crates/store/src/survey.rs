@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use daybook_format::{KeyRange, Op};
+use daybook_format::{KeyRange, Op, probe};
 
 use crate::live::{Live, ROUND_KEYS};
 use crate::source::Window;
@@ -56,6 +56,7 @@ impl Survey {
             };
             top.key().clone_into(&mut reached);
             if top.op() == Op::Delete && intruder.is_none() {
+                probe::reached("store-survey-paused");
                 self.starts.insert(range.start);
                 self.long_steps += 1;
                 return Ok(Progress::Worked);

@@ -97,7 +97,8 @@ impl Story<'_> {
         let statement = match command.name {
             "read" => {
                 let at = self.read_at(command);
-                return self.world.read(index, at, Question::Row(row), Pace::Random);
+                let pace = command.duration("within").map_or(Pace::Random, |_| Pace::Prompt);
+                return self.world.read(index, at, Question::Row(row), pace);
             }
             "read-entry" => {
                 let position = self.position(command.required("at"));

@@ -44,6 +44,7 @@ impl Story<'_> {
                     });
                 }
             }
+            "kill-candidates" => self.kill_candidates(command),
             "verify" => {
                 self.world.check_whole();
                 self.print("every projection commits, and equals the model");
@@ -65,6 +66,22 @@ impl Story<'_> {
         self.print(if elected { "elected" } else { "no leader" });
     }
 
+    /// Kills whichever replica stands next, so many times. Each but the last starts again at once.
+    fn kill_candidates(&mut self, command: &Command<'_>) {
+        let candidate = |world: &World| {
+            let mut replicas = world.logs.iter().map(|it| it.replica.as_ref());
+            replicas.position(|it| it.is_some_and(|it| it.status().counters.elections_started > 0))
+        };
+        for left in (0..command.required_number::<u32>("count")).rev() {
+            self.wait_for(command.line, |world| candidate(world).is_some());
+            let node = Node::Log(candidate(self.world).expect("one has stood"));
+            self.world.stop(node, false);
+            if left > 0 {
+                self.world.start(node);
+            }
+        }
+    }
+
     fn await_state(&mut self, command: &Command<'_>) {
         let state = command.required("until");
         for node in self.nodes(command.target()) {
@@ -82,8 +99,6 @@ impl Story<'_> {
                 (Node::Log(index), "refilling") => {
                     world.logs[index].sealed_segments() > sealed_before
                 }
-                (Node::Log(index), "standing") => (world.logs[index].replica.as_ref())
-                    .is_some_and(|it| it.status().counters.elections_started > 0),
                 (Node::Projection(index), _) => world.is_in_state(index, state, commit),
                 _ => panic!("a log replica is never {state}"),
             });

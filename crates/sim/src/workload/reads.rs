@@ -35,6 +35,8 @@ pub enum Question {
 #[derive(Clone, Copy)]
 pub enum Pace {
     Random,
+    /// As `Random`, but the reader never rests, so all of the time taken is the cluster's.
+    Prompt,
     /// Step 0 is before its cursor opens, and step `n` is after `n` rows.
     PauseAt {
         step: usize,
@@ -169,7 +171,7 @@ impl Auditor {
 
     /// Most fresh reads that are short enough run before they are confirmed, as a session's do.
     fn read_early(&mut self, projection: &Projection, found: &mut Vec<Row>) -> Option<EarlyRead> {
-        let is_early = self.at == ReadAt::Fresh && matches!(self.pace, Pace::Random);
+        let is_early = self.at == ReadAt::Fresh && matches!(self.pace, Pace::Random | Pace::Prompt);
         let early = projection.early_read().filter(|_| is_early && self.rng.random_bool(0.8))?;
         let rows = match &self.question {
             Question::Row(row) => early.get(&row_key(*row)).map(|version| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_format::{KeyRange, Op, Position, Space};
+use daybook_format::{KeyRange, Op, Position, Space, probe};
 use daybook_store::{Options, Progress, Reader};
 use rand::Rng;
 
@@ -119,4 +119,5 @@ fn scans_match_the_model_as_gaps_are_made_filled_and_recovered() {
             }
         }
     }
+    assert!(probe::take_reached().contains_key("store-survey-paused"));
 }
