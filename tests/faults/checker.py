@@ -91,11 +91,15 @@ def main() -> None:
     )
     parser.add_argument("--catch-up-slack", type=float, default=0, help="and to promise 5's bound")
     parser.add_argument("--show", type=int, default=3, help="violations to print for each rule")
+    parser.add_argument("--judge-all", action="store_true", help="fail if a rule judged nothing")
     options = parser.parse_args()
     gc.disable()  # Millions of objects, and no cycles among them.
     findings = check(load(options.record), options.slack, options.catch_up_slack)
     report(findings, Rule, options.show)
-    sys.exit(1 if findings.violations else 0)
+    idle = findings.idle() if options.judge_all else []
+    for rule in idle:
+        print(f"VIOLATION {rule} judged nothing")
+    sys.exit(1 if findings.violations or idle else 0)
 
 
 if __name__ == "__main__":

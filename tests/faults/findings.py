@@ -49,3 +49,7 @@ class Findings:
         if not holds:
             self.violations[rule].append(" ".join([problem, *map(str, evidence)]))
         return holds
+
+    def idle(self) -> list[Rule]:
+        """The rules that had nothing to judge, and so could not have failed."""
+        return [rule for rule in Rule if not self.judged[rule]]

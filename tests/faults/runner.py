@@ -34,6 +34,7 @@ def torment(cluster: Cluster, options: argparse.Namespace) -> list[str]:
         time.sleep(options.calm)
         if options.upgrade_to:
             nemesis.upgrade_one(options.upgrade_to)
+    time.sleep(options.last_calm)
     return []
 
 
@@ -72,6 +73,7 @@ def add_fault_options(parser: argparse.ArgumentParser) -> None:
         "--durations", type=float, nargs="+", default=[0.3, 1, 3, 7, 14], help="of a fault"
     )
     parser.add_argument("--calm", type=float, default=5, help="seconds between faults")
+    parser.add_argument("--last-calm", type=float, default=0, help="more seconds after the last")
     parser.add_argument(
         "--faults", nargs="+", default=["usual"], metavar="NAME", help="nemesis.py's, or its groups"
     )
@@ -86,6 +88,7 @@ def main() -> None:
     parser.add_argument("--projections", type=int, default=12)
     parser.add_argument("--slack", default="1", help="see checker.py")
     parser.add_argument("--catch-up-slack", default="0", help="see checker.py")
+    parser.add_argument("--judge-all", action="store_true", help="see checker.py")
     parser.add_argument("--processes", type=int, default=3, help="of clients")
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
     parser.add_argument("--probes", action="store_true", help="see recorder.py")
@@ -99,6 +102,7 @@ def main() -> None:
         print("VIOLATION", problem, flush=True)
     command = [sys.executable, str(HERE / "checker.py"), str(options.dir / "record")]
     command += ["--slack", options.slack, "--catch-up-slack", options.catch_up_slack]
+    command += ["--judge-all"] * options.judge_all
     checked = subprocess.run(command, check=False)
     sys.exit(1 if problems else checked.returncode)
 

@@ -30,8 +30,10 @@ from record import (
     load,
 )
 from statements import AUDITOR, FIRST_PASSWORD, GAP, INSPECTOR, LOOKOUT, TILLS
+from timing import stale_after
 
 SLACK = 30
+RECORD = "the record of this statement to be saved"
 Doctor = Callable[[Record], None]
 DOCTORS: list[tuple[Rule, Doctor]] = []
 
@@ -668,6 +670,29 @@ def test_a_repair_may_report_no_durable_position(original: bytes) -> None:
     record = pickle.loads(original)
     report_at_end(record, DAMAGE, None, None, 10**9)
     assert Rule.MONOTONIC not in check(record, SLACK, SLACK).violations
+
+
+def test_a_slack_longer_than_every_wait_limit_leaves_a_rule_idle(original: bytes) -> None:
+    assert Rule.BYSTANDER in check(pickle.loads(original), SLACK, SLACK).idle()
+
+
+@pytest.mark.parametrize(
+    ("role", "awaited", "is_wrong"),
+    [("admin", "a fresh commit point", True), (LOOKOUT, RECORD, True), ("admin", RECORD, False)],
+)
+def test_only_a_strict_role_may_be_refused_a_position_that_is_fresh(
+    original: bytes, role: str, awaited: str, is_wrong: bool
+) -> None:
+    record = pickle.loads(original)
+    read = find(record, mode="position")
+    read = replace(read, role=role, outcome="YD003", message=f"waited 1s for {awaited}")
+    read.ended, record.operations = read.began + 0.1, [read]
+    for sample in record.samples:
+        sample.state, sample.staleness_ms, sample.position = "serving", 0, read.at
+        sample.began = sample.ended
+    findings = Findings()
+    stale_after(History(record, findings), findings, slack=1)
+    assert (Rule.STALE_AFTER in findings.violations) == is_wrong
 
 
 def test_every_rule_has_a_doctored_record() -> None:

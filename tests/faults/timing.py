@@ -9,7 +9,7 @@ from statistics import median
 from findings import Findings, Rule
 from history import History, Peak
 from record import GAVE_UP, HEALED, LOST, MAINTENANCE, OK, Operation
-from statements import NOTES_AT_ONCE, is_phased, takes_locks
+from statements import NOTES_AT_ONCE, SYNCED_ROLES, is_phased, takes_locks
 
 STALE_AFTER_SECONDS = 10
 #: A leader's clock is held within 100 ms of the median, and the machines' may differ by 50 ms.
@@ -54,9 +54,15 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
         if operation.outcome == OK:
             fresh = min(ages) <= STALE_AFTER_SECONDS + slack
             findings.expect(Rule.STALE_AFTER, fresh, "answered:", operation, samples)
-        elif operation.at <= (samples[0].position or 0):
+        elif operation.at <= (samples[0].position or 0) and not _awaited_its_record(operation):
             stale = ages[0] + operation.ended - samples[0].began > STALE_AFTER_SECONDS - slack
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
+
+
+def _awaited_its_record(operation: Operation) -> bool:
+    """A strict role's answer needs a commit, whatever its position. Other rules judge that wait."""
+    is_strict = operation.role not in SYNCED_ROLES
+    return is_strict and "for the record of this statement" in operation.message
 
 
 def calm_periods(history: History) -> Iterator[tuple[float, float]]:
