@@ -8,10 +8,10 @@
 **Cause.** Brackets, letter case and boundaries were left to the library, and those tokens to the parser.
 
 **Fix.** `pattern_syntax.rs` reads brackets itself, and writes each letter's other cases. For a boundary, marks in the text are replaced by symbols of
-the same length before the search; a pattern that could tell the two apart is refused. `EXISTS` gets brackets before an operator, and `U&"` is refused.
+the same length before the search (see `W34-word-pattern-refused.md`). `EXISTS` gets brackets before an operator, and `U&"` is refused.
 
-**What failed.** Making `[[:upper:]]` all letters under `~*`, as PostgreSQL does, changed the digest of `frozen_rules.rs`. That class keeps its meaning.
+**What failed.** Making `[[:upper:]]` all letters under `~*`, as PostgreSQL does, changed the digest of `frozen_rules.rs`. It was done later, once stored definitions kept their reading.
 
 **Tests.** `small_library_differences`, and `tests/differential/test_readings.py`.
 
-**Cost.** Such patterns give other answers in stored views and checks too. A stored `NOT EXISTS` keeps its meaning.
+**Cost.** Such patterns gave other answers in stored views and checks too, until `W34-stored-forms-read-anew.md`. A stored `NOT EXISTS` keeps its meaning.

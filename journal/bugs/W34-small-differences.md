@@ -7,7 +7,7 @@ statements, and stored text keeps its meaning. The binder's `Purpose` says which
 
 | Form | Cause | Now |
 |---|---|---|
-| `NULLIF` widened a `real` or a date | PostgreSQL has `=` across those types, and Daybook casts | It keeps the type. An older view's column is cast to its declared type |
+| `NULLIF` widened a `real` or a date | PostgreSQL has `=` across those types, and Daybook casts | It keeps the type. Older definitions: `W34-stored-forms-read-anew.md` |
 | `r IN (19.99, 20, r + 1)` | Constants shared a type only if all items were constant | They always do |
 | `'now'` in a default, check or view | Read at each use; PostgreSQL reads it once | Refused. Nobody means once |
 | `GROUP BY (g)` took the output | Brackets hid the name | Refused if the two differ |

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use daybook_format::{Position, Space};
-use daybook_value::Type;
+use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -47,6 +47,8 @@ pub struct Column {
     pub default: Option<String>,
     /// The time zone that the constants in `default` were written in.
     pub default_zone: String,
+    #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
+    pub default_reading: Reading,
     pub identity: Option<Identity>,
     /// The name of the identity's sequence. Releases before 0.3.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -128,6 +130,8 @@ pub struct Check {
     pub expression: String,
     /// The time zone that its constants were written in.
     pub zone: String,
+    #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
+    pub reading: Reading,
     /// It was added `NOT VALID`, so rows from before then may break it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub not_valid: bool,
@@ -187,6 +191,7 @@ impl Column {
             not_null: false,
             default: None,
             default_zone: String::new(),
+            default_reading: Reading::First,
             identity: None,
             sequence: None,
             comment: None,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Space;
-use daybook_value::Type;
+use daybook_value::{Reading, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{Relation, Table};
@@ -18,6 +18,8 @@ pub struct View {
     /// The time zone that its query works in: its author's. Empty, for UTC, if 0.2.0 stored it.
     #[serde(default)]
     pub zone: String,
+    #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
+    pub reading: Reading,
     /// One for each column of the query, in order. These names replace the query's.
     pub columns: Vec<ViewColumn>,
     /// What the names in `sql` meant when it was written.

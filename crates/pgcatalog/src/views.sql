@@ -101,7 +101,8 @@ SELECT 'daybook'::name AS constraint_catalog, 'public'::name AS constraint_schem
        END AS position_in_unique_constraint
 FROM pg_constraint
 JOIN pg_class c ON c.oid = conrelid
-JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+WHERE contype IN ('p', 'u', 'f');
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT 'daybook'::name AS table_catalog, 'public'::name AS table_schema, relname AS table_name,

@@ -17,6 +17,7 @@ mod json;
 pub mod key;
 mod layout;
 mod numeric;
+mod reading;
 pub mod setting;
 mod store_error;
 pub mod text;
@@ -35,5 +36,6 @@ pub use functions::{
 pub use json::Json;
 pub use layout::{Column, Layout};
 pub use numeric::Numeric;
+pub use reading::Reading;
 pub use types::{Element, Precision, Type};
 pub use value::{MAX_VALUE_BYTES, Text, Value};

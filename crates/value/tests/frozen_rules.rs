@@ -2,7 +2,7 @@
 //! and Unicode's letters. An upgrade that changes one would change the bytes of answers already
 //! given, so it must fail here. Do not record new digests: `docs/types.md` says why.
 
-use daybook_value::{Context, Function, TimeZone, Timestamp, Type, Value, text};
+use daybook_value::{Context, Function, Reading, TimeZone, Timestamp, Type, Value, text};
 use sha2::{Digest, Sha256};
 
 fn call(name: &str, args: &[(Type, Value)], context: &Context) -> Value {
@@ -55,10 +55,18 @@ fn every_character_keeps_its_case_and_class() {
     }
     let classes = ["alpha", "upper", "lower", "space", "word", "punct", "cntrl"];
     let others = classes.map(|class| format!("[^[:{class}:]]+"));
-    for pattern in others.into_iter().chain(["(?i)[^[:upper:]]+".to_owned()]) {
-        let rest = [pattern.as_str(), "", "g"].map(|text| (Type::Text, text.into()));
-        let args = [std::slice::from_ref(&all), &rest].concat();
-        digest.update(call("regexp_replace", &args, &context).as_str().unwrap());
+    let members = |pattern: &str, reading| {
+        let replace = Function::resolve("regexp_replace", &[Type::Text; 4]).unwrap().under(reading);
+        replace.apply(&[all.1.clone(), pattern.into(), "".into(), "g".into()], &context).unwrap()
+    };
+    let any_case = "(?i)[^[:upper:]]+";
+    for pattern in others.iter().map(String::as_str).chain([any_case]) {
+        let first = members(pattern, Reading::First);
+        digest.update(first.as_str().unwrap());
+        // Where case is ignored, the second reading takes a class of one case for all letters.
+        let expected =
+            if pattern == any_case { members(&others[0], Reading::First) } else { first };
+        assert!(members(pattern, Reading::Second) == expected, "{pattern}");
     }
     assert_eq!(
         hex::encode(digest.finalize()),

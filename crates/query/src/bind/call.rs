@@ -215,7 +215,7 @@ impl Binder<'_> {
         // integers, floats, or dates and timestamps, so those keep their own.
         let is_kept = ty == left.ty.base()
             || ty.is_integer() && left.ty.is_integer()
-            || super::coerce::widens(left.ty, ty);
+            || super::coerce::widens(left.ty, ty) && !self.reading().is_first();
         let ty = if is_kept { left.ty } else { ty };
         let result = self.copy(left)?;
         let result = self.coerce(result, ty, Coercion::Implicit)?;
@@ -284,7 +284,7 @@ impl Binder<'_> {
         args: &[&ast::Expr],
     ) -> Result<(SetFunction, Vec<Expr>)> {
         let args = self.bind_exprs(args.iter().copied())?;
-        let mut function = SetFunction::resolve(name, &types_of(&args))?;
+        let mut function = SetFunction::resolve(name, &types_of(&args))?.under(self.reading());
         function.zone = self.own_zone(function.dependence);
         let args = self.coerce_all(args, function.args.iter().copied())?;
         Ok((function, args))

@@ -216,6 +216,7 @@ impl Binder<'_> {
             .with_hint("Text sorts by its bytes without COLLATE."));
         }
         let args = self.coerce_all(args, function.args.iter().copied())?;
+        let function = function.under(self.reading());
         Ok(Typed { ty: function.result, expr: Expr::Call { function: self.zoned(function), args } })
     }
 

@@ -66,7 +66,9 @@ fn is_row(call: &ast::Function) -> bool {
 impl Binder<'_> {
     fn test(&mut self, symbol: &str, left: Type, right: Type) -> Result<(Test, [Type; 2])> {
         Ok(match resolve_test(symbol, left, right)? {
-            (Test::Call(function), types) => (Test::Call(self.zoned(function)), types),
+            (Test::Call(function), types) => {
+                (Test::Call(self.zoned(function.under(self.reading()))), types)
+            }
             comparison => comparison,
         })
     }
@@ -174,6 +176,7 @@ impl Binder<'_> {
         let types: Vec<_> = [input.ty].into_iter().chain(fixed).collect();
         let mut parts = Vec::new();
         if types.len() > 2
+            && (!self.reading().is_first() || items.iter().all(is_fixed))
             && let Ok(ty) = shared_type("IN", &types).map(Type::base)
             && ty.array().is_some()
         {

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Privileges, RoleId, Table, View};
 use daybook_format::Space;
-use daybook_value::{Coercion, Result, SqlError, SqlState, Text, TimeZone, Type};
+use daybook_value::{Coercion, Reading, Result, SqlError, SqlState, Text, TimeZone, Type};
 use sqlparser::ast;
 
 pub use self::call::is_value_word;
@@ -89,6 +89,7 @@ pub struct Binder<'a> {
     /// Whether the item being bound is on a side of a full join.
     in_full_join: bool,
     purpose: Purpose,
+    reading: Reading,
 }
 
 /// What the text being bound is.
@@ -269,12 +270,24 @@ impl<'a> Binder<'a> {
             has_ascii_collation: false,
             in_full_join: false,
             purpose: Purpose::Statement,
+            reading: Reading::LATEST,
         }
     }
 
     #[must_use]
     pub fn with_purpose(self, purpose: Purpose) -> Self {
         Self { purpose, ..self }
+    }
+
+    #[must_use]
+    pub fn with_reading(self, reading: Reading) -> Self {
+        Self { reading, ..self }
+    }
+
+    /// That of the text being bound. A view has its own, whoever reads it.
+    fn reading(&self) -> Reading {
+        let outside = if self.views.is_empty() { self.reading } else { Reading::LATEST };
+        self.stored_view().map_or(outside, |view| view.reading)
     }
 
     fn purpose(&self) -> Purpose {

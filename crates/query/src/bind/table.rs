@@ -137,22 +137,9 @@ impl Binder<'_> {
         self.views.push(view);
         let ctes = std::mem::take(&mut self.ctes);
         let query = self.apart(0, |binder| binder.settled_query(&syntax));
-        let query = query.and_then(|query| self.as_declared(query));
         self.ctes = ctes;
         self.views.pop();
         query
-    }
-
-    /// A view from when `NULLIF` widened its result keeps the types that it was created with.
-    fn as_declared(&mut self, mut query: Query) -> Result<Query> {
-        let Some(view) = self.stored_view().cloned() else { return Ok(query) };
-        for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
-            if super::coerce::widens(column.value.ty, declared.ty) {
-                column.value.expr = self.assign(column.value.clone(), declared.ty)?;
-                column.value.ty = declared.ty;
-            }
-        }
-        Ok(query)
     }
 
     /// A query as an item of FROM.

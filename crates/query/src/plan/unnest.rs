@@ -12,7 +12,7 @@ use crate::{Comparison, Expr, Slot, Subquery};
 const LISTED_ROWS: f64 = 20_000.0;
 
 impl Planner<'_> {
-    /// Afterwards no inner member is a join or has conditions of its own.
+    /// Afterwards no inner member has conditions of its own, or is a join that can be taken apart.
     pub(super) fn flatten(self, join: Join) -> Result<Join> {
         let mut flat = Join::default();
         self.splice(join, &mut flat)?;
@@ -30,7 +30,9 @@ impl Planner<'_> {
         if member.kind == JoinKind::Inner {
             let on = std::mem::take(&mut member.on);
             match member.node {
-                Node::Join(inner) => crate::with_stack(|| self.splice(inner, flat))?,
+                Node::Join(inner) if !draws_by_row(&inner) => {
+                    crate::with_stack(|| self.splice(inner, flat))?
+                }
                 _ => flat.members.push(member),
             }
             return on.into_iter().try_for_each(|condition| self.add_condition(condition, flat));
@@ -95,6 +97,17 @@ impl Planner<'_> {
             }
         }
     }
+}
+
+/// Whether it draws values for each of its rows. Taken apart, it would draw for other items' too.
+fn draws_by_row(join: &Join) -> bool {
+    let mut conditions = join.members.iter().flat_map(|member| &member.on).chain(&join.filter);
+    let reads_earlier = |place: usize| {
+        let free = join.members[place].node.free(&[]);
+        join.members[..place].iter().any(|earlier| !earlier.node.filled().is_disjoint(&free))
+    };
+    conditions.any(Expr::is_volatile)
+        || (1..join.members.len()).any(|it| join.members[it].node.draws() && reads_earlier(it))
 }
 
 fn member_of(query: &Subquery, kind: JoinKind, on: Vec<Expr>) -> Member {

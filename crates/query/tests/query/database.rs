@@ -67,6 +67,7 @@ impl Database {
                         name,
                         sql,
                         zone: String::new(),
+                        reading: daybook_value::Reading::LATEST,
                         columns,
                         sources,
                         renamed: Default::default(),

@@ -12,6 +12,8 @@ mod like;
 mod math;
 mod number_format;
 mod pattern;
+mod pattern_first;
+mod pattern_marks;
 mod pattern_syntax;
 mod quote;
 pub(crate) mod resolve;
@@ -30,7 +32,7 @@ pub use self::quote::{KEYWORDS, quote_identifier, quote_literal};
 use self::resolve::{Registry, Syntax};
 pub use self::set::SetFunction;
 use crate::value::guarded;
-use crate::{Context, Dependence, Result, Type, Value};
+use crate::{Context, Dependence, Reading, Result, Type, Value};
 
 pub type ScalarFn = fn(&[Value], &Context) -> Result<Value>;
 
@@ -47,7 +49,7 @@ static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         like::register,
         math::register,
         number_format::register,
-        pattern::register,
+        pattern::register::<false>,
         quote::register,
         string::register,
         time::register,
@@ -55,6 +57,13 @@ static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         time_reading::register,
     ];
     families.iter().for_each(|register| register(&mut registry));
+    registry
+});
+
+/// The functions that differ under [`Reading::First`].
+static FIRST_SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
+    let mut registry = Scalars::default();
+    pattern::register::<true>(&mut registry);
     registry
 });
 
@@ -77,6 +86,8 @@ pub struct Function {
     pub strict: bool,
     pub dependence: Dependence,
     pub zone: crate::OwnZone,
+    /// The latest, unless `call` is that of an earlier one.
+    pub reading: Reading,
     pub call: ScalarFn,
 }
 
@@ -103,8 +114,21 @@ impl Function {
             strict,
             dependence,
             zone: None,
+            reading: Reading::LATEST,
             call,
         })
+    }
+
+    /// The function that a definition with this reading means.
+    #[must_use]
+    pub fn under(self, reading: Reading) -> Self {
+        if reading.is_first()
+            && let Ok(found) = FIRST_SCALARS.resolve(self.name, &self.args, Syntax::Function)
+            && found.args == self.args
+        {
+            return Self { reading, call: found.signature.body, ..self };
+        }
+        self
     }
 
     /// Calls the function, minding `strict`.
@@ -141,6 +165,9 @@ impl Function {
 
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        self.name == other.name && self.args == other.args && self.zone == other.zone
+        self.name == other.name
+            && self.args == other.args
+            && self.zone == other.zone
+            && self.reading == other.reading
     }
 }

@@ -10,9 +10,9 @@ use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
 use super::like::escape_character;
-use super::pattern_syntax::{Translation, invalid, translate};
+use super::pattern_syntax::{self, Translation, invalid};
 use super::resolve::params::*;
-use super::{ScalarFn, Scalars};
+use super::{ScalarFn, Scalars, pattern_first};
 use crate::value::check_size;
 use crate::{Result, SqlError, Value};
 
@@ -20,31 +20,51 @@ use crate::{Result, SqlError, Value};
 const CACHED_PATTERNS: usize = 16;
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 
-pub(super) fn register(r: &mut Scalars) {
+/// `FIRST`, here and below, says that patterns are under [`crate::Reading::First`].
+pub(super) fn register<const FIRST: bool>(r: &mut Scalars) {
     for pair in [[TEXT, TEXT], [BPCHAR, TEXT]] {
-        r.add("~", pair, BOOL, f!(|s: &str, pattern: &str| is_match(s, pattern, None)?));
-        r.add("!~", pair, BOOL, f!(|s: &str, pattern: &str| !is_match(s, pattern, None)?));
-        r.add("~*", pair, BOOL, f!(|s: &str, pattern: &str| is_match(s, pattern, Some("i"))?));
-        r.add("!~*", pair, BOOL, f!(|s: &str, pattern: &str| !is_match(s, pattern, Some("i"))?));
+        r.add("~", pair, BOOL, f!(|s: &str, pattern: &str| is_match::<FIRST>(s, pattern, None)?));
+        r.add("!~", pair, BOOL, f!(|s: &str, pattern: &str| !is_match::<FIRST>(s, pattern, None)?));
+        r.add(
+            "~*",
+            pair,
+            BOOL,
+            f!(|s: &str, pattern: &str| is_match::<FIRST>(s, pattern, Some("i"))?),
+        );
+        r.add(
+            "!~*",
+            pair,
+            BOOL,
+            f!(|s: &str, pattern: &str| !is_match::<FIRST>(s, pattern, Some("i"))?),
+        );
     }
     let with_flags: [(_, _, ScalarFn); 3] = [
-        ("regexp_like", BOOL, f!(|s: &str, p: &str, flags: Option<&str>| is_match(s, p, flags)?)),
-        ("regexp_match", TEXTS, f!(|s: &str, p: &str, flags: Option<&str>| groups(s, p, flags)?)),
+        (
+            "regexp_like",
+            BOOL,
+            f!(|s: &str, p: &str, flags: Option<&str>| is_match::<FIRST>(s, p, flags)?),
+        ),
+        (
+            "regexp_match",
+            TEXTS,
+            f!(|s: &str, p: &str, flags: Option<&str>| groups::<FIRST>(s, p, flags)?),
+        ),
         (
             "regexp_split_to_array",
             TEXTS,
-            f!(|s: &str, p: &str, flags: Option<&str>| split(s, p, flags)?),
+            f!(|s: &str, p: &str, flags: Option<&str>| split::<FIRST>(s, p, flags)?),
         ),
     ];
     for (name, result, body) in with_flags {
         r.add(name, [TEXT; 3], result, body).optional(1);
     }
     let first_group: ScalarFn =
-        f!(|s: &str, p: &str| groups(s, p, None)?.and_then(|g| g.into_iter().next()));
+        f!(|s: &str, p: &str| groups::<FIRST>(s, p, None)?.and_then(|g| g.into_iter().next()));
     r.add("substring", [TEXT; 2], TEXT, first_group);
-    let count: ScalarFn = f!(|s: &str, p: &str| Pattern::get(p, "")?.matches(s)?.count() as i64);
+    let count: ScalarFn =
+        f!(|s: &str, p: &str| Pattern::get::<FIRST>(p, "")?.matches(s)?.count() as i64);
     r.add("regexp_count", [TEXT; 2], INT4, count);
-    let body: ScalarFn = f!(|s: &str, p: &str, new: &str, flags: Option<&str>| replace(
+    let body: ScalarFn = f!(|s: &str, p: &str, new: &str, flags: Option<&str>| replace::<FIRST>(
         s,
         p,
         new,
@@ -59,6 +79,7 @@ pub(super) fn register(r: &mut Scalars) {
 struct Pattern {
     source: String,
     flags: String,
+    is_first: bool,
     translation: Translation,
     /// Finds where the first match starts.
     first: Regex,
@@ -67,17 +88,26 @@ struct Pattern {
 }
 
 impl Pattern {
-    fn get(source: &str, flags: &str) -> Result<Rc<Self>> {
+    fn get<const FIRST: bool>(source: &str, flags: &str) -> Result<Rc<Self>> {
         thread_local!(static RECENT: RefCell<Vec<Rc<Pattern>>> = const { RefCell::new(Vec::new()) });
         RECENT.with_borrow_mut(|recent| {
-            if let Some(known) = recent.iter().find(|p| p.source == source && p.flags == flags) {
+            if let Some(known) = recent
+                .iter()
+                .find(|p| p.source == source && p.flags == flags && p.is_first == FIRST)
+            {
                 return Ok(known.clone());
             }
-            let translation = read(source, flags)?;
+            let translation = read::<FIRST>(source, flags)?;
             let first = compile(&translation, MatchKind::LeftmostFirst)?;
             let (source, flags) = (source.to_owned(), flags.to_owned());
-            let pattern =
-                Rc::new(Self { source, flags, translation, first, longest: OnceCell::new() });
+            let pattern = Rc::new(Self {
+                source,
+                flags,
+                is_first: FIRST,
+                translation,
+                first,
+                longest: OnceCell::new(),
+            });
             recent.truncate(CACHED_PATTERNS - 1);
             recent.insert(0, pattern.clone());
             Ok(pattern)
@@ -94,7 +124,7 @@ impl Pattern {
                 self.longest.get_or_init(|| compiled)
             }
         };
-        let (mut from, searched) = (Some(0), self.translation.text_to_search(text)?);
+        let (mut from, searched) = (Some(0), self.translation.text_to_search(text));
         Ok(std::iter::from_fn(move || {
             let text = &*searched;
             let start = self.first.find(Input::new(text).range(from?..))?.start();
@@ -112,7 +142,7 @@ impl Pattern {
     }
 }
 
-fn read(source: &str, flags: &str) -> Result<Translation> {
+fn read<const FIRST: bool>(source: &str, flags: &str) -> Result<Translation> {
     if source.len() > MAX_PATTERN_BYTES {
         return Err(SqlError::limit(format!(
             "a pattern may have at most {MAX_PATTERN_BYTES} bytes"
@@ -135,6 +165,7 @@ fn read(source: &str, flags: &str) -> Result<Translation> {
             }
         };
     }
+    let translate = if FIRST { pattern_first::translate } else { pattern_syntax::translate };
     translate(source, ignores_case)
 }
 
@@ -148,23 +179,31 @@ fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
     })
 }
 
-fn is_match(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
-    let pattern = Pattern::get(pattern, flags.unwrap_or(""))?;
-    Ok(pattern.first.is_match(&*pattern.translation.text_to_search(text)?))
+fn is_match<const FIRST: bool>(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
+    let pattern = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?;
+    Ok(pattern.first.is_match(&*pattern.translation.text_to_search(text)))
 }
 
 /// The first match's groups, or the whole match if the pattern has none.
-fn groups(text: &str, pattern: &str, flags: Option<&str>) -> Result<Option<Vec<Value>>> {
-    let first = Pattern::get(pattern, flags.unwrap_or(""))?.matches(text)?.next();
+fn groups<const FIRST: bool>(
+    text: &str,
+    pattern: &str,
+    flags: Option<&str>,
+) -> Result<Option<Vec<Value>>> {
+    let first = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?.matches(text)?.next();
     Ok(first.map(|captures| {
         let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
         groups.map(|span| span.map(|span| &text[span]).into()).collect()
     }))
 }
 
-pub(super) fn split(text: &str, pattern: &str, flags: Option<&str>) -> Result<Vec<Value>> {
+pub(super) fn split<const FIRST: bool>(
+    text: &str,
+    pattern: &str,
+    flags: Option<&str>,
+) -> Result<Vec<Value>> {
     let (mut parts, mut from) = (Vec::new(), 0);
-    let pattern = Pattern::get(pattern, flags.unwrap_or(""))?;
+    let pattern = Pattern::get::<FIRST>(pattern, flags.unwrap_or(""))?;
     for found in pattern.matches(text)?.filter_map(|captures| captures.get_match()) {
         if found.end() > from && found.start() < text.len() {
             check_size(parts.len() * size_of::<Value>())?;
@@ -176,10 +215,17 @@ pub(super) fn split(text: &str, pattern: &str, flags: Option<&str>) -> Result<Ve
     Ok(parts)
 }
 
-fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
+fn replace<const FIRST: bool>(
+    text: &str,
+    pattern: &str,
+    replacement: &str,
+    flags: &str,
+) -> Result<String> {
     let most = if flags.contains('g') { usize::MAX } else { 1 };
     let (mut out, mut from) = (String::new(), 0);
-    for captures in Pattern::get(pattern, &flags.replace('g', ""))?.matches(text)?.take(most) {
+    for captures in
+        Pattern::get::<FIRST>(pattern, &flags.replace('g', ""))?.matches(text)?.take(most)
+    {
         let Some(found) = captures.get_match() else { break };
         out.push_str(&text[from..found.start()]);
         from = found.end();

@@ -7,14 +7,27 @@ use std::ops::RangeInclusive;
 use std::str::Chars;
 use std::sync::LazyLock;
 
-use regex_automata::meta::Regex;
-
+use super::pattern_marks::StandIns;
 use crate::{Result, SqlError, SqlState};
 
-#[derive(Default)]
 pub(super) struct Translation {
     pub syntax: String,
     pub is_lazy: bool,
+    pub stand_ins: Option<StandIns>,
+}
+
+impl Translation {
+    /// Every character keeps its place.
+    pub fn text_to_search<'a>(&self, text: &'a str) -> Cow<'a, str> {
+        self.stand_ins.as_ref().map_or(text.into(), |stand_ins| stand_ins.put_in(text))
+    }
+}
+
+#[derive(Default)]
+struct Draft {
+    syntax: String,
+    is_lazy: bool,
+    stand_ins: Option<StandIns>,
     ignores_case: bool,
     has_boundary: bool,
     /// The characters beyond ASCII that it names, other than by class.
@@ -37,7 +50,16 @@ pub(super) fn invalid(problem: impl std::fmt::Display) -> SqlError {
 pub(super) fn translate(source: &str, ignores_case: bool) -> Result<Translation> {
     let (source, ignores_case) =
         source.strip_prefix("(?i)").map_or((source, ignores_case), |it| (it, true));
-    let (mut out, mut rest) = (Translation { ignores_case, ..Default::default() }, source.chars());
+    let mut out = draft(source, Draft { ignores_case, ..Draft::default() })?;
+    if out.has_boundary {
+        let stand_ins = Some(StandIns::new(&out.named)?);
+        out = draft(source, Draft { ignores_case, stand_ins, ..Draft::default() })?;
+    }
+    Ok(Translation { syntax: out.syntax, is_lazy: out.is_lazy, stand_ins: out.stand_ins })
+}
+
+fn draft(source: &str, mut out: Draft) -> Result<Draft> {
+    let mut rest = source.chars();
     while let Some(character) = rest.next() {
         let ahead = rest.as_str();
         match character {
@@ -71,7 +93,7 @@ pub(super) fn translate(source: &str, ignores_case: bool) -> Result<Translation>
     Ok(out)
 }
 
-impl Translation {
+impl Draft {
     fn push_character(&mut self, character: char) {
         self.syntax.push('[');
         self.push_range(character..=character);
@@ -80,31 +102,32 @@ impl Translation {
 
     /// Writes members of a bracket expression.
     fn push_range(&mut self, range: RangeInclusive<char>) {
-        let mut push = |first: char, last: char| {
+        let push = |syntax: &mut String, first: char, last: char| {
             let [first, last] = [first, last].map(u32::from);
-            write!(self.syntax, "\\x{{{first:x}}}-\\x{{{last:x}}}")
-                .expect("memory takes any write");
+            write!(syntax, "\\x{{{first:x}}}-\\x{{{last:x}}}").expect("memory takes any write");
         };
-        push(*range.start(), *range.end());
+        match self.stand_ins.as_ref().filter(|_| !range.end().is_ascii()) {
+            Some(stand_ins) => self.syntax.push_str(&stand_ins.members(&range)),
+            None => push(&mut self.syntax, *range.start(), *range.end()),
+        }
         if self.ignores_case {
             let others = other_cases(&range).filter(|other| !range.contains(other));
-            others.for_each(|other| push(other, other));
+            others.for_each(|other| push(&mut self.syntax, other, other));
         }
         self.named.extend((!range.end().is_ascii()).then_some(range));
     }
 
     /// Reads what follows a `[`.
     fn push_brackets(&mut self, rest: &mut Chars<'_>) -> Result<()> {
-        let (start, source) = (self.syntax.len(), rest.as_str());
         self.syntax.push('[');
         self.syntax.extend(rest.as_str().starts_with('^').then(|| rest.next()).flatten());
         loop {
-            match member(rest)? {
+            match member(rest, self.ignores_case)? {
                 Item::Other(syntax) => self.syntax.push_str(&syntax),
                 Item::Character(first) => match rest.as_str().strip_prefix('-') {
                     Some(after) if !after.starts_with(']') => {
                         *rest = after.chars();
-                        match member(rest)? {
+                        match member(rest, self.ignores_case)? {
                             Item::Character(last) if first <= last => self.push_range(first..=last),
                             _ => return Err(invalid("invalid character range")),
                         }
@@ -114,39 +137,9 @@ impl Translation {
             }
             if rest.as_str().starts_with(']') {
                 self.syntax.extend(rest.next());
-                let written = &source[..source.len() - rest.as_str().len()];
-                if self.ignores_case
-                    && ["[:upper:]", "[:lower:]"].iter().any(|it| written.contains(it))
-                {
-                    self.syntax.insert_str(start, "(?i:");
-                    self.syntax.push(')');
-                }
                 return Ok(());
             }
         }
-    }
-
-    /// The library's word boundary takes marks and joiners for letters. Each is replaced by a symbol
-    /// of its length, which is in the same classes.
-    pub fn text_to_search<'a>(&self, text: &'a str) -> Result<Cow<'a, str>> {
-        static NOT_LETTERS: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(&format!(r"[\w--[{WORD}]]")).expect("it is valid"));
-        let mut searched = Cow::Borrowed(text);
-        if !self.has_boundary || text.is_ascii() {
-            return Ok(searched);
-        }
-        for found in NOT_LETTERS.find_iter(text) {
-            let symbol = ["\u{2de}", "\u{2603}", "\u{1f3b5}"][found.len() - 2];
-            let is_in =
-                |range: &RangeInclusive<char>, it: &str| it.chars().all(|c| range.contains(&c));
-            if self.named.iter().any(|it| is_in(it, symbol) != is_in(it, &text[found.range()])) {
-                return Err(SqlError::unsupported(
-                    "a word boundary in a regular expression that names a mark or a joiner",
-                ));
-            }
-            searched.to_mut().replace_range(found.range(), symbol);
-        }
-        Ok(searched)
     }
 }
 
@@ -167,10 +160,10 @@ fn other_cases(range: &RangeInclusive<char>) -> impl Iterator<Item = char> {
 
 /// The members of classes, as in the locale C.UTF-8: a space that does not break is no space, and
 /// the digits of other scripts are letters.
-const SPACE: &str = r"[\s--[\x{85}\x{a0}\x{2007}\x{202f}]]";
-const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
+pub(super) const SPACE: &str = r"[\s--[\x{85}\x{a0}\x{2007}\x{202f}]]";
+pub(super) const WORD: &str = r"\p{Alphabetic}\p{Nd}_";
 
-fn class_members(class: &str) -> Result<&'static str> {
+pub(super) fn class_members(class: &str) -> Result<&'static str> {
     Ok(match class {
         ":alpha:" => r"\p{Alphabetic}[\p{Nd}--0-9]",
         ":alnum:" => r"\p{Alphabetic}\p{Nd}",
@@ -189,14 +182,15 @@ fn class_members(class: &str) -> Result<&'static str> {
     })
 }
 
-fn member(rest: &mut Chars<'_>) -> Result<Item> {
+fn member(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Item> {
     let unbalanced = || invalid("brackets [] not balanced");
     match rest.next().ok_or_else(unbalanced)? {
         '\\' => escape(rest),
         '[' if rest.as_str().starts_with([':', '.', '=']) => {
             let (class, after) = rest.as_str().split_once(']').ok_or_else(unbalanced)?;
             *rest = after.chars();
-            Ok(Item::Other(class_members(class)?.into()))
+            let is_any_letter = ignores_case && matches!(class, ":upper:" | ":lower:");
+            Ok(Item::Other(class_members(if is_any_letter { ":alpha:" } else { class })?.into()))
         }
         character => Ok(Item::Character(character)),
     }

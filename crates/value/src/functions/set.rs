@@ -7,8 +7,8 @@ use super::resolve::params::*;
 use super::resolve::{Registry, Syntax};
 use super::{array, pattern};
 use crate::{
-    Context, Dependence, Interval, Json, Numeric, Result, SqlError, TimeZone, Timestamp, Type,
-    Value,
+    Context, Dependence, Interval, Json, Numeric, Reading, Result, SqlError, TimeZone, Timestamp,
+    Type, Value,
 };
 
 type Iter = Box<dyn Iterator<Item = Result<Value>> + Send>;
@@ -70,7 +70,7 @@ static SETS: LazyLock<Registry<SetFn>> = LazyLock::new(|| {
     )?);
     r.add("string_to_table", [TEXT; 3], TEXT, body).optional(1).takes_nulls();
     let body: SetFn =
-        f!(|text: &str, p: &str, flags: Option<&str>| pattern::split(text, p, flags)?);
+        f!(|text: &str, p: &str, flags: Option<&str>| pattern::split::<false>(text, p, flags)?);
     r.add("regexp_split_to_table", [TEXT; 3], TEXT, body).optional(1);
 
     let body: SetFn =
@@ -134,6 +134,17 @@ pub struct SetFunction {
 }
 
 impl SetFunction {
+    /// The function that a definition with this reading means.
+    #[must_use]
+    pub fn under(mut self, reading: Reading) -> Self {
+        if reading.is_first() && self.name == "regexp_split_to_table" {
+            self.call = f!(|text: &str, p: &str, flags: Option<&str>| pattern::split::<true>(
+                text, p, flags
+            )?);
+        }
+        self
+    }
+
     pub fn exists(name: &str) -> bool {
         SETS.contains(name)
     }

@@ -1,7 +1,5 @@
 //! `ALTER TABLE`: its operations, one after another.
 
-use std::collections::BTreeSet;
-
 use daybook_catalog::{Relation, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
@@ -44,7 +42,52 @@ impl Editor<'_, '_> {
         // An index that is built after the commit could not take other operations back with it.
         self.run.alone &=
             operations.len() == 1 && matches!(operations[0], Op::AddConstraint { .. });
-        in_order(operations).try_for_each(|operation| self.alter(id, operation))
+        let renames = |it: &Op| {
+            matches!(
+                it,
+                Op::RenameColumn { .. } | Op::RenameConstraint { .. } | Op::RenameTable { .. }
+            )
+        };
+        if operations.iter().any(renames) || self.catalog.table_by_id(id).is_none() {
+            // PostgreSQL has no such list, and a name means what it does at its place.
+            operations.iter().try_for_each(|operation| self.alter(id, operation))?;
+        } else {
+            self.alter_drops_first(id, operations)?;
+        }
+        let is_empty = self.catalog.table_by_id(id).is_some_and(|table| table.columns.is_empty());
+        refuse_if(is_empty, "a table without columns")
+    }
+
+    /// As in PostgreSQL, what a statement drops is what was there before it, so that goes first.
+    fn alter_drops_first(&mut self, id: Space, operations: &[Op]) -> Result<()> {
+        use ast::AlterColumnOperation::{DropDefault, DropNotNull};
+        let mut rest = Vec::new();
+        for operation in operations {
+            match operation {
+                Op::DropConstraint { .. } | Op::DropColumn { .. } => {}
+                Op::AlterColumn { column_name, op: DropDefault | DropNotNull }
+                    if self.table(id).place(&identifier(column_name)).is_some() => {}
+                _ => {
+                    rest.push(operation);
+                    continue;
+                }
+            }
+            self.alter(id, operation)?;
+        }
+        // Columns come next, since one may take a dropped one's name. Their constraints wait.
+        let mut added = Vec::new();
+        for operation in &rest {
+            added.push(match operation {
+                Op::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+                    Some(self.add_new_column(id, column_def, *if_not_exists)?)
+                }
+                _ => None,
+            });
+        }
+        rest.into_iter().zip(added).try_for_each(|(operation, added)| match added {
+            Some(constraints) => constraints.iter().try_for_each(|it| self.add_constraint(id, it)),
+            None => self.alter(id, operation),
+        })
     }
 
     fn alter(&mut self, id: Space, operation: &Op) -> Result<()> {
@@ -64,12 +107,7 @@ impl Editor<'_, '_> {
                 column_def,
                 column_position: None,
             } => {
-                let (table, name) = (self.table(id), identifier(&column_def.name));
-                if table.place(&name).is_some() {
-                    let taken = check_column_name(&table, &name);
-                    return taken.or_else(|error| self.skip_if(*if_not_exists, error));
-                }
-                let constraints = self.add_column(id, column_def)?;
+                let constraints = self.add_new_column(id, column_def, *if_not_exists)?;
                 constraints.iter().try_for_each(|constraint| self.add_constraint(id, constraint))
             }
             Op::DropColumn { has_column_keyword: _, column_names, if_exists, drop_behavior } => {
@@ -99,6 +137,21 @@ impl Editor<'_, '_> {
         }
     }
 
+    /// Returns the constraints written on it, for the caller to add.
+    fn add_new_column(
+        &mut self,
+        id: Space,
+        definition: &ast::ColumnDef,
+        if_not_exists: bool,
+    ) -> Result<Vec<ast::TableConstraint>> {
+        let (table, name) = (self.table(id), identifier(&definition.name));
+        if table.place(&name).is_none() {
+            return self.add_column(id, definition);
+        }
+        check_column_name(&table, &name).or_else(|error| self.skip_if(if_not_exists, error))?;
+        Ok(Vec::new())
+    }
+
     fn rename_column(&mut self, id: Space, old: &ast::Ident, new: &ast::Ident) -> Result<()> {
         let mut table = self.table(id);
         let old = identifier(old);
@@ -118,7 +171,6 @@ impl Editor<'_, '_> {
         if table.key.contains(&place) {
             return Err(key_is_fixed("dropping a column of the primary key"));
         }
-        refuse_if(table.columns.len() == 1, "a table without columns")?;
         let (cell, name) = (table.columns[place].cell, &table.columns[place].name);
         let change = format!("drop column {name} of table {}", table.name);
         for index in table.indexes.iter().filter(|index| index.columns.contains(&place)) {
@@ -177,29 +229,6 @@ impl Editor<'_, '_> {
         self.catalog.put_relation(table);
         Ok(())
     }
-}
-
-/// As in PostgreSQL, what a statement drops is what was there before it, so that goes first.
-fn in_order(operations: &[Op]) -> impl Iterator<Item = &Op> {
-    use ast::AlterColumnOperation::{DropDefault, DropNotNull};
-    let added = operations.iter().filter_map(|operation| match operation {
-        Op::AddColumn { column_def, .. } => Some(identifier(&column_def.name)),
-        Op::RenameColumn { new_column_name, .. } => Some(identifier(new_column_name)),
-        _ => None,
-    });
-    let added: BTreeSet<_> = added.collect();
-    let is_added = |name| added.contains(&identifier(name));
-    let (first, rest): (Vec<_>, Vec<_>) =
-        operations.iter().partition(|operation| match operation {
-            Op::DropConstraint { .. } => true,
-            // Another column may have to wait, since no table is ever without one.
-            Op::DropColumn { column_names, .. } => column_names.iter().any(is_added),
-            Op::AlterColumn { column_name, op: DropDefault | DropNotNull } => {
-                !is_added(column_name)
-            }
-            _ => false,
-        });
-    first.into_iter().chain(rest)
 }
 
 fn key_is_fixed(change: &str) -> SqlError {

@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Table};
+use daybook_catalog::{Catalog, Check, Table};
 use daybook_query::{Binder, Extensions, Purpose, identifier, is_value_word, parse_expr};
-use daybook_value::{Result, Type, quote_identifier};
+use daybook_value::{Reading, Result, Type, quote_identifier};
 use sqlparser::ast::{self, AccessExpr, Expr, VisitMut, VisitorMut};
 
 use super::stored_text;
@@ -18,7 +18,7 @@ pub(super) fn stored(
     written: &Expr,
 ) -> Result<String> {
     // As written first, since it may name some other table.
-    bound(catalog, extensions, table, written, Purpose::NewDefinition)?;
+    bound(catalog, extensions, table, written, Purpose::NewDefinition, Reading::LATEST)?;
     stored_text(&unqualified(written.clone()), parse_expr)
 }
 
@@ -49,18 +49,19 @@ pub(super) fn renamed(stored: &str, old: &str, new: &str) -> Result<String> {
 pub(super) fn with_types_kept(
     catalog: &Catalog,
     extensions: &dyn Extensions,
-    stored: &str,
+    stored: &Check,
     [before, after]: [&Table; 2],
 ) -> Result<String> {
-    let mut test = parse_check(stored)?;
+    let mut test = parse_check(&stored.expression)?;
     // A parameter is given the type that a constant in its place would be.
     let mut probe = test.clone();
     each_constant(&mut probe, |number, constant| {
         *constant = Expr::value(ast::Value::Placeholder(format!("${}", number + 1)));
         Ok(())
     })?;
-    let [old, new] = [before, after]
-        .map(|table| bound(catalog, extensions, table, &probe, Purpose::StoredDefinition));
+    let [old, new] = [before, after].map(|table| {
+        bound(catalog, extensions, table, &probe, Purpose::StoredDefinition, stored.reading)
+    });
     let (old, new) = (old?, new?);
     each_constant(&mut test, |number, constant| {
         if let (Some(&Some(old)), Some(&Some(new))) = (old.get(number), new.get(number)) {
@@ -106,8 +107,10 @@ fn bound(
     table: &Table,
     test: &Expr,
     purpose: Purpose,
+    reading: Reading,
 ) -> Result<Vec<Option<Type>>> {
-    let mut binder = Binder::new(catalog, extensions, Vec::new()).with_purpose(purpose);
+    let mut binder =
+        Binder::new(catalog, extensions, Vec::new()).with_purpose(purpose).with_reading(reading);
     binder.add_table(&Arc::new(table.clone()), &table.name)?;
     binder.condition(test)?;
     Ok(binder.parameter_types().to_vec())

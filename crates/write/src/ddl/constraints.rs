@@ -4,7 +4,7 @@
 use daybook_catalog::{Action, Check, Constraint, ForeignKey, Index, Privileges, Table, Timing};
 use daybook_format::Space;
 use daybook_query::identifier;
-use daybook_value::{Result, SqlError, SqlState, Type};
+use daybook_value::{Reading, Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, TableConstraint};
 
 use super::indexes::Wanted;
@@ -145,7 +145,13 @@ impl Editor<'_, '_> {
         let mut table = self.table(id);
         limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
         let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
-        let mut check = Check { name: String::new(), expression, zone: self.zone(), not_valid };
+        let mut check = Check {
+            name: String::new(),
+            expression,
+            zone: self.zone(),
+            reading: Reading::LATEST,
+            not_valid,
+        };
         let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
         let named_after = if read.len() == 1 { &read[..] } else { &[] };
         check.name = constraint_name(&table, name.as_ref(), named_after, "check")?;

@@ -8,7 +8,8 @@ use std::fmt::Display;
 use daybook_catalog::{Check, EarlierType, Lineage, Table};
 use daybook_store::Reader;
 use daybook_value::{
-    Cast, Coercion, Precision, Result, SqlError, SqlState, Type, cell, key, quote_identifier,
+    Cast, Coercion, Precision, Reading, Result, SqlError, SqlState, Type, cell, key,
+    quote_identifier,
 };
 
 use super::columns::check_room;
@@ -35,7 +36,13 @@ impl Editor<'_, '_> {
         expression: String,
         refusal: impl FnOnce() -> SqlError,
     ) -> Result<()> {
-        let check = Check { name: String::new(), expression, zone: self.zone(), not_valid: false };
+        let check = Check {
+            name: String::new(),
+            expression,
+            zone: self.zone(),
+            reading: Reading::LATEST,
+            not_valid: false,
+        };
         let bound = bind_check(&self.catalog, self.run.extensions, table, &check)?;
         validate::all_rows(self.run, table, Rule::Check(bound.test, bound.places), |_| refusal())
     }
@@ -123,7 +130,7 @@ impl Editor<'_, '_> {
         bind_default(&self.catalog, self.run.extensions, &table.columns[place])?;
         let reading = self.checks_reading(&before, place)?;
         for number in (0..table.checks.len()).filter(|&it| reading.contains(&before.checks[it])) {
-            let (stored, tables) = (&before.checks[number].expression, [&before, &table]);
+            let (stored, tables) = (&before.checks[number], [&before, &table]);
             table.checks[number].expression =
                 checks::with_types_kept(&self.catalog, self.run.extensions, stored, tables)?;
             self.validate_check(&table, &table.checks[number], !in_place)?;

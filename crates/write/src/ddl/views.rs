@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
 use daybook_query::{identifier, is_catalog_name, parse_query};
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 
 use super::{Editor, already_exists, stored_text};
@@ -47,7 +47,10 @@ impl Editor<'_, '_> {
             return self.skip_if(*if_not_exists, already_exists(&name));
         }
         let sql = stored_text(query, parse_query)?;
-        let (mut columns, read) = self.bind_view(query)?;
+        // A definition that is only given again keeps its meaning, and so its types.
+        let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
+        let reading = same.map_or(Reading::LATEST, |old| old.reading);
+        let (mut columns, read) = self.bind_view(query, reading)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
         if was_replaced {
@@ -77,6 +80,7 @@ impl Editor<'_, '_> {
             name,
             sql,
             zone: self.zone(),
+            reading,
             columns,
             sources,
             renamed: Default::default(),
@@ -86,8 +90,12 @@ impl Editor<'_, '_> {
     }
 
     /// A query's columns, and the relations that it names itself.
-    fn bind_view(&self, query: &ast::Query) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
-        let mut binder = self.definition_binder();
+    fn bind_view(
+        &self,
+        query: &ast::Query,
+        reading: Reading,
+    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
+        let mut binder = self.definition_binder().with_reading(reading);
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;

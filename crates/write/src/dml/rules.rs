@@ -57,7 +57,7 @@ pub(crate) fn bind_check(
     table: &Table,
     check: &Check,
 ) -> Result<BoundCheck> {
-    let mut binder = stored_binder(catalog, extensions);
+    let mut binder = stored_binder(catalog, extensions).with_reading(check.reading);
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
     let test = in_zone(binder.condition(&parse_check(&check.expression)?)?, &check.zone)?;
     check_stands_alone(binder, &test, "a check constraint")?;
@@ -73,7 +73,7 @@ pub(crate) fn bind_default(
     column: &Column,
 ) -> Result<Option<Expr>> {
     let Some(text) = &column.default else { return Ok(None) };
-    let mut binder = stored_binder(catalog, extensions);
+    let mut binder = stored_binder(catalog, extensions).with_reading(column.default_reading);
     let default = in_zone(binder.expr_as(&parse_expr(text)?, column.ty)?, &column.default_zone)?;
     check_stands_alone(binder, &default, "a default")?;
     Ok(Some(default))

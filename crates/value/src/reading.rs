@@ -1,0 +1,28 @@
+//! Which rules a text of SQL is read by.
+
+use serde::{Deserialize, Serialize};
+
+/// A view, check or default is stored with the reading that it was written under, and keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reading {
+    /// `NULLIF` widens floats and dates, `IN` gives its constants one type only if it has nothing
+    /// else, and regular expressions have the library's brackets, cases and word boundaries.
+    First,
+    /// These are as in PostgreSQL.
+    Second,
+}
+
+impl Reading {
+    /// That of a new statement.
+    pub const LATEST: Self = Self::Second;
+
+    /// That of a definition that was stored without one.
+    pub fn first() -> Self {
+        Self::First
+    }
+
+    pub fn is_first(&self) -> bool {
+        *self == Self::First
+    }
+}
