@@ -1,13 +1,13 @@
-# In a correlated subquery, an item of a `FULL JOIN` draws twice (open)
+# In a correlated subquery, an item of a `FULL JOIN` drew twice
 
 **Found by** reading the fix of W29.
 
-**How it shows.** Where the join's condition tests the drawn value itself, the item's row is there twice, or not at all.
+**How it showed.** Where the join's condition tested the drawn value itself, the item's row was there twice, or not at all.
 
-**Cause.** A full join is a left join and an anti join, each with a copy of both items. `joined_factor` in `crates/query/src/bind/from.rs` keeps an item's rows only where no outer row is in sight.
+**Cause.** A full join is a left join and an anti join, each with a copy of both sides. The binder kept an item's rows for the whole statement, and so only where no outer row was in sight.
 
-**Considered, not tried.** Keeping them there too: they are kept for the whole statement, so every outer row would get the same UUID, which is worse. It needs rows that are kept for one run of a query.
+**Fix.** The full join itself keeps the rows of a side that draws, once for each of its runs. The binder's keeping of single items is gone.
 
-**Workaround.** Draw the value in the select list, above the join.
+**Tests.** `full_join_draws_twice`, and the end of `crates/write/tests/scripts/draws.test`.
 
-**Test.** `full_join_draws_twice` shows it.
+**Cost.** That whole side is held in memory, and not only the item that draws.

@@ -13,5 +13,4 @@ a lateral one that draws stay after it. A full join has two copies of each item,
 
 **Test.** `crates/write/tests/scripts/draws.test`.
 
-**Cost.** Such an item is held in memory unless it leads. In a full join inside a subquery that can see an outer row, the two copies still draw apart, so a condition
-on the drawn value itself could judge a row twice.
+**Cost.** Such an item is held in memory unless it leads. See also `W29-full-join-draws-twice.md`.

@@ -7,8 +7,9 @@ use sqlparser::ast;
 use super::coerce::shared_type;
 use super::scope::{Clause, Column, Level, Reach, Scope, find};
 use super::{Binder, Typed, check_depth, qualified_name, refuse, unsupported};
+use crate::expr::SubqueryKind;
 use crate::expr::slots_of;
-use crate::tree::{Branch, Join, JoinKind, Node};
+use crate::tree::{Branch, Generator, Join, JoinKind, Node, Source};
 use crate::{Comparison, Expr, Slot};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,20 +21,11 @@ enum Side {
 }
 
 impl Binder<'_> {
-    /// `has_target` says that the items will be joined to the table that a statement writes.
-    pub(super) fn bind_from(
-        &mut self,
-        from: &[ast::TableWithJoins],
-        has_target: bool,
-    ) -> Result<(Join, Scope)> {
+    pub(super) fn bind_from(&mut self, from: &[ast::TableWithJoins]) -> Result<(Join, Scope)> {
         check_depth(from.len() * crate::tree::STAGE_DEPTH)?;
         let (mut join, mut scope) = (Join::default(), Scope::default());
         for item in from {
-            let is_alone = from.len() == 1 && item.joins.is_empty() && !has_target;
-            let (node, names) = self.beside(&mut scope, |binder| match is_alone {
-                true => binder.factor(&item.relation),
-                false => binder.join_tree(item),
-            })?;
+            let (node, names) = self.beside(&mut scope, |binder| binder.join_tree(item))?;
             scope.extend(names)?;
             join.members.push(self.member(node, JoinKind::Inner, Vec::new())?);
         }
@@ -56,16 +48,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn join_tree(&mut self, item: &ast::TableWithJoins) -> Result<(Node, Scope)> {
-        let is_full = |it: &ast::Join| matches!(it.join_operator, ast::JoinOperator::FullOuter(_));
-        let before = self.in_full_join;
-        self.in_full_join |= item.joins.iter().any(is_full);
-        let bound = self.joins(item);
-        self.in_full_join = before;
-        bound
-    }
-
-    fn joins(&mut self, item: &ast::TableWithJoins) -> Result<(Node, Scope)> {
-        let (mut node, mut scope) = self.joined_factor(&item.relation)?;
+        let (mut node, mut scope) = self.factor(&item.relation)?;
         for join in &item.joins {
             use ast::JoinOperator as J;
             let ast::Join { relation, global: false, join_operator } = join else {
@@ -79,8 +62,7 @@ impl Binder<'_> {
                 J::FullOuter(constraint) => (Side::Full, Some(constraint)),
                 _ => return Err(unsupported(join)),
             };
-            let (right, names) =
-                self.beside(&mut scope, |binder| binder.joined_factor(relation))?;
+            let (right, names) = self.beside(&mut scope, |binder| binder.factor(relation))?;
             let on;
             (scope, on) = self.join_condition(scope, names, side, constraint)?;
             node = self.join(node, right, side, on, &scope)?;
@@ -205,6 +187,10 @@ impl Binder<'_> {
         self.count_terms(terms)?;
         let columns = scope.tables.iter().flat_map(|table| &table.columns).chain(&scope.columns);
         let slots = Vec::from_iter(slots_of(columns.map(|column| &column.value.expr)));
+        let (read, mut first) = (slots_of(&on).into_iter().chain(slots.clone()), Vec::new());
+        let read = read.unique().collect_vec();
+        let left = self.kept_if_drawn(left, &read, &mut first)?;
+        let right = self.kept_if_drawn(right, &read, &mut first)?;
         let of_left = left.filled();
         let all = slots.iter().copied().map(Expr::Slot).collect();
         let only_right =
@@ -214,27 +200,34 @@ impl Binder<'_> {
             outputs: slots.iter().map(only_right).collect(),
         };
         let matched = Branch { node: self.attach(left, right, JoinKind::Left, on)?, outputs: all };
-        Ok(Node::Append { slots, branches: vec![matched, unmatched] })
+        let both = Node::Append { slots, branches: vec![matched, unmatched] };
+        if first.is_empty() {
+            return Ok(both);
+        }
+        let members = first.into_iter().chain([both]);
+        let members = members.map(|node| self.member(node, JoinKind::Inner, Vec::new()));
+        Ok(Node::Join(Join { members: members.collect::<Result<_>>()?, filter: Vec::new() }))
     }
 
-    /// A full join has two copies of each item. So one that draws values is run
-    /// once and kept, unless it depends on a row or is inside a query that may.
-    fn joined_factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {
-        let was_volatile = std::mem::take(&mut self.is_volatile);
-        let bound = self.factor(factor);
-        let draws = self.is_volatile && self.in_full_join;
-        self.is_volatile |= was_volatile;
-        let (node, scope) = bound?;
-        let is_derived = !matches!(factor, ast::TableFactor::NestedJoin { .. })
-            && !matches!(node, Node::Scan(_));
-        if !(draws && is_derived && self.scopes().all(|outer| outer.columns.is_empty())) {
-            return Ok((node, scope));
+    /// A full join has two copies of each side. So the rows of one that draws values are made once
+    /// for each run of the join, by a node that is added to `first`, and both copies read them.
+    fn kept_if_drawn(&mut self, side: Node, read: &[Slot], first: &mut Vec<Node>) -> Result<Node> {
+        if !side.draws() {
+            return Ok(side);
         }
-        let query = super::Query { node, columns: scope.columns.clone() };
-        let Some((array, like)) = self.share(&query)? else { return Ok((query.node, scope)) };
-        let kept = self.rows_in(array, &like)?;
-        let name = scope.tables.first().map_or("", |table| &table.name);
-        Ok((kept.node, Scope::of(name, kept.columns, None)?))
+        let (run, rows, filled) = (self.new_slot("run")?, self.new_slot("rows")?, side.filled());
+        let mut slots = Vec::from_iter(read.iter().copied().filter(|slot| filled.contains(slot)));
+        // A subquery that reads no outer slot would run only once in the statement.
+        let outputs = slots.iter().chain([&run]).copied().map(Expr::Slot).collect();
+        slots.push(self.new_slot("run")?);
+        let array =
+            self.enclose(SubqueryKind::Array, Branch { node: side, outputs }, Vec::new())?;
+        let steps = [(run, Expr::NULL), (rows, array)].into_iter();
+        first.push(steps.fold(Node::Join(Join::default()), |input, step| Node::Compute {
+            input: Box::new(input),
+            assignments: vec![step],
+        }));
+        Ok(Node::Generate(Generator { source: Source::Work, args: vec![Expr::Slot(rows)], slots }))
     }
 
     fn factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {

@@ -86,8 +86,6 @@ pub struct Binder<'a> {
     zoned_views: BTreeSet<Space>,
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
-    /// Whether the item being bound is on a side of a full join.
-    in_full_join: bool,
     purpose: Purpose,
     reading: Reading,
 }
@@ -268,7 +266,6 @@ impl<'a> Binder<'a> {
             reads_history: false,
             zoned_views: BTreeSet::new(),
             has_ascii_collation: false,
-            in_full_join: false,
             purpose: Purpose::Statement,
             reading: Reading::LATEST,
         }
@@ -386,7 +383,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Target> {
         let scan = self.tables.iter().find(|scan| scan.slots == table).cloned();
         let scan = scan.ok_or_else(|| SqlError::internal("the target was never added"))?;
-        let (others, scope) = self.apart(0, |binder| binder.bind_from(from, true))?;
+        let (others, scope) = self.apart(0, |binder| binder.bind_from(from))?;
         let needed = slots_of(scope.visible().map(|column| &column.value.expr));
         self.level().scope.extend(scope)?;
         // Spare slots are taken only for a real join, so that a lookup's row stays short.

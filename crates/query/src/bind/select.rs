@@ -41,7 +41,7 @@ impl Binder<'_> {
     ) -> Result<(Query, Vec<SortKey>)> {
         refuse_foreign_clauses(select)?;
         let (mut join, scope) =
-            self.without_tables("FROM", |binder| binder.bind_from(&select.from, false))?;
+            self.without_tables("FROM", |binder| binder.bind_from(&select.from))?;
         let level = Level::new(scope, Clause::SELECT);
         let bound = self.within(level, |binder| {
             binder.name_windows(&select.named_window)?;
