@@ -25,7 +25,9 @@ def position(db: psycopg.Connection) -> int:
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE ROLE reader LOGIN PASSWORD 'pw'")
-        db.execute("CREATE TABLE rx (id INT PRIMARY KEY, note TEXT); CREATE TABLE patient (id INT PRIMARY KEY, name TEXT)")
+        db.execute(
+            "CREATE TABLE rx (id INT PRIMARY KEY, note TEXT); CREATE TABLE patient (id INT PRIMARY KEY, name TEXT)"
+        )
         db.execute("INSERT INTO rx VALUES (1, 'a'); INSERT INTO patient VALUES (1, 'ann')")
         view = "CREATE OR REPLACE VIEW v AS SELECT rx.id, p.name FROM rx JOIN patient p ON p.id = rx.id"
         db.execute(f"{view}; GRANT SELECT ON v TO reader")

@@ -29,7 +29,9 @@ def small_disks(c: Cluster) -> None:
         folder, aside = c.dir / name, c.scratch / name
         folder.rename(aside)
         folder.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=10m,mode=700", "small", folder], check=True)
+        subprocess.run(
+            ["mount", "-t", "tmpfs", "-o", "size=10m,mode=700", "small", folder], check=True
+        )
         shutil.copytree(aside, folder, dirs_exist_ok=True)
 
 

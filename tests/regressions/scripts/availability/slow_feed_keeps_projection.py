@@ -29,7 +29,10 @@ async def pump(reader, writer, sender: str | None) -> None:
         while data := await reader.read(1 << 12 if sender in slow else 1 << 18):
             for at in range(0, len(data), step := 1 << 12 if sender in slow else len(data)):
                 if sender in slow:
-                    due = max(due, time.monotonic() - 0.01) + len(data[at : at + step]) * 8 / MEGABITS / 1e6
+                    due = (
+                        max(due, time.monotonic() - 0.01)
+                        + len(data[at : at + step]) * 8 / MEGABITS / 1e6
+                    )
                     await asyncio.sleep(max(0, due - time.monotonic()))
                 writer.write(data[at : at + step])
             await writer.drain()
@@ -45,7 +48,9 @@ async def relay(name: str, port: int) -> None:
             return writer.close()
         forth.write(first)
         caller = first[-4:].decode(errors="replace")  # A node's greeting ends with its name.
-        await asyncio.gather(pump(reader, forth, None), pump(back, writer, name if caller == "roj1" else None))
+        await asyncio.gather(
+            pump(reader, forth, None), pump(back, writer, name if caller == "roj1" else None)
+        )
 
     await (await asyncio.start_server(serve, "127.0.0.1", port)).serve_forever()
 
@@ -61,7 +66,9 @@ class Relayed(Cluster):
 
 def check() -> list[str]:
     with Relayed(3, 2) as c:
-        c.connect().execute("CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), scan bytea)")
+        c.connect().execute(
+            "CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), scan bytea)"
+        )
         stop = threading.Event()
 
         def write(db: psycopg.Connection) -> None:

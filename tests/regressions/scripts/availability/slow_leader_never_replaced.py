@@ -29,7 +29,10 @@ async def pump(reader, writer, sender: str | None) -> None:
         while data := await reader.read(1 << 12 if sender in slow else 1 << 18):
             for at in range(0, len(data), step := 1 << 12 if sender in slow else len(data)):
                 if sender in slow:
-                    due = max(due, time.monotonic() - 0.01) + len(data[at : at + step]) * 8 / MEGABITS / 1e6
+                    due = (
+                        max(due, time.monotonic() - 0.01)
+                        + len(data[at : at + step]) * 8 / MEGABITS / 1e6
+                    )
                     await asyncio.sleep(max(0, due - time.monotonic()))
                 writer.write(data[at : at + step])
             await writer.drain()
@@ -47,7 +50,8 @@ async def relay(name: str, port: int) -> None:
         caller = first[-4:].decode(errors="replace")  # A node's greeting ends with its name.
         is_log = caller.startswith("log")
         await asyncio.gather(
-            pump(reader, forth, caller if is_log else None), pump(back, writer, name if is_log else None)
+            pump(reader, forth, caller if is_log else None),
+            pump(back, writer, name if is_log else None),
         )
 
     await (await asyncio.start_server(serve, "127.0.0.1", port)).serve_forever()
@@ -64,7 +68,9 @@ class Relayed(Cluster):
 
 def check() -> list[str]:
     with Relayed(3, 1) as c:
-        c.connect().execute("CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), scan bytea)")
+        c.connect().execute(
+            "CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), scan bytea)"
+        )
         done, stop = [], threading.Event()
 
         def write(db: psycopg.Connection) -> None:
@@ -76,11 +82,15 @@ def check() -> list[str]:
                     code = error.sqlstate or "lost"
                 done.append((time.monotonic(), code))
 
-        threads = [threading.Thread(target=write, args=(c.connect(),), daemon=True) for _ in range(CLIENTS)]
+        threads = [
+            threading.Thread(target=write, args=(c.connect(),), daemon=True) for _ in range(CLIENTS)
+        ]
         [it.start() for it in threads]
         time.sleep(5)
         leader = c.leader()
-        print(f"before: {len(done)} writes, {sum(bool(it[1]) for it in done)} failed; {leader} leads")
+        print(
+            f"before: {len(done)} writes, {sum(bool(it[1]) for it in done)} failed; {leader} leads"
+        )
         slow.add(next(it for it in c.logs if it != leader) if CONTROL else leader)
         began = time.monotonic()
         while time.monotonic() < began + SECONDS and c.leader() == leader:
@@ -89,11 +99,15 @@ def check() -> list[str]:
         time.sleep(6 if now != leader else 0)
         codes = [code for at, code in done if at > began]
         failed = [it for it in codes if it]
-        print(f"after {waited:.1f} s {now} leads; {len(codes)} writes, {len(failed)} failed {set(failed)}")
+        print(
+            f"after {waited:.1f} s {now} leads; {len(codes)} writes, {len(failed)} failed {set(failed)}"
+        )
         print(daybook("status", "--config", c.config).stdout)
         stop.set()
         if now == leader and not CONTROL:
-            return [f"the slow {leader} still leads after {SECONDS} s; {len(failed)} of {len(codes)} writes failed"]
+            return [
+                f"the slow {leader} still leads after {SECONDS} s; {len(failed)} of {len(codes)} writes failed"
+            ]
         return [f"{len(failed)} writes failed"] if failed else []
 
 

@@ -31,7 +31,9 @@ def check() -> list[str]:
         horizon = position(db)
         db.execute("UPDATE rx SET n = 33")
         new = position(db)
-        db.execute(f"CREATE TABLE incident (id INT PRIMARY KEY, at BIGINT); INSERT INTO incident VALUES (1, {old})")
+        db.execute(
+            f"CREATE TABLE incident (id INT PRIMARY KEY, at BIGINT); INSERT INTO incident VALUES (1, {old})"
+        )
         questions = [
             "SELECT n FROM incident i JOIN history('rx') h ON h.id = i.id AND h._position <= at AND (h._until IS NULL OR h._until > at)",
             f"WITH period AS (SELECT {old} AS a, {old + 1} AS b) SELECT n FROM history('rx'), period WHERE _position BETWEEN a AND b",

@@ -35,7 +35,10 @@ def check() -> list[str]:
         with c.connect(user="follower", password="pw") as follower:
             while after < end:
                 upto = end if CONTROL else min(after + 4, end)
-                part = ask(follower, f"SELECT new ->> 'id' FROM daybook.changes({after}) WHERE position <= {upto}")
+                part = ask(
+                    follower,
+                    f"SELECT new ->> 'id' FROM daybook.changes({after}) WHERE position <= {upto}",
+                )
                 if isinstance(part, str):
                     return [f"with rows {seen} in hand, the part after {after} gives {part}"]
                 seen, after = seen + [int(n) for (n,) in part], upto

@@ -29,11 +29,17 @@ def check() -> list[str]:
             build.start()
         build.join()
         before = admin.execute(QUERY).fetchall()
-        admin.execute(f"CALL daybook.advance_horizon({admin.info.parameter_status('daybook.position')})")
+        admin.execute(
+            f"CALL daybook.advance_horizon({admin.info.parameter_status('daybook.position')})"
+        )
         after = admin.execute(QUERY).fetchall()
         assert len(before) == len(after) == n
         changed = [(old, new) for old, new in zip(before, after) if old != new]
-        return [f"{len(changed)} of {n} retained versions changed, such as {changed[0]}"] if changed else []
+        return (
+            [f"{len(changed)} of {n} retained versions changed, such as {changed[0]}"]
+            if changed
+            else []
+        )
 
 
 run(check)

@@ -31,7 +31,9 @@ def check() -> list[str]:
         horizon = position(db)
         db.execute("UPDATE rx SET n = 33")
         new = position(db)
-        db.execute("CREATE TABLE calendar (day DATE PRIMARY KEY); INSERT INTO calendar SELECT current_date + n FROM generate_series(-9, 9) n")
+        db.execute(
+            "CREATE TABLE calendar (day DATE PRIMARY KEY); INSERT INTO calendar SELECT current_date + n FROM generate_series(-9, 9) n"
+        )
         questions = [
             f"SELECT n, l.hash FROM history('rx') h JOIN daybook.log l ON l.position = h._position WHERE h._position > {horizon}",
             f"SELECT n, (SELECT hash FROM daybook.log l WHERE l.position = h._position) FROM history('rx') h WHERE h._position = {new}",

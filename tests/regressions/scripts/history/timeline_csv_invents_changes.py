@@ -28,7 +28,9 @@ def position(db: psycopg.Connection) -> int:
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
-        db.execute("CREATE TABLE rx (id INT PRIMARY KEY, drug TEXT, n INT); INSERT INTO rx VALUES (1, 'warfarin', 5)")
+        db.execute(
+            "CREATE TABLE rx (id INT PRIMARY KEY, drug TEXT, n INT); INSERT INTO rx VALUES (1, 'warfarin', 5)"
+        )
         db.execute("CREATE ROLE auditor LOGIN PASSWORD 'pw'; GRANT SELECT ON rx TO auditor")
         db.execute("UPDATE rx SET n = 7")
         at = position(db)
@@ -37,10 +39,15 @@ def check() -> list[str]:
         trust = ssl.create_default_context(cafile=c.dir / "keys/ca.crt")
         web = http.client.HTTPSConnection("127.0.0.1", c.ports["proj1"], context=trust, timeout=20)
         headers = {"Content-Type": "application/json"}
-        web.request("POST", "/api/login", json.dumps({"role": "auditor", "password": "pw"}), headers)
+        web.request(
+            "POST", "/api/login", json.dumps({"role": "auditor", "password": "pw"}), headers
+        )
         login = web.getresponse()
         token = json.loads(login.read()).get("token")
-        headers |= {"Authorization": f"Bearer {token}", "Cookie": (login.getheader("Set-Cookie") or "").split(";")[0]}
+        headers |= {
+            "Authorization": f"Bearer {token}",
+            "Cookie": (login.getheader("Set-Cookie") or "").split(";")[0],
+        }
 
         def post(path: str, body: object) -> str:
             web.request("POST", f"/api/{path}", json.dumps(body), headers)

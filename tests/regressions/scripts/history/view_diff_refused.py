@@ -9,8 +9,16 @@ import psycopg
 from rig import Cluster, run
 
 CHANGES = {
-    "table": ("ALTER TABLE {0} RENAME TO {0}_old", "CREATE TABLE {0} (id INT PRIMARY KEY)", "UPDATE {0}_old SET qty = 60"),
-    "column": ("ALTER TABLE {0} RENAME qty TO old_qty", "ALTER TABLE {0} ADD qty TEXT", "UPDATE {0} SET old_qty = 60"),
+    "table": (
+        "ALTER TABLE {0} RENAME TO {0}_old",
+        "CREATE TABLE {0} (id INT PRIMARY KEY)",
+        "UPDATE {0}_old SET qty = 60",
+    ),
+    "column": (
+        "ALTER TABLE {0} RENAME qty TO old_qty",
+        "ALTER TABLE {0} ADD qty TEXT",
+        "UPDATE {0} SET old_qty = 60",
+    ),
 }
 
 
@@ -25,8 +33,12 @@ def check() -> list[str]:
 
         for what, (rename, reuse, update) in CHANGES.items():
             t = f"rx_{what}"
-            admin.execute(f"CREATE TABLE {t} (id INT PRIMARY KEY, qty INT); CREATE TABLE {t}_audit (a BIGINT, b BIGINT)")
-            admin.execute(f"CREATE VIEW {t}_changes AS SELECT d.* FROM {t}_audit, LATERAL diff('{t}', a, b) d")
+            admin.execute(
+                f"CREATE TABLE {t} (id INT PRIMARY KEY, qty INT); CREATE TABLE {t}_audit (a BIGINT, b BIGINT)"
+            )
+            admin.execute(
+                f"CREATE VIEW {t}_changes AS SELECT d.* FROM {t}_audit, LATERAL diff('{t}', a, b) d"
+            )
             admin.execute(f"INSERT INTO {t} VALUES (1, 30)")
             a = position(rename.format(t))
             if not os.environ.get("CONTROL"):

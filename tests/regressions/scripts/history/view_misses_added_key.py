@@ -16,7 +16,9 @@ def check() -> list[str]:
             admin.execute(sql)
             return int(admin.info.parameter_status("daybook.position"))
 
-        admin.execute("CREATE TABLE rx (drug TEXT, qty INT); CREATE TABLE audit (a BIGINT, b BIGINT)")
+        admin.execute(
+            "CREATE TABLE rx (drug TEXT, qty INT); CREATE TABLE audit (a BIGINT, b BIGINT)"
+        )
         admin.execute("INSERT INTO rx VALUES ('x', 30), ('y', 60)")
         if os.environ.get("CONTROL"):
             admin.execute("ALTER TABLE rx ADD id INT")
@@ -33,7 +35,9 @@ def check() -> list[str]:
         admin.execute(f"INSERT INTO audit VALUES ({a}, {b})")
         wrong = []
         for name, query in queries.items():
-            direct, viewed = (admin.execute(it).fetchall() for it in (query, f"SELECT * FROM {name}"))
+            direct, viewed = (
+                admin.execute(it).fetchall() for it in (query, f"SELECT * FROM {name}")
+            )
             if direct != viewed:
                 wrong.append(f"the view {name} gives {viewed}, and its own query {direct}")
         return wrong

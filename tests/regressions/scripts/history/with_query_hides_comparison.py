@@ -31,8 +31,12 @@ def check() -> list[str]:
         horizon = position(db)
         db.execute("UPDATE rx SET n = 33")
         new = position(db)
-        named, used = (f"rx AS OF POSITION {old}", "w") if CONTROL else ("rx", f"w AS OF POSITION {old}")
-        got = ask(db, f"WITH w AS (SELECT * FROM {named}) SELECT * FROM rx EXCEPT SELECT * FROM {used}")
+        named, used = (
+            (f"rx AS OF POSITION {old}", "w") if CONTROL else ("rx", f"w AS OF POSITION {old}")
+        )
+        got = ask(
+            db, f"WITH w AS (SELECT * FROM {named}) SELECT * FROM rx EXCEPT SELECT * FROM {used}"
+        )
         return ["then against now finds no change"] * (got == [])
 
 

@@ -21,7 +21,9 @@ ROWS = 1500 if os.environ.get("CONTROL") == "1" else 2000
 def check() -> list[str]:
     with Cluster() as c:
         db, stop, wrong = c.connect(), threading.Event(), []
-        db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int); CREATE TABLE fill (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), rx int)")
+        db.execute(
+            "CREATE TABLE rx (id int PRIMARY KEY, n int); CREATE TABLE fill (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), rx int)"
+        )
         db.execute(f"INSERT INTO rx SELECT n, 0 FROM generate_series(1, {ROWS}) n")
 
         def lock(own: psycopg.Connection, key: int) -> None:
@@ -43,7 +45,9 @@ def check() -> list[str]:
                 db.execute("UPDATE rx SET n = n + 1")
                 print(f"committed in {time.monotonic() - began:.1f} s")
             except psycopg.Error as error:
-                wrong.append(f"the update got {error.sqlstate} after {time.monotonic() - began:.1f} s: {error}")
+                wrong.append(
+                    f"the update got {error.sqlstate} after {time.monotonic() - began:.1f} s: {error}"
+                )
         stop.set()
         [it.join() for it in threads]
         return wrong

@@ -14,12 +14,18 @@ from rig import Cluster, run
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as other, c.connect() as db:
-        other.execute("CREATE TABLE archive (k INT PRIMARY KEY, s TEXT); CREATE TABLE progress (k INT)")
+        other.execute(
+            "CREATE TABLE archive (k INT PRIMARY KEY, s TEXT); CREATE TABLE progress (k INT)"
+        )
         for first in range(0, 300_000, 100_000):
-            other.execute(f"INSERT INTO archive SELECT g, repeat('x', 200) FROM generate_series({first + 1}, {first + 100_000}) g")
+            other.execute(
+                f"INSERT INTO archive SELECT g, repeat('x', 200) FROM generate_series({first + 1}, {first + 100_000}) g"
+            )
         seconds = []
         for is_moved in False, os.environ.get("CONTROL") != "1":
-            db.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM archive ORDER BY k; INSERT INTO progress VALUES (1)")
+            db.execute(
+                "BEGIN; DECLARE c CURSOR FOR SELECT * FROM archive ORDER BY k; INSERT INTO progress VALUES (1)"
+            )
             if is_moved:
                 other.execute("CREATE TABLE unrelated (k INT)")
             db.execute("INSERT INTO progress VALUES (2)")
@@ -29,7 +35,9 @@ def check() -> list[str]:
             db.execute("COMMIT")
             seconds.append(time.monotonic() - start)
         plain, moved = seconds
-        return [f"reading the cursor took {moved:.1f} s, against {plain:.1f} s"] * (moved > 5 * plain + 1)
+        return [f"reading the cursor took {moved:.1f} s, against {plain:.1f} s"] * (
+            moved > 5 * plain + 1
+        )
 
 
 run(check)

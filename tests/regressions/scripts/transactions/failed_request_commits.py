@@ -54,7 +54,9 @@ def by_odbc(c: Cluster) -> str:
 def check() -> list[str]:
     logging.disable(logging.WARNING)
     with Cluster() as c, c.connect() as other:
-        other.execute("CREATE TABLE sales (id SERIAL PRIMARY KEY, n INT); CREATE TABLE claims (k INT PRIMARY KEY)")
+        other.execute(
+            "CREATE TABLE sales (id SERIAL PRIMARY KEY, n INT); CREATE TABLE claims (k INT PRIMARY KEY)"
+        )
         wrong = []
         for attempt in by_psycopg, by_odbc:
             other.execute("DELETE FROM sales; DELETE FROM claims; INSERT INTO claims VALUES (7)")
@@ -64,7 +66,9 @@ def check() -> list[str]:
             while len(answers) == 1 or answers[-1] == "40001" and len(answers) < 5:
                 answers.append(attempt(c))
             if rows := other.execute("SELECT id FROM sales").fetchall():
-                wrong.append(f"{attempt.__name__}: tries under one id got {answers}, and sales has {rows}")
+                wrong.append(
+                    f"{attempt.__name__}: tries under one id got {answers}, and sales has {rows}"
+                )
         return wrong
 
 

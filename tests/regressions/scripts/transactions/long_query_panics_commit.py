@@ -19,7 +19,10 @@ def check() -> list[str]:
         db.execute("BEGIN; INSERT INTO note VALUES (1)")
         c.pause("log1")
         try:
-            db.execute("SAVEPOINT s; SELECT * FROM big" + " WHERE k = 1" * (os.environ.get("CONTROL") == "1"))
+            db.execute(
+                "SAVEPOINT s; SELECT * FROM big"
+                + " WHERE k = 1" * (os.environ.get("CONTROL") == "1")
+            )
         except psycopg.Error as error:
             assert error.sqlstate == "YD003", error
         c.resume("log1")

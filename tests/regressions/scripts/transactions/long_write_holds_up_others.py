@@ -23,7 +23,9 @@ def check() -> list[str]:
         admin, job = c.connect(), c.connect()
         admin.execute("""CREATE TABLE fill (id int PRIMARY KEY); CREATE TABLE report (id int PRIMARY KEY, body text);
             CREATE TABLE other (id int PRIMARY KEY); CREATE ROLE a; CREATE ROLE b""")
-        clerks = {limit: c.connect(options=f"-c daybook.wait_limit={limit}") for limit in ("1s", "5s")}
+        clerks = {
+            limit: c.connect(options=f"-c daybook.wait_limit={limit}") for limit in ("1s", "5s")
+        }
 
         def commit(limit: str) -> None:
             began, outcome = time.monotonic(), "committed"
@@ -42,7 +44,10 @@ def check() -> list[str]:
         long = "SELECT 1" if CONTROL else "INSERT INTO report SELECT 1, pg_sleep(2.5)::text"
         timers = [
             later(0, job.execute, long),
-            *(later(0.7, it.execute, f"BEGIN; INSERT INTO fill VALUES ({n})") for n, it in enumerate(clerks.values())),
+            *(
+                later(0.7, it.execute, f"BEGIN; INSERT INTO fill VALUES ({n})")
+                for n, it in enumerate(clerks.values())
+            ),
             later(1, admin.execute, "GRANT SELECT ON other TO a"),
             later(2.8, admin.execute, "GRANT SELECT ON other TO b"),
             *(later(3.1, commit, limit) for limit in clerks),

@@ -22,7 +22,13 @@ def check() -> list[str]:
         if os.environ.get("CONTROL") == "1":
             probe = ("SELECT dose FROM u WHERE k = 1", None)
         codes = []
-        for sql, arguments in ("SAVEPOINT s", None), probe, ("ROLLBACK TO s", None), ("INSERT INTO u VALUES (1)", None), ("COMMIT", None):
+        for sql, arguments in (
+            ("SAVEPOINT s", None),
+            probe,
+            ("ROLLBACK TO s", None),
+            ("INSERT INTO u VALUES (1)", None),
+            ("COMMIT", None),
+        ):
             try:
                 db.execute(sql, arguments)
             except psycopg.Error as error:

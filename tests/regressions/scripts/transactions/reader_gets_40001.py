@@ -15,12 +15,20 @@ from rig import Cluster, run
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as other, c.connect() as db:
-        other.execute("CREATE TABLE archive (k INT PRIMARY KEY); INSERT INTO archive SELECT generate_series(1, 50000)")
-        other.execute("CREATE TABLE stock (k INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)")
-        db.execute("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT k FROM archive ORDER BY k; FETCH 1 c")
+        other.execute(
+            "CREATE TABLE archive (k INT PRIMARY KEY); INSERT INTO archive SELECT generate_series(1, 50000)"
+        )
+        other.execute(
+            "CREATE TABLE stock (k INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)"
+        )
+        db.execute(
+            "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT k FROM archive ORDER BY k; FETCH 1 c"
+        )
         other.execute("INSERT INTO stock VALUES (2, 5)")
         if os.environ.get("CONTROL") != "1":
-            other.execute(f"CALL daybook.advance_horizon({other.info.parameter_status('daybook.position')})")
+            other.execute(
+                f"CALL daybook.advance_horizon({other.info.parameter_status('daybook.position')})"
+            )
         try:
             db.execute("SELECT n FROM stock WHERE k = 1")
             other.execute("UPDATE stock SET n = 4 WHERE k = 1")

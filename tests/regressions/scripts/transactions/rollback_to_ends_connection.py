@@ -20,7 +20,9 @@ LOOKUP = "SELECT n FROM stock WHERE id = 1"
 def check() -> list[str]:
     with Cluster(logs=3) as c, c.connect() as admin:
         given, codes = conninfo_to_dict(c.conninfo()), []
-        admin.execute("CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)")
+        admin.execute(
+            "CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)"
+        )
         admin.execute("CREATE TABLE dispensings (id INT PRIMARY KEY)")
         login = (
             f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
@@ -43,7 +45,9 @@ def check() -> list[str]:
                 return []
         is_saved = admin.execute("SELECT id FROM dispensings").rowcount
         is_told = any(code.startswith(("40", "08")) for code in codes)
-        return [f"the SELECT got {codes}, the commit succeeded, and nothing was saved"] * (not is_saved and not is_told)
+        return [f"the SELECT got {codes}, the commit succeeded, and nothing was saved"] * (
+            not is_saved and not is_told
+        )
 
 
 run(check)

@@ -16,7 +16,11 @@ from rig import Cluster, run
 
 
 def attempt(c: Cluster) -> str:
-    engine = sa.create_engine("postgresql+psycopg://", creator=lambda: psycopg.connect(c.conninfo()), poolclass=sa.NullPool)
+    engine = sa.create_engine(
+        "postgresql+psycopg://",
+        creator=lambda: psycopg.connect(c.conninfo()),
+        poolclass=sa.NullPool,
+    )
     try:
         with engine.begin() as db:
             db.exec_driver_sql("SET LOCAL daybook.request_id = 'r'")
