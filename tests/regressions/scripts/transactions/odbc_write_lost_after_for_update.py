@@ -1,0 +1,40 @@
+"""With psqlODBC's UseDeclareFetch=1, an autocommit write to a locked row is still lost if a FOR UPDATE came before it.
+
+Steps: in autocommit, start to read a table; read another row FOR UPDATE; update a row that another session holds.
+Expected: the UPDATE is saved, or fails. Got: a count of 1, and nothing saved.
+CONTROL=1 leaves out the FOR UPDATE.
+"""
+
+import os
+from contextlib import closing
+
+import pyodbc
+from psycopg.conninfo import conninfo_to_dict
+from rig import Cluster, run
+
+
+def check() -> list[str]:
+    with Cluster() as c, c.connect() as other:
+        given = conninfo_to_dict(c.conninfo())
+        other.execute("CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx SELECT generate_series(1, 250)")
+        other.execute("CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)")
+        login = (
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
+        )
+        with closing(pyodbc.connect(login, autocommit=True)) as db:
+            db.execute("SET daybook.wait_limit = '500ms'")
+            rows = db.execute("SELECT id FROM rx")
+            rows.fetchone()
+            db.execute("SELECT id FROM rx WHERE id = 1" + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")).fetchall()
+            other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
+            try:
+                count = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount
+            except pyodbc.Error:
+                count = 0
+            other.execute("ROLLBACK")
+        [(n,)] = other.execute("SELECT n FROM stock")
+        return ["an UPDATE in autocommit succeeded, and was not saved"] * (count == 1 and n == 5)
+
+
+run(check)
