@@ -339,12 +339,17 @@ impl Leader {
 
     /// The replicas that alone have kept the last incarnation entry from committing for some time,
     /// as a full or hung disk does. With new incarnations they would be unconfirmed, and not in its way.
+    /// None is named if that would leave fewer replicas confirmed, and so less able to outlive a leader.
     pub fn obstacles(&mut self, core: &Core) -> Vec<Member> {
         let (now, limit) = (core.now.time, core.config.timing.election * 2);
         let is_waiting = core.storage.commit() < self.incarnations_at
             && self.reports(core).all(|it| now.since(it.heard_at) < Self::patience(core));
         let unassured = is_waiting.then(|| self.unassured(core)).flatten();
-        let members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
+        let mut members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
+        let gains = |it: &Report| it.durable >= self.incarnations_at && !core.counts(it.member);
+        if members.len() > self.reports(core).filter(gains).count() {
+            members.clear();
+        }
         if self.obstructed.reaches(limit, now, !members.is_empty()) && self.clearing_round.is_none()
         {
             self.clearing_round = Some(self.fresh_round());

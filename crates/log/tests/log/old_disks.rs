@@ -103,24 +103,42 @@ fn three_blank_disks_never_elect() {
 
 /// V and W answer the leader but hold nothing new. If those answers could commit the entry that
 /// names S's replacement, the old S could later elect V or W without it. So it waits until both
-/// have given up their confirmations.
+/// have given up their confirmations, which they do only for two others.
 #[test]
 fn confirmed_replicas_that_only_answer_do_not_commit_incarnations() {
-    let mut cluster = Cluster::quiet(5, 7, Sizes::tiny());
-    let [_, s, _, v, w] = cluster.cast();
-    cluster.run(100);
-    let before = cluster.history.tip();
-    cluster.machines[v].write_ms = 60_000;
-    cluster.machines[w].write_ms = 60_000;
-    cluster.double(s, cluster.machines[s].disk.copy(0));
-    cluster.split(&[5]);
-    cluster.run(1000);
-    assert!(cluster.status(s).durable > before.position);
-    assert_eq!(cluster.history.tip(), before);
-    cluster.until("it commits", 2000, |it| it.history.tip() != before);
-    assert!(!cluster.status(v).confirmed && !cluster.status(w).confirmed);
-    cluster.split(&[5, v, w]);
-    stays_leaderless(&mut cluster, &[5, v, w]);
+    for makes_way in [false, true] {
+        let mut cluster = Cluster::quiet(5, 7, Sizes::tiny());
+        let [_, s, other, v, w] = cluster.cast();
+        cluster.run(100);
+        let before = cluster.history.tip();
+        cluster.machines[v].write_ms = 60_000;
+        cluster.machines[w].write_ms = 60_000;
+        cluster.double(s, cluster.machines[s].disk.copy(0));
+        cluster.split(&[5]);
+        cluster.run(4000);
+        assert!(cluster.status(s).durable > before.position);
+        assert_eq!(cluster.history.tip(), before);
+        if makes_way {
+            cluster.cut_power(other);
+            cluster.start(other);
+            cluster.until("it commits", 3000, |it| it.history.tip() != before);
+        }
+        // They restart with sound disks, and without the entry that they had only in memory.
+        cluster.split(&[5, v, w]);
+        for machine in [v, w] {
+            cluster.kill(machine);
+            cluster.machines[machine].write_ms = 1;
+            cluster.start(machine);
+        }
+        if makes_way {
+            stays_leaderless(&mut cluster, &[5, v, w]);
+            assert!(!cluster.status(v).confirmed && !cluster.status(w).confirmed);
+        } else {
+            cluster.until("they elect", 3000, |it| {
+                it.leader().is_some_and(|m| [5, v, w].contains(&m))
+            });
+        }
+    }
 }
 
 #[test]

@@ -159,3 +159,19 @@ fn the_leader_calls_no_full_hung_or_cut_off_replica_sound() {
         assert_eq!(status.troubles.contains(&Trouble::DiskHung), is_hung);
     }
 }
+
+#[test]
+fn two_full_disks_keep_their_confirmations_beside_one_rebooted_replica() {
+    let mut cluster = Cluster::running(5, 1);
+    let [leader, _, rebooted, a, b] = cluster.cast();
+    fill(&mut cluster, a);
+    fill(&mut cluster, b);
+    cluster.cut_power(rebooted);
+    cluster.start(rebooted);
+    cluster.run(3000);
+    assert_fresh_reads_are_served(&mut cluster);
+    cluster.kill(cluster.leader().unwrap_or(leader));
+    [a, b].iter().for_each(|&it| cluster.machines[it].disk.set_capacity(None));
+    cluster.until("the rebooted one counts", 10_000, |it| it.status(rebooted).confirmed);
+    cluster.write(20);
+}
