@@ -22,7 +22,7 @@ The scenario `large-entry-on-a-slow-link`, `a_message_that_is_slow_to_arrive_is_
 
 ## Cost
 
-A leader is not judged slow while messages over 256 KiB take more than 20 ms each to arrive.
+A leader is not judged slow while messages over 256 KiB take more than 20 ms each to arrive. That had no bound, until [a later fix](H2-slow-leader-never-replaced.md).
 
 ## Other ways, and what is left
 

@@ -54,6 +54,7 @@ pub struct Latencies {
     leader_gaps: Peak,
     ping_due: Time,
     large_entry_until: Time,
+    slow_message_until: Time,
     stands_back_until: Time,
     summary: Summary,
 }
@@ -87,6 +88,7 @@ impl Latencies {
             leader_gaps: Peak::default(),
             ping_due: Time::default(),
             large_entry_until: Time::default(),
+            slow_message_until: Time::default(),
             stands_back_until: Time::default(),
             summary: Summary::default(),
         }
@@ -153,7 +155,17 @@ impl Latencies {
         self.large_entry_until = now + LARGE_ENTRY_GRACE;
     }
 
+    /// A long message is slow to arrive. It may be a large entry, or a backlog on a slow link.
+    pub fn expect_slow_message(&mut self, now: Time) {
+        self.slow_message_until = now + LARGE_ENTRY_GRACE;
+    }
+
+    /// Whether there has been either sign.
     pub fn carries_large_entry(&self, now: Time) -> bool {
+        self.is_sure_of_large_entry(now) || now < self.slow_message_until
+    }
+
+    pub fn is_sure_of_large_entry(&self, now: Time) -> bool {
         now < self.large_entry_until
     }
 

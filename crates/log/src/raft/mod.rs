@@ -280,8 +280,9 @@ impl Raft {
     pub fn hear_bytes(&mut self, core: &mut Core, peer: LogId, message_bytes: usize) {
         if self.election.leader() == Some(peer) {
             if message_bytes >= core.config.sizes.message_bytes / 4 {
-                core.latencies.expect_large_entry(core.now.time);
+                core.latencies.expect_slow_message(core.now.time);
             }
+            self.slowness.hear_bytes(core.now.time);
             self.election.hear_bytes(core, peer);
             self.follower.owe_ack();
         }

@@ -7,6 +7,9 @@
 //!
 //! Under overload every leader is slow. So slowness is a fault only under a load that has just been
 //! carried well. Under a greater one it must last, and then one change is tried.
+//!
+//! Long messages delay pings on any link, so they excuse a leader. But a link that they keep full
+//! may be the leader's own, and then a change is tried too.
 
 use std::mem::replace;
 use std::time::Duration;
@@ -25,6 +28,8 @@ const SPELL: Duration = Duration::from_secs(2);
 const DOUBT: Duration = Duration::from_secs(600);
 /// A rise of less than this should trouble no sound machine.
 const SLIGHT_LOAD: Load = 1 << 20;
+/// A link that brings no slow message for this long has room to spare.
+const LULL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub struct Slowness {
@@ -37,6 +42,8 @@ pub struct Slowness {
     /// leader, so each triples the pause before another.
     doubtful: u32,
     resting_until: Time,
+    /// From when and until when the leader's messages have been arriving with no lull.
+    full_link: Option<(Time, Time)>,
 }
 
 /// Bytes of entries committed in a second.
@@ -75,6 +82,26 @@ impl Slowness {
         self.complaint.is_some()
     }
 
+    /// Part of a message has come from the leader.
+    pub fn hear_bytes(&mut self, now: Time) {
+        self.full_link = Some((self.full_since(now).unwrap_or(now), now));
+    }
+
+    fn full_since(&self, now: Time) -> Option<Time> {
+        self.full_link.filter(|&(_, last)| now.since(last) < LULL).map(|(since, _)| since)
+    }
+
+    /// Every link may be as slow, so each doubtful change triples the time that one may be full.
+    fn is_excused(&mut self, core: &Core) -> bool {
+        let now = core.now.time;
+        if core.latencies.is_sure_of_large_entry(now) {
+            self.full_link = None;
+        }
+        let longest = SPELL.saturating_mul(3u32.saturating_pow(self.doubtful));
+        core.latencies.carries_large_entry(now)
+            && self.full_since(now).is_none_or(|since| now.since(since) < longest)
+    }
+
     /// Judges `leader`, which may be this replica. Returns whether a quorum has just left it.
     pub fn advance(&mut self, core: &mut Core, leader: LogId) -> bool {
         let was_complaining = self.is_complaining();
@@ -94,7 +121,7 @@ impl Slowness {
         if let Some(leader) = self.complaint {
             self.note_change(core, leader);
         }
-        (self.spell, self.complaint) = (None, None);
+        (self.spell, self.complaint, self.full_link) = (None, None, None);
     }
 
     /// Returns false if one has only just been made, since its complaints are heard for a moment more.
@@ -129,7 +156,7 @@ impl Slowness {
 
     fn judge(&mut self, core: &mut Core, leader: LogId) {
         let now = core.now.time;
-        let is_slow = is_slow(core, leader) && !core.latencies.carries_large_entry(now);
+        let is_slow = !self.is_excused(core) && is_slow(core, leader);
         let fresh = Spell { is_slow, from: now, committed_bytes: core.storage.write_rate.bytes };
         let spell = self.spell.filter(|spell| spell.is_slow == is_slow).unwrap_or(fresh);
         let (length, load) = (now.since(spell.from), spell.load(fresh));
