@@ -29,8 +29,8 @@ pub enum Input {
     },
     /// There is a connection to this replica, until it is said to have broken. Only a hint.
     LogConnected(LogId),
-    /// More has come of a long stretch of this replica's feed. Only a hint.
-    FeedArriving(LogId),
+    /// More has come of a long stretch of this replica's feed, of so many bytes. Only a hint.
+    FeedArriving(LogId, usize),
     /// More has come of a long answer from this replica. Only a hint.
     AnswerArriving(LogId),
     /// The connection to this replica broke, so messages may have been lost. Only a hint.
@@ -40,7 +40,7 @@ pub enum Input {
 }
 
 /// A longer message from the log is one large entry, which any other replica would send whole too.
-const ONE_ENTRY_BYTES: usize = 1200 << 10;
+pub(crate) const ONE_ENTRY_BYTES: usize = 1200 << 10;
 const LONG_STRETCH_BYTES: usize = 32 << 10;
 
 impl Input {
@@ -48,8 +48,7 @@ impl Input {
     pub fn arriving(from: LogId, is_bulk: bool, bytes: usize) -> Option<Self> {
         match (is_bulk, bytes) {
             (true, ONE_ENTRY_BYTES..) => Some(Self::AnswerArriving(from)),
-            (false, ONE_ENTRY_BYTES..) => Some(Self::LogBusy(from, Duration::ZERO)),
-            (false, LONG_STRETCH_BYTES..) => Some(Self::FeedArriving(from)),
+            (false, LONG_STRETCH_BYTES..) => Some(Self::FeedArriving(from, bytes)),
             _ => None,
         }
     }
@@ -65,7 +64,7 @@ impl Input {
             Self::FromLog(..) | Self::AnswerArriving(_) => None,
             Self::Tick
             | Self::LogConnected(_)
-            | Self::FeedArriving(_)
+            | Self::FeedArriving(..)
             | Self::LogDisconnected(_)
             | Self::LogBusy(..) => Some(0),
         }
@@ -140,7 +139,9 @@ impl Projection {
             }
             Input::LogBusy(log, limit) => shared.feed.lock().source.allow_silence(log, now + limit),
             Input::LogConnected(log) => shared.desk.lock().contacts().set_connected(log, true),
-            Input::FeedArriving(log) => shared.feed.lock().source.hear_bytes(now, log),
+            Input::FeedArriving(log, bytes) => {
+                shared.feed.lock().source.hear_bytes(now, log, bytes)
+            }
             Input::AnswerArriving(log) => shared.desk.lock().contacts().hear_bytes(now, log),
             Input::LogDisconnected(log) => {
                 shared.feed.lock().source.distrust(log);

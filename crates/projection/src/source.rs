@@ -8,6 +8,7 @@ use std::time::Duration;
 use daybook_format::probe::reached;
 use daybook_format::{LogId, Position, Time};
 
+use crate::driver::ONE_ENTRY_BYTES;
 use crate::{Config, FeedFrom};
 
 /// A source that is silent or behind for this long is replaced. The limit doubles with each
@@ -31,6 +32,8 @@ const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
 const SETTLE: Duration = Duration::from_millis(500);
 /// Two moves within this time suggest that the slow link is this projection's own.
 const RESTLESS: Duration = Duration::from_secs(3);
+/// A large entry that comes more slowly than this may come sooner from another source.
+const FAIR_BYTES_PER_MICROSECOND: u64 = 8;
 
 pub(crate) struct Source {
     logs: u8,
@@ -63,6 +66,8 @@ pub(crate) struct Source {
     moved_at: Option<Time>,
     /// Until then, arriving bytes are reason enough to stay.
     stays_until: Time,
+    /// The first sign of a long stretch since it was last heard and not behind.
+    arriving_since: Option<Time>,
     probe: Option<u64>,
     leader: Option<LogId>,
 }
@@ -101,6 +106,7 @@ impl Source {
             reviewed_at: now,
             moved_at: None,
             stays_until: now,
+            arriving_since: None,
             probe: None,
             leader: None,
         }
@@ -121,7 +127,7 @@ impl Source {
     /// is known to have reached `known`.
     pub fn heard(&mut self, now: Time, commit: Position, known: Position) {
         if commit >= self.owed {
-            (self.healthy_at, self.owed) = (Some(now), known);
+            (self.healthy_at, self.owed, self.arriving_since) = (Some(now), known, None);
         }
         if commit > self.commit {
             (self.commit, self.is_doubted) = (commit, false);
@@ -146,13 +152,25 @@ impl Source {
         }
     }
 
-    /// Part of a stretch has come from `log`. If other sources have done no better, each further
-    /// one would only queue the same entries again.
-    pub fn hear_bytes(&mut self, now: Time, log: LogId) {
-        if log == self.current && now < self.stays_until {
+    /// Part of a stretch of `bytes` has come from `log`. If other sources have done no better, each
+    /// further one would only queue the same entries again. A large entry gets time at a fair rate,
+    /// but not from a source that is on trial, or the trials could be too far apart to end.
+    pub fn hear_bytes(&mut self, now: Time, log: LogId, bytes: usize) {
+        if log != self.current {
+            return;
+        }
+        let taken = now.since(*self.arriving_since.get_or_insert(now));
+        let fair = Duration::from_micros(bytes as u64 / FAIR_BYTES_PER_MICROSECOND);
+        if now < self.stays_until {
             self.stays_until = now + RESTLESS;
             self.allow_silence(log, now);
+        } else if bytes >= ONE_ENTRY_BYTES && taken < fair && !self.has_just_moved(now) {
+            self.allow_silence(log, now);
         }
+    }
+
+    fn has_just_moved(&self, now: Time) -> bool {
+        self.moved_at.is_some_and(|last| now.since(last) < RESTLESS)
     }
 
     pub fn made_progress(&mut self) {
@@ -210,7 +228,8 @@ impl Source {
         let targets: Vec<LogId> = if let Some(runners) = self.run_race(now) {
             runners
         } else if !self.is_troubled(now) {
-            let due = now >= self.return_due;
+            // The preferred source may be the slow one, and would be stayed with.
+            let due = now >= self.return_due.max(self.stays_until);
             if due {
                 self.return_due = now + self.return_every;
             }
@@ -260,9 +279,10 @@ impl Source {
     pub fn offered(&mut self, now: Time, log: LogId) -> bool {
         if self.is_troubled(now) || matches!(self.race, Race::WonBy(winner, _) if winner == log) {
             reached("source-replaced");
-            if self.moved_at.replace(now).is_some_and(|last| now.since(last) < RESTLESS) {
+            if self.has_just_moved(now) {
                 self.stays_until = now + RESTLESS;
             }
+            self.moved_at = Some(now);
             self.patience = MAX_PATIENCE.min(self.patience * 2);
             if let Some(returned) = self.returned_at.take() {
                 let has_lasted = now.since(returned) >= MAX_RETURN_EVERY;
@@ -287,7 +307,7 @@ impl Source {
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
         (self.awaited, self.steady_since, self.score) = (None, None, 0);
-        self.race = Race::NotBefore(now);
+        (self.race, self.arriving_since) = (Race::NotBefore(now), None);
         true
     }
 }
@@ -298,17 +318,29 @@ mod tests {
 
     use super::*;
 
+    /// The milliseconds at which it moves, in 30 s of stretches of `bytes` that never end.
+    fn moves_while_arriving(bytes: usize) -> Vec<u64> {
+        let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 7), Time(0));
+        let moves = |ms: &u64| {
+            let now = Time(ms * 1000);
+            source.hear_bytes(now, source.current(), bytes);
+            let probed = source.probe(now, Some(LogId(2)), Position::ORIGIN, 1);
+            probed.last().is_some_and(|&log| source.offered(now, log))
+        };
+        (0..30_000).step_by(10).filter(moves).collect()
+    }
+
     #[test]
     fn it_stops_changing_source_when_every_one_is_as_slow() {
-        let mut source = Source::new(&Config::new(ProjectionId(0), 3, Vec::new(), 7), Time(0));
-        let mut moves = 0;
-        for now in (0..1000).map(|tick| Time(tick * 10_000)) {
-            source.hear_bytes(now, source.current());
-            let probed = source.probe(now, Some(LogId(2)), Position::ORIGIN, 1);
-            moves += probed.first().map_or(0, |&log| u32::from(source.offered(now, log)));
+        for bytes in [100_000, 1_300_000, 60_000_000] {
+            assert_eq!(moves_while_arriving(bytes).len(), 2, "{bytes}");
         }
-        // The third is back to the preferred one.
-        assert!((2..=3).contains(&moves), "{moves} moves");
+    }
+
+    #[test]
+    fn a_large_entry_keeps_its_source_only_while_it_comes_at_a_fair_rate() {
+        assert!(moves_while_arriving(1_300_000)[0] < 500);
+        assert!(moves_while_arriving(60_000_000)[0] > 7000);
     }
 
     #[test]
