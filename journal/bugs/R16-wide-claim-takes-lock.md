@@ -8,7 +8,7 @@
 
 **Fix.** Claims are exact up to 1,536 keys. A refusal as held now names the write, and a larger proposal claims only the keys that have been named.
 
-**What remains.** After eight refusals it is among busy lockers, and joins its keys as before, or it might never find them all free. A loser of real conflicts that reads over 1,536 keys in under 100 ms also still joins them.
+**What remains.** After eight refusals, or [a tenth of its wait limit](R16-bulk-write-starves-behind-lockers.md), it is among busy lockers, and joins its keys as before, or it might never find them all free. A loser of real conflicts that reads over 1,536 keys in under 100 ms also still joins them.
 
 **Test.** `a_bulk_write_neither_waits_for_nor_ends_a_lock_between_its_rows` in `crates/session/tests/session/lock_promises.rs`, and the regression `wide_claim_takes_lock`.
 

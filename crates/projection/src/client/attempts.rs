@@ -7,6 +7,7 @@ use daybook_format::protocol::BULK_BYTES;
 use daybook_format::{Label, Position, Proposal, Refusal, Space, Time, Timestamp};
 use daybook_store::{Reader, View};
 
+use super::held::Held;
 use super::queueing::Queueing;
 use super::waits::Waits;
 use crate::desk::Verdict;
@@ -181,7 +182,7 @@ impl Attempts {
         let ack = if is_awaited { Ack::OnApply } else { self.ack };
         // Few are sent twice, so it is cheaper to make one again than to keep a copy.
         let (mut snapshot, mut last_passes) = (proposal.snapshot, 0);
-        let mut held = Vec::new();
+        let mut held = Held::default();
         loop {
             // The leader cannot tell from its keys that such a proposal must wait.
             while run.leaves_rows_behind()
@@ -241,7 +242,7 @@ impl Attempts {
                 }
                 Verdict::Refused(Refusal::Held { .. }) if run.has_speculated() => None,
                 Verdict::Refused(Refusal::Held { write }) => {
-                    held.push(write);
+                    held.note_refusal(write, self.waits.now(), self.waits.limit);
                     Box::pin(self.wait_for_holders(run, &held, sending)).await?;
                     Some(snapshot)
                 }
@@ -293,7 +294,7 @@ impl Attempts {
     async fn wait_for_holders(
         &mut self,
         run: &Transaction,
-        held: &[u32],
+        held: &Held,
         sending: Duration,
     ) -> Result<bool, CommitError> {
         reached("holder-waited-for");

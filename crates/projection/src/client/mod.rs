@@ -4,6 +4,7 @@ mod ask_log;
 mod attempts;
 mod early_read;
 mod evidence;
+mod held;
 mod last_write;
 mod locks;
 mod overlay;

@@ -27,7 +27,7 @@ pub(super) struct Queueing {
     pub locked_weight: usize,
     /// Whether the client has been shown a result under those locks. Until then they can be retaken.
     pub is_relied_on: bool,
-    pub has_lost_to_schema: bool,
+    pub losses_to_schema: u32,
     /// Whether `place` holds the schema for a long run, which may be proposed more than once.
     pub holds_schema: bool,
     /// Invariant: kept from joining a group until passing on.

@@ -2,6 +2,9 @@
 //!
 //! Any change of schema conflicts with every transaction, since it may be a `REVOKE`. So a loser
 //! claims the schema's key, and only those who change the schema wait for its next run.
+//!
+//! Such a claim may queue behind a change that itself waits for a long run. So nobody queues for the
+//! schema after one loss to it, which the next run will most likely not repeat.
 
 use std::time::Duration;
 
@@ -22,12 +25,16 @@ impl Attempts {
             self.leave_unless_locked();
         }
         let has_changed = self.waits.projection.view().schema_changed() > run.position();
-        self.queueing.has_lost_to_schema |= has_changed;
+        self.queueing.losses_to_schema += u32::from(has_changed);
     }
 
     /// What to add to a loser's claim.
     pub(super) fn schema_span(&self, run: &Transaction) -> Option<Span> {
-        self.queueing.has_lost_to_schema.then(|| run.schema_span())
+        self.may_queue_for_schema().then(|| run.schema_span())
+    }
+
+    fn may_queue_for_schema(&self) -> bool {
+        self.queueing.losses_to_schema > 1
     }
 
     /// For a run that is too long to hold rows.
@@ -36,14 +43,16 @@ impl Attempts {
         run: &Transaction,
         run_time: Duration,
     ) -> Result<(), ReadError> {
-        let Some(span) = self.schema_span(run).filter(|_| run_time <= SCHEMA_LEASE) else {
+        if self.queueing.losses_to_schema == 0 || run_time > SCHEMA_LEASE {
             return Ok(());
-        };
+        }
         self.fresh_view().await?;
         // As a lock, it outlasts the brief claims of a scan's last pass. Beside real locks it must
         // not be one, or they would end with its lease.
         let is_lock = !self.is_locking();
-        let claim = Claim { is_lock, ..self.brief_claim(vec![span], SCHEMA_LEASE) };
+        let may_wait = self.may_queue_for_schema();
+        let claim =
+            Claim { is_lock, may_wait, ..self.brief_claim(vec![run.schema_span()], SCHEMA_LEASE) };
         if let Ok(grant) = self.claim(claim, self.waits.for_queue()).await
             && let Some(view) = self.await_grant(grant.after).await
         {

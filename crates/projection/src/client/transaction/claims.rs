@@ -6,12 +6,11 @@ use daybook_format::queue::{Access, Span};
 use daybook_format::{KeyRange, Space, key};
 
 use super::Transaction;
+use crate::client::held::Held;
 
 /// A claim costs the leader's one thread some microseconds for each span, so past about this many,
 /// neighbours are joined.
 const FEW_SPANS: usize = 1536;
-/// A proposal that has been held this often is among busy lockers, and must keep new ones out.
-const MAX_NAMED_WAITS: usize = 8;
 
 impl Transaction {
     /// What keeps a run like this one from losing, and `rows` for others to update.
@@ -34,14 +33,14 @@ impl Transaction {
         Span { range: KeyRange::single(key::SCHEMA), access }
     }
 
-    /// What lets its proposal past those who hold rows. `held` are the writes that it has been
-    /// refused for. Joined spans would also wait for the rows between its own, and end their locks.
-    pub(in crate::client) fn held_spans(&self, held: &[u32]) -> Vec<Span> {
+    /// What lets its proposal past those who hold rows. Joined spans would also wait for the
+    /// rows between its own, and end their locks.
+    pub(in crate::client) fn held_spans(&self, held: &Held) -> Vec<Span> {
         let keys = &self.writes.by_key;
-        if keys.len() + self.left_behind.len() <= FEW_SPANS || held.len() > MAX_NAMED_WAITS {
+        if keys.len() + self.left_behind.len() <= FEW_SPANS || held.is_among_busy_lockers {
             return self.write_spans();
         }
-        let named = held.iter().filter_map(|&write| keys.keys().nth(write as usize));
+        let named = held.writes.iter().filter_map(|&write| keys.keys().nth(write as usize));
         let ranges = named.map(|key| KeyRange::single(key)).chain(self.left_behind.iter().cloned());
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
