@@ -78,12 +78,12 @@ impl Machine {
     pub fn holds_foreign_file(&self) -> bool {
         let names = self.disk.list().unwrap_or_default();
         self.foreign_files.iter().any(|(given, foreign)| {
-            let is_copy = |file: Vec<u8>| {
-                let pairs = || file.iter().zip(foreign).filter(|(a, b)| **a != 0 && **b != 0);
-                pairs().filter(|(a, b)| a == b).count() * 4 > pairs().count() * 3
+            let is_copy = |name: &String| {
+                let file = self.disk.read(name).ok().flatten().unwrap_or_default();
+                (name == given && given.ends_with(".open"))
+                    || is_like(&file, foreign, name == given)
             };
-            (given.ends_with(".open") && names.contains(given))
-                || names.iter().filter_map(|name| self.disk.read(name).ok().flatten()).any(is_copy)
+            names.iter().any(is_copy)
         })
     }
 
@@ -111,5 +111,28 @@ impl Machine {
         self.life += 1;
         self.held = None;
         if power_lost { self.disk.lose_power() } else { self.disk.restart() }
+    }
+}
+
+/// Whether `file` is mostly `foreign`. Any two segments begin alike, so under another name it must
+/// match most of both, or be the other cut short.
+fn is_like(file: &[u8], foreign: &[u8], has_its_name: bool) -> bool {
+    let filled = |bytes: &[u8]| bytes.iter().filter(|&&it| it != 0).count();
+    let pairs = || file.iter().zip(foreign).filter(|(a, b)| **a != 0 && **b != 0);
+    let is_known = has_its_name || foreign.starts_with(file);
+    let compared = if is_known { pairs().count() } else { filled(file).max(filled(foreign)) };
+    pairs().filter(|(a, b)| a == b).count() * 4 > compared * 3
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_like;
+
+    #[test]
+    fn a_like_header_does_not_make_a_file_foreign() {
+        let foreign = b"header, and another cluster's entries";
+        assert!(!is_like(b"header\0\0\0\0", foreign, false));
+        assert!(is_like(b"header, and anoth", foreign, false));
+        assert!(is_like(b"header, and another cluster's entr###", foreign, false));
     }
 }
