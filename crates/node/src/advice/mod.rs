@@ -110,8 +110,8 @@ fn quorum(survey: &Survey) -> Option<Advice> {
         } else {
             format!(
                 "Writes are stopped: only {confirmed} of the running log replicas can vouch for \
-                 their disks. The others' machines restarted or their data changed, so all {all} \
-                 must take part."
+                 their disks. The others' machines restarted, or their data changed, or their disks \
+                 were full or hung, so all {all} must take part."
             )
         };
         let remedy = format!(
