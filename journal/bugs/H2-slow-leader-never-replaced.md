@@ -12,4 +12,4 @@
 
 **Other ways.** Comparing the rate of arrival with the load that was last carried would be quicker. But one large entry that commits within a spell makes that load look greater than the link.
 
-**Test.** `availability/slow_leader_never_replaced`.
+**Test.** `long_messages_excuse_a_slow_leader_only_until_its_link_has_stayed_full` in `crates/log/tests/log/distance.rs`, and `availability/slow_leader_never_replaced`. A scenario that capped the leader's bandwidth passed without the fix too, and was dropped.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use daybook_format::Position;
 use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
-use daybook_log::{ClientId, Effect, Sizes};
+use daybook_log::{ClientId, Effect, Input, Sizes};
 
 use crate::cluster::Cluster;
 
@@ -69,4 +69,21 @@ fn answering_a_query_is_not_work_on_a_large_entry() {
     let message = cluster.heard.remove(0);
     assert!(matches!(message, FromLog::Answer { answer: Answer::Entries(_), .. }));
     assert_eq!(Effect::SendClient { to: ClientId(0), message }.work_bytes(), 0);
+}
+
+#[test]
+fn long_messages_excuse_a_slow_leader_only_until_its_link_has_stayed_full() {
+    for (lull_ms, is_replaced) in [(0, true), (400, false)] {
+        let mut cluster = Cluster::running_with(3, 1, Sizes::default());
+        cluster.run(3000);
+        let [leader, a, b, ..] = cluster.cast();
+        let (id, began) = (cluster.machines[leader].id, cluster.now_ms);
+        cluster.machines[leader].distance_ms = 30;
+        while cluster.leader() == Some(leader) && cluster.now_ms < began + 5000 {
+            [a, b].iter().for_each(|&it| cluster.give(it, Input::PeerSending(id, 300_000)));
+            cluster.run(20 + lull_ms);
+        }
+        assert_eq!(cluster.leader() != Some(leader), is_replaced);
+        assert!(cluster.now_ms >= began + 2000);
+    }
 }
