@@ -13,4 +13,4 @@ goes through the relations that the bound plan reads. The script's case of 0.1.0
 
 **Tests.** `session/tests/stories/view_secrets.txt`, and the scripts `view_shows_more` and `replaced_view_opens_past`.
 
-**Cost.** An aggregate counts as using the zone.
+**Cost.** A name that moved counts even if the query does not use it, and an aggregate counts as using the zone.

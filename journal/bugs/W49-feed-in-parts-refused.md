@@ -1,13 +1,12 @@
-# W49: a follower that took a backlog in parts was stopped at each `GRANT`
+# W49: a follower that takes a backlog in parts is stopped at each `GRANT` (open)
 
 **Found by** the `past2` tester, a model.
 
-**How it showed.** The part that held the `GRANT` got `55000`, though the earlier parts had shown every row.
+**How it shows.** The part that holds the `GRANT` gets `55000`, though the earlier parts have shown every row. The hint says how to go on.
 
-**Cause.** The first fix of W49 took the follower to have been last answered under the grants of its start.
+**Cause.** The first fix of W49 takes the follower to have been last answered under the grants of its start.
 
-**Fix.** A session remembers where its last part began and ended, and which tables it has been shown whole up to there. Those pass.
+**Tried, and undone.** A session remembered which tables its parts had shown whole, and those passed. But a scan cannot tell what its statement
+hands on, so that [let silent gaps through](W49-earlier-query-waives-feed-check.md). A needless refusal is better than a gap.
 
-**Tests.** `session/tests/stories/changes.txt`, and the script `feed_in_parts_refused`.
-
-**Cost.** A follower that changes its connection between a table's first row and its `GRANT` is still refused. The message is now true of it, and the hint says how to go on.
+**Test.** The script `feed_in_parts_refused`.

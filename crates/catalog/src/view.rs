@@ -61,16 +61,8 @@ impl View {
         if self.sql != other.sql || self.sources.iter().any(is_other) {
             return false;
         }
-        let (sql, theirs) = (self.sql.to_ascii_lowercase(), other.meanings(self));
-        self.meanings(other).iter().all(|(name, own)| {
-            theirs.get(name).filter(|theirs| own != *theirs).is_none_or(|theirs| {
-                match Naming::of(name, &sql) {
-                    Naming::Absent => true,
-                    Naming::Qualified => own.is_subset(theirs) || theirs.is_subset(own),
-                    Naming::Bare => false,
-                }
-            })
-        })
+        let (own, theirs) = (self.meanings(other), other.meanings(self));
+        own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
     }
 
     /// What each column's name stood for. A source that `other` lacks is only named to a system function.
@@ -87,34 +79,6 @@ impl View {
     /// Whether 0.2.0 or an earlier release stored its query.
     pub fn is_early(&self) -> bool {
         self.zone.is_empty()
-    }
-}
-
-/// The loosest way in which a query's text may name a column.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Naming {
-    Absent,
-    Qualified,
-    /// A new column of another source could take the name over.
-    Bare,
-}
-
-impl Naming {
-    /// `sql` is in lower case.
-    fn of(name: &str, sql: &str) -> Self {
-        let is_word = |c: char| c.is_alphanumeric() || c == '_';
-        if !name.chars().all(is_word) || sql.contains("natural ") || sql.contains("u&\"") {
-            return Self::Bare;
-        }
-        let name = name.to_ascii_lowercase();
-        let around = sql.match_indices(&name).map(|(at, _)| (&sql[..at], &sql[at + name.len()..]));
-        let uses = around
-            .filter(|(before, after)| !before.ends_with(is_word) && !after.starts_with(is_word));
-        let each = uses.map(|(before, _)| match before.trim_end_matches('"').ends_with('.') {
-            true => Self::Qualified,
-            false => Self::Bare,
-        });
-        each.max().unwrap_or(Self::Absent)
     }
 }
 

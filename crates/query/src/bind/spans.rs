@@ -120,8 +120,9 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
             if let Node::Group { grouping, .. } = other {
                 let filters =
                     Vec::from_iter(grouping.calls.iter().filter_map(|it| it.1.filter.clone()));
-                // An aggregate with no filter takes every row.
-                let others = (filters.len() < grouping.calls.len()).then(|| Expr::constant(true));
+                // An aggregate with no filter takes every row, and any row makes its group appear.
+                let takes_all = filters.len() < grouping.calls.len() || !grouping.keys.is_empty();
+                let others = takes_all.then(|| Expr::constant(true));
                 asked.push(vec![Expr::Or(filters.into_iter().chain(others).collect())]);
             }
             asked.push(Vec::new());

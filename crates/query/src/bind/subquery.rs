@@ -71,7 +71,18 @@ impl Binder<'_> {
         let (id, free) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), node.free(&outputs));
         let stamps = stamp_slots(&node);
         let has_stamps = outputs.iter().any(|output| is_from_stamps(output, &stamps));
-        let query = Arc::new(Subquery { id, kind, node, outputs, free, width, depth, has_stamps });
+        let is_of_view = self.stored_view().is_some();
+        let query = Arc::new(Subquery {
+            id,
+            kind,
+            node,
+            outputs,
+            free,
+            width,
+            depth,
+            has_stamps,
+            is_of_view,
+        });
         Ok(Expr::Subquery { query, operands })
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::watch::are_small;
-use super::{Halt, Row, project};
+use super::{Halt, Row, project, without_values};
 use crate::expr::{SubqueryKind, sorted_set};
 use crate::plan::{Planned, Planner};
 use crate::tree::Branch;
@@ -77,10 +77,16 @@ impl Subquery {
         })
     }
 
+    /// A view's subquery meets rows that the view does not show.
+    fn discreet(&self, error: SqlError) -> SqlError {
+        if self.is_of_view { without_values(error) } else { error }
+    }
+
     fn planned<'e>(&self, env: &'e Env) -> Result<&'e Planned> {
         let plan = || {
             Planner::new(env)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
+                .map_err(|error| self.discreet(error))
         };
         self.cached(env).planned.get_or_init(plan).as_ref().map_err(Clone::clone)
     }
@@ -151,6 +157,7 @@ impl Subquery {
                 rows += 1;
                 if rows == most { Err(Halt::Enough) } else { Ok(()) }
             }))
+            .map_err(|error| self.discreet(error))
         })?;
         Ok(match (self.kind, self.outputs.len()) {
             (SubqueryKind::Exists, _) => Answer::Value(Value::Bool(rows > 0)),

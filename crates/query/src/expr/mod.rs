@@ -134,6 +134,8 @@ pub struct Subquery {
     pub(crate) depth: usize,
     /// Whether any of its outputs comes from a version's position or time.
     pub(crate) has_stamps: bool,
+    /// Whether a stored view's text has it. Its errors must then quote no value.
+    pub(crate) is_of_view: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

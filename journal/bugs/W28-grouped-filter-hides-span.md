@@ -1,0 +1,14 @@
+# W28: a group's `FILTER` hid a question about an expired span
+
+**Found by** the `guard2` tester, a model.
+
+**How it showed.** An expired position, asked of groups whose aggregates all had a `FILTER` for retained versions, gave no rows. 0.4.0 gave `YD002`.
+
+**Cause.** The filters were taken to remove rows, but any row makes its group appear.
+
+**Fix.** Under `GROUP BY`, a filter can only add a refusal.
+
+**Test.** `session/tests/stories/expired_spans.txt`.
+
+**Left.** The other eleven questions of the script `expired_span_new_holes` were not worked on: bounds on `daybook.log` other than by an inner `=`, rankings that
+do not pick a record's latest version, a left join that `WHERE` makes inner, `BETWEEN` in `EXISTS`, and `FILTER` on a window or against another table's value.
