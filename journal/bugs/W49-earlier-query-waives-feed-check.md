@@ -11,3 +11,5 @@
 **Tests.** `session/tests/stories/changes.txt`, and the scripts `count_waives_feed_check` and `new_follower_gap`.
 
 **Cost.** The needless refusal is back.
+
+**Controls.** Those of `new_follower_gap` and `part_misses_lost_table` met that refusal, so they now grant the table earlier. They still demand the row, and no error.

@@ -1,6 +1,6 @@
 """A new follower that takes its backlog in parts passes a GRANT without the rows that its first part left out.
 
-CONTROL=1 grants the table before the first part.
+CONTROL=1 grants the table along with the other.
 """
 
 import os
@@ -29,9 +29,9 @@ def check() -> list[str]:
         first = position(db)
         db.execute("INSERT INTO rx VALUES (2); INSERT INTO fill VALUES (2)")
         db.execute("CREATE ROLE follower LOGIN PASSWORD 'pw'; GRANT SELECT ON rx TO follower")
-        second = position(db)
         if CONTROL:
             db.execute("GRANT SELECT ON fill TO follower")
+        second = position(db)
         follower, got = c.connect(user="follower", password="pw"), []
         for start, end in [(0, first), (first, second), (second, 1 << 60)]:
             part = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}")

@@ -1,6 +1,6 @@
 """A backlog in parts silently skips a table's changes if one part falls between a REVOKE and a GRANT.
 
-CONTROL=1 leaves out the REVOKE.
+CONTROL=1 leaves out the REVOKE, and grants the table before it has rows.
 """
 
 import os
@@ -28,7 +28,7 @@ def check() -> list[str]:
         ends = [position(db)]
         db.execute("CREATE TABLE fill (id int PRIMARY KEY)")
         for n in (1, 2, 3):
-            if n == 2:
+            if n == (1 if CONTROL else 2):
                 db.execute("GRANT SELECT ON fill TO follower")
             db.execute(f"INSERT INTO rx VALUES ({n}); INSERT INTO fill VALUES ({n})")
             ends.append(position(db))
