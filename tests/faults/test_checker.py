@@ -686,7 +686,7 @@ def test_only_a_strict_role_may_be_refused_a_position_that_is_fresh(
     record = pickle.loads(original)
     read = find(record, mode="position")
     read = replace(read, role=role, outcome="YD003", message=f"waited 1s for {awaited}")
-    read.ended, record.operations = read.began + 0.1, [read]
+    read.ended, read.wait_limit, record.operations = read.began + 0.1, 1, [read]
     for sample in record.samples:
         sample.state, sample.staleness_ms, sample.position = "serving", 0, read.at
         sample.began = sample.ended

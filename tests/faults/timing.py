@@ -54,15 +54,16 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
         if operation.outcome == OK:
             fresh = min(ages) <= STALE_AFTER_SECONDS + slack
             findings.expect(Rule.STALE_AFTER, fresh, "answered:", operation, samples)
-        elif operation.at <= (samples[0].position or 0) and not _awaited_its_record(operation):
+        elif operation.at <= (samples[0].position or 0) and not _awaited_record(operation, slack):
             stale = ages[0] + operation.ended - samples[0].began > STALE_AFTER_SECONDS - slack
             findings.expect(Rule.STALE_AFTER, stale, "refused:", operation, samples[0])
 
 
-def _awaited_its_record(operation: Operation) -> bool:
-    """A strict role's answer needs a commit, whatever its position. Other rules judge that wait."""
-    is_strict = operation.role not in SYNCED_ROLES
-    return is_strict and "for the record of this statement" in operation.message
+def _awaited_record(operation: Operation, slack: float) -> bool:
+    """A strict role's answer needs a commit, whatever its position, and other rules judge that
+    wait. Any other role's needs a sync, which may take as long as the slack."""
+    may_wait = operation.role not in SYNCED_ROLES or operation.wait_limit < slack
+    return may_wait and "for the record of this statement" in operation.message
 
 
 def calm_periods(history: History) -> Iterator[tuple[float, float]]:

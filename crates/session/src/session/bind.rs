@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_query::{Binder, Env, ast};
 use daybook_value::{Context, Dependence, Result, SqlError, Type, Value, binary, text};
 
-use super::{Session, Then};
+use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
 use crate::budget::Budget;
 use crate::errors::is_transient;
@@ -21,16 +21,38 @@ use crate::{Call, RowStream, Statement};
 impl Session {
     /// There must be one argument for each of [`Statement::parameters`].
     pub async fn bind(&mut self, statement: Statement, arguments: &[Argument<'_>]) -> Result<Call> {
+        let typed = self.typed_for(&statement, arguments).await?;
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
-        let read = || decode(&statement, arguments, &context);
+        let read = || decode(&typed, arguments, &context);
         let (types, values) = match read_briefly(&self.shared().options.limits, bytes, read) {
             Some(decoded) => decoded?,
-            None => Box::pin(self.decode_on_thread(&statement, arguments, &context)).await?,
+            None => Box::pin(self.decode_on_thread(&typed, arguments, &context)).await?,
         };
         let mut call = Call::with(statement, Arguments::new(Origin::Bind(context), types, values));
         call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
         Ok(call)
+    }
+
+    /// The statement that says how to read these arguments. Bytes need a type at once, and for
+    /// `DECLARE` only its query has one.
+    async fn typed_for(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument<'_>],
+    ) -> Result<Statement> {
+        let (types, is_binary) = (statement.parameters(), |it| matches!(it, &Argument::Binary(_)));
+        match &statement.0.action {
+            Action::Command(Command::Declare { sql, .. })
+                if arguments
+                    .iter()
+                    .zip(types)
+                    .any(|(it, &ty)| ty == Type::Unknown && is_binary(it)) =>
+            {
+                Box::pin(self.prepare(sql, types, Freshness::Current)).await
+            }
+            _ => Ok(statement.clone()),
+        }
     }
 
     async fn decode_on_thread(

@@ -24,7 +24,9 @@ def position(db: psycopg.Connection) -> int:
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
-        view = f"CREATE OR REPLACE VIEW shown AS SELECT {'id, ssn' if CONTROL else '*'} FROM patient"
+        view = (
+            f"CREATE OR REPLACE VIEW shown AS SELECT {'id, ssn' if CONTROL else '*'} FROM patient"
+        )
         db.execute(f"""CREATE TABLE patient (id int PRIMARY KEY, ssn text); INSERT INTO patient VALUES (1, '078-05-1120');
             {view}; CREATE ROLE reader LOGIN PASSWORD 'pw'""")
         before = position(db)

@@ -33,9 +33,14 @@ def check() -> list[str]:
         place = position(follower)
         db.execute("GRANT SELECT ON fill TO follower; INSERT INTO fill VALUES (2)")
         if not CONTROL:
-            ask(follower, f"SELECT count(*) FROM daybook.changes({start}) WHERE position <= {place} AND table_name = 'rx'")
+            ask(
+                follower,
+                f"SELECT count(*) FROM daybook.changes({start}) WHERE position <= {place} AND table_name = 'rx'",
+            )
         more = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({place})")
-        return [f"the polls gave {got} and {more}: no fill 1, and no 55000"] * (not str(more).startswith("55000"))
+        return [f"the polls gave {got} and {more}: no fill 1, and no 55000"] * (
+            not str(more).startswith("55000")
+        )
 
 
 run(check)

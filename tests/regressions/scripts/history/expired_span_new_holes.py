@@ -34,7 +34,9 @@ def check() -> list[str]:
         db.execute("UPDATE rx SET n = 32")
         horizon = position(db)
         db.execute("UPDATE rx SET n = 33")
-        db.execute(f"CREATE TABLE incident (id int PRIMARY KEY, at bigint); INSERT INTO incident VALUES (1, {old})")
+        db.execute(
+            f"CREATE TABLE incident (id int PRIMARY KEY, at bigint); INSERT INTO incident VALUES (1, {old})"
+        )
         log = "daybook.log l ON l.position = h._position"
         ranked = "(SELECT n, _position AS p, row_number() OVER (PARTITION BY id ORDER BY _position DESC) AS r FROM history('rx')) h"
         questions = [

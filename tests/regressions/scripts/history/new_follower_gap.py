@@ -34,7 +34,10 @@ def check() -> list[str]:
         second = position(db)
         follower, got = c.connect(user="follower", password="pw"), []
         for start, end in [(0, first), (first, second), (second, 1 << 60)]:
-            part = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}")
+            part = ask(
+                follower,
+                f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}",
+            )
             print(start, end, part)
             if isinstance(part, str):
                 assert part.startswith("55000") and not CONTROL, part

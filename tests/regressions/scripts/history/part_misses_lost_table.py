@@ -24,7 +24,9 @@ def position(db: psycopg.Connection) -> int:
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
-        db.execute("CREATE ROLE follower LOGIN PASSWORD 'pw'; CREATE TABLE rx (id int PRIMARY KEY); GRANT SELECT ON rx TO follower")
+        db.execute(
+            "CREATE ROLE follower LOGIN PASSWORD 'pw'; CREATE TABLE rx (id int PRIMARY KEY); GRANT SELECT ON rx TO follower"
+        )
         ends = [position(db)]
         db.execute("CREATE TABLE fill (id int PRIMARY KEY)")
         for n in (1, 2, 3):
@@ -38,7 +40,10 @@ def check() -> list[str]:
                 db.execute("REVOKE SELECT ON fill FROM follower")
             if number == 2:
                 db.execute("GRANT SELECT ON fill TO follower")
-            part = ask(follower, f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}")
+            part = ask(
+                follower,
+                f"SELECT table_name, new->>'id' FROM daybook.changes({start}) WHERE position <= {end}",
+            )
             print(start, end, part)
             if isinstance(part, str):
                 assert part.startswith(("55000", "42501")) and not CONTROL, part
