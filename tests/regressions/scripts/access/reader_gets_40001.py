@@ -34,9 +34,13 @@ def check() -> list[str]:
             INSERT INTO rx SELECT n, n FROM generate_series(1, 100) n; CREATE ROLE reader LOGIN PASSWORD 'pw'""")
         wrong = []
         for number, (name, sql) in enumerate(CASES.items()):
-            db.execute(f"CREATE VIEW v{number} AS SELECT id, n FROM rx; GRANT SELECT ON v{number} TO reader")
+            db.execute(
+                f"CREATE VIEW v{number} AS SELECT id, n FROM rx; GRANT SELECT ON v{number} TO reader"
+            )
             reader = c.connect(user="reader", password="pw")
-            reader.execute(f"BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT id, n FROM v{number}; FETCH c")
+            reader.execute(
+                f"BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT id, n FROM v{number}; FETCH c"
+            )
             if not CONTROL:
                 db.execute(f"CREATE OR REPLACE VIEW v{number} AS {sql}")
             rest = ask(reader, "FETCH ALL c")

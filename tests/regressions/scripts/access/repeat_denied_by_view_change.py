@@ -50,7 +50,11 @@ def check() -> list[str]:
             db.execute("CREATE OR REPLACE VIEW shown AS SELECT id, 1 AS one FROM rx")
             db.execute("CREATE OR REPLACE VIEW other AS SELECT id FROM rx WHERE id > 0")
         again = {name: send(app, name, sql) for name, sql in CASES.items()}
-        return [f"{name}: first {first[name]}, then {again[name]}" for name in first if first[name] != again[name]]
+        return [
+            f"{name}: first {first[name]}, then {again[name]}"
+            for name in first
+            if first[name] != again[name]
+        ]
 
 
 run(check)

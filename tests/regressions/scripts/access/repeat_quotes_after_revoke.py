@@ -45,7 +45,9 @@ def check() -> list[str]:
         again = send(clerk, "once", sql)
         clerk.execute("SELECT 1")
         listed = ask(db, "SELECT count(*) FROM daybook.readers('rx', '1') WHERE person = 'second'")
-        return [f"after the REVOKE: {again}; readers() counts {listed}"] * ("methadone" in str(again))
+        return [f"after the REVOKE: {again}; readers() counts {listed}"] * (
+            "methadone" in str(again)
+        )
 
 
 run(check)

@@ -35,7 +35,9 @@ def prepare(c: Cluster) -> None:
 def serves(c: Cluster, seconds: int) -> bool:
     began = time.monotonic()
     with contextlib.suppress(TimeoutError):
-        wait_for("it", lambda: c.status()["proj2"]["state"] == "serving" or time.sleep(0.3), seconds)
+        wait_for(
+            "it", lambda: c.status()["proj2"]["state"] == "serving" or time.sleep(0.3), seconds
+        )
         print(f"proj2 serves after {time.monotonic() - began:.1f} s")
         return True
     return False
@@ -71,7 +73,9 @@ def check() -> list[str]:
             if serves(c, 10):
                 return ["proj2 served only after 45 s and a restart"]
             print(daybook("status", "--config", c.config).stdout)
-            return [f"proj2 does not serve after 45 s and a restart; its own files take {megabytes(folder)} of 400 MB"]
+            return [
+                f"proj2 does not serve after 45 s and a restart; its own files take {megabytes(folder)} of 400 MB"
+            ]
         finally:
             c.kill("proj2")
             subprocess.run(["umount", folder], check=False)

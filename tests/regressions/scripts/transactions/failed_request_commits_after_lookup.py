@@ -13,7 +13,10 @@ import pyodbc
 from psycopg.conninfo import conninfo_to_dict
 from rig import Cluster, run
 
-LOOKUPS = {"a": "SELECT relname FROM pg_catalog.pg_class WHERE relname = 'claims'", "b": "SELECT name FROM drugs"}
+LOOKUPS = {
+    "a": "SELECT relname FROM pg_catalog.pg_class WHERE relname = 'claims'",
+    "b": "SELECT name FROM drugs",
+}
 
 
 def attempt(c: Cluster, request: str) -> str:
@@ -41,7 +44,9 @@ def attempt(c: Cluster, request: str) -> str:
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as other:
-        other.execute("CREATE TABLE sales (n INT); CREATE TABLE claims (k INT PRIMARY KEY); CREATE TABLE drugs (name TEXT)")
+        other.execute(
+            "CREATE TABLE sales (n INT); CREATE TABLE claims (k INT PRIMARY KEY); CREATE TABLE drugs (name TEXT)"
+        )
         wrong = []
         for request in LOOKUPS:
             other.execute("DELETE FROM sales; DELETE FROM claims; INSERT INTO claims VALUES (7)")

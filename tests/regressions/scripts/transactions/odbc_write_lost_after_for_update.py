@@ -16,8 +16,12 @@ from rig import Cluster, run
 def check() -> list[str]:
     with Cluster() as c, c.connect() as other:
         given = conninfo_to_dict(c.conninfo())
-        other.execute("CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx SELECT generate_series(1, 250)")
-        other.execute("CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)")
+        other.execute(
+            "CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx SELECT generate_series(1, 250)"
+        )
+        other.execute(
+            "CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)"
+        )
         login = (
             f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
@@ -26,7 +30,10 @@ def check() -> list[str]:
             db.execute("SET daybook.wait_limit = '500ms'")
             rows = db.execute("SELECT id FROM rx")
             rows.fetchone()
-            db.execute("SELECT id FROM rx WHERE id = 1" + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")).fetchall()
+            db.execute(
+                "SELECT id FROM rx WHERE id = 1"
+                + " FOR UPDATE" * (os.environ.get("CONTROL") != "1")
+            ).fetchall()
             other.execute("BEGIN; SELECT n FROM stock WHERE id = 1 FOR UPDATE")
             try:
                 count = db.execute("UPDATE stock SET n = 4 WHERE id = 1").rowcount

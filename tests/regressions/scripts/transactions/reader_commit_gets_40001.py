@@ -14,11 +14,17 @@ from rig import Cluster, run
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as a, c.connect() as b:
-        b.execute("CREATE TABLE u (k INT PRIMARY KEY, v INT); INSERT INTO u SELECT generate_series(1, 50000), 100")
-        a.execute("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k; DECLARE d CURSOR FOR SELECT k, v FROM u ORDER BY k")
+        b.execute(
+            "CREATE TABLE u (k INT PRIMARY KEY, v INT); INSERT INTO u SELECT generate_series(1, 50000), 100"
+        )
+        a.execute(
+            "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k; DECLARE d CURSOR FOR SELECT k, v FROM u ORDER BY k"
+        )
         b.execute("UPDATE u SET v = 90 WHERE k = 50000")
         if os.environ.get("CONTROL") != "1":
-            b.execute(f"CALL daybook.advance_horizon({b.info.parameter_status('daybook.position')})")
+            b.execute(
+                f"CALL daybook.advance_horizon({b.info.parameter_status('daybook.position')})"
+            )
         a.execute("SELECT v FROM u WHERE k = 1; SAVEPOINT s")
         for name in "cd":
             try:

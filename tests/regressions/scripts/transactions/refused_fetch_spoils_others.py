@@ -14,9 +14,13 @@ from rig import Cluster, run
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as a, c.connect() as b:
-        b.execute("CREATE TABLE u (k INT PRIMARY KEY, v INT); INSERT INTO u SELECT generate_series(1, 50000), 100")
+        b.execute(
+            "CREATE TABLE u (k INT PRIMARY KEY, v INT); INSERT INTO u SELECT generate_series(1, 50000), 100"
+        )
         b.execute("CREATE TABLE quiet (k INT); INSERT INTO quiet VALUES (1)")
-        a.execute("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k; DECLARE old CURSOR FOR SELECT k FROM quiet")
+        a.execute(
+            "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT v FROM u ORDER BY k; DECLARE old CURSOR FOR SELECT k FROM quiet"
+        )
         b.execute("UPDATE u SET v = 90 WHERE k = 50000")
         b.execute(f"CALL daybook.advance_horizon({b.info.parameter_status('daybook.position')})")
         a.execute("SELECT k FROM quiet; SAVEPOINT s")

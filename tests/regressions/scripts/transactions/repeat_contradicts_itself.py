@@ -31,7 +31,9 @@ def check() -> list[str]:
         assert attempt(c) == (1, "23505")
         if os.environ.get("CONTROL") != "1":
             other.execute("DELETE FROM stock")
-        return ["one transaction found no key 6, and got 23505 for it"] * (attempt(c) == (0, "23505"))
+        return ["one transaction found no key 6, and got 23505 for it"] * (
+            attempt(c) == (0, "23505")
+        )
 
 
 run(check)

@@ -29,7 +29,9 @@ def check() -> list[str]:
             a.execute("COMMIT")
         except psycopg.errors.SerializationFailure as error:
             a.execute("ROLLBACK")
-            return [f"the write of other rows took {waited:.1f} s, and the holder got 40001: {error.diag.message_primary}"]
+            return [
+                f"the write of other rows took {waited:.1f} s, and the holder got 40001: {error.diag.message_primary}"
+            ]
         return []
 
 
