@@ -10,6 +10,6 @@
 
 **Test.** The end of `crates/session/tests/stories/lost.txt`, and the regression `odbc_write_lost_at_lock`.
 
-**Cost.** One more round trip to the leader for that write. A write of many keys waits for ranges that cover them.
+**Cost.** One more round trip to the leader for that write.
 
 **What is left.** A lock that is taken between the write and the `COMMIT` is W74's open race. A transaction with locks of its own does not wait, since its place could not give the claim back.

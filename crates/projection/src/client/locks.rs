@@ -88,16 +88,22 @@ impl Attempts {
     /// Waits as its commit would for those who hold what `run` writes, and keeps nothing. One that
     /// has locks of its own does not, since its place cannot give a claim back.
     pub async fn await_holders(&mut self, run: &Transaction) -> Result<(), CommitError> {
-        while run.has_writes() && !self.is_locking() {
-            let claim = self.brief_claim(run.write_spans(), Duration::ZERO);
-            match self.claim(claim, self.waits.for_queue()).await {
-                Ok(grant) if self.await_grant(grant.after).await.is_some() => break,
-                Ok(_) => {}
-                Err(denial) => self.after_denial(denial).await?,
-            }
-            self.waits.go_on(Awaited::Queue)?;
+        if !run.has_writes() || self.is_locking() {
+            self.leave_unless_locked();
+            return Ok(());
         }
-        self.leave_unless_locked();
+        for spans in run.exact_write_spans() {
+            loop {
+                let claim = self.brief_claim(spans.clone(), Duration::ZERO);
+                match self.claim(claim, self.waits.for_queue()).await {
+                    Ok(grant) if self.await_grant(grant.after).await.is_some() => break,
+                    Ok(_) => {}
+                    Err(denial) => self.after_denial(denial).await?,
+                }
+                self.waits.go_on(Awaited::Queue)?;
+            }
+            self.unlock();
+        }
         Ok(())
     }
 

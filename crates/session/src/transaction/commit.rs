@@ -178,7 +178,7 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        self.check_may_go_on()?;
+        self.check_errors_are_true()?;
         let has_looked = self.attempts.is_locking()
             || self.schema_errors.has_any()
             || self.has_met_lock

@@ -227,9 +227,6 @@ impl Work {
         let job = &order.job;
         self.attempts.set_wait_limit(job.settings.wait_limit);
         self.name_request(&job.settings)?;
-        if !order.changes_savepoints() {
-            self.check_may_go_on()?;
-        }
         self.tried_to_write |= job.call.is_write();
         if floor > self.floor {
             // A token that is refused binds no later statement.

@@ -4,7 +4,7 @@
 //!   or has rolled back after. A try that finds it gets its answers, and no others.
 //! - Any other error may yet turn out to be its client's last answer. So it is committed as a
 //!   [`Refusal`] before it leaves. That stops the tries that had begun, and later ones get it too.
-//! - No try goes on from an error that is not true of the state that it reads. It gets `40001`, as
+//! - No try commits on an error that is not true of the state that it reads. It gets `40001`, as
 //!   any run does whose answers have changed, and takes the refusals back, so that the next is free.
 
 use daybook_format::{KeyRange, Label, Position};
@@ -135,8 +135,9 @@ impl Work {
         Err(error)
     }
 
-    /// Refuses to go on from an error that is no longer true. Its client may still roll back.
-    pub(super) fn check_may_go_on(&self) -> Result<()> {
+    /// Refuses to commit on an error that is no longer true. Other statements must still run: they
+    /// may be on the way to a rollback, and `40001` would free a request that has failed.
+    pub(super) fn check_errors_are_true(&self) -> Result<()> {
         let is_untrue = self.run.as_ref().is_some_and(|run| run.has_borrowed_error);
         if is_untrue { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
     }
@@ -149,7 +150,7 @@ impl Work {
         if is_overtaken {
             return Err(commit_error(CommitError::Changed));
         }
-        self.check_may_go_on()
+        self.check_errors_are_true()
     }
 
     /// Makes the run lose to any refusal that it does not know of.

@@ -47,7 +47,6 @@ impl Work {
         question: impl Question<T>,
         (bytes, is_write): (usize, bool),
     ) -> Result<T> {
-        self.check_may_go_on()?;
         let position = self.fresh_run().await?.position();
         if self.tried_to_write || is_write {
             let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;

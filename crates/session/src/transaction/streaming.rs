@@ -20,7 +20,7 @@ use crate::host::is_drivers_query;
 use crate::job::Job;
 use crate::plans::Plan;
 use crate::position::Basis;
-use crate::stream::{self, Digest, Seen, Source, Start};
+use crate::stream::{self, Digest, Prefix, Seen, Source, Start};
 use crate::{Claim, CopyEncoder, RowStream, TrueAt};
 
 /// A query whose rows are going to the client.
@@ -30,6 +30,8 @@ pub struct Streaming {
     /// The snapshot that it reads.
     position: Position,
     seen: Seen,
+    /// The rows that the run's [`Recheck`] has passed, if its step does not stand for them yet.
+    confirmed: Option<Prefix>,
 }
 
 impl Work {
@@ -59,7 +61,8 @@ impl Work {
                 let effect = Effect { is_drivers, ..Effect::of_stream(*seen.lock()) };
                 let basis = if is_drivers { Basis::Catalog } else { Basis::Present };
                 rows.at = Some(TrueAt { position, basis });
-                self.streams.push(Streaming { place: self.steps.len(), position, seen });
+                let place = self.steps.len();
+                self.streams.push(Streaming { place, position, seen, confirmed: None });
                 self.lent = Some(run);
                 return Ok((effect, Some(*rows)));
             }
@@ -95,12 +98,14 @@ impl Work {
     }
 
     /// Call before more of a query's rows leave. They must be true of the transaction's snapshot.
+    /// After an error, drop the query: the rows that were refused no longer count as taken.
     pub async fn confirm_rows(&mut self) -> Result<()> {
         let run = self.run.as_ref().or(self.lent.as_deref());
-        for Streaming { place, position, seen } in &self.streams {
+        for Streaming { place, position, seen, confirmed } in &mut self.streams {
             let (Step { order, result }, taken) = (&self.steps[*place], *seen.lock());
-            let has_grown = result.as_ref().is_ok_and(|it| it.streamed != Some(taken));
-            if !has_grown || run.is_some_and(|run| run.position() == *position) {
+            let Ok(effect) = result else { continue };
+            let known = confirmed.or(effect.streamed);
+            if known == Some(taken) || run.is_some_and(|run| run.position() == *position) {
                 continue;
             }
             let Some((run, recheck)) = run.and_then(|run| Some((run, recheck_of(run, *place)?)))
@@ -108,7 +113,12 @@ impl Work {
                 Box::pin(self.run_again()).await?;
                 return Box::pin(self.settle()).await;
             };
-            if !Box::pin(Arc::clone(recheck).judge(&order.job, taken)).await? {
+            let verdict = Box::pin(Arc::clone(recheck).judge(&order.job, taken)).await;
+            match verdict {
+                Ok(true) => *confirmed = Some(taken),
+                _ => *seen.lock() = known.unwrap_or(taken),
+            }
+            if !verdict? {
                 let (requested, horizon) = (*position, run.txn.snapshot().horizon());
                 let only_reads = !self.tried_to_write && !run.txn.has_locks();
                 return Err(match only_reads && requested < horizon {
@@ -126,12 +136,14 @@ impl Work {
     pub(super) fn note_rows_taken(&mut self) -> bool {
         self.reclaim();
         let mut is_behind = false;
-        for Streaming { place, position, seen } in &self.streams {
+        for Streaming { place, position, seen, confirmed } in &mut self.streams {
             if let Ok(effect) = &mut self.steps[*place].result {
                 let taken = *seen.lock();
                 let has_grown = effect.streamed.replace(taken) != Some(taken);
+                let is_confirmed = confirmed.take() == Some(taken);
                 let is_checked = self.run.as_ref().is_some_and(|run| {
                     run.position() == *position
+                        || is_confirmed
                         || recheck_of(run, *place).is_some_and(|it| it.verdict(taken).is_some())
                 });
                 is_behind |= has_grown && (self.tried_to_write || !is_checked);

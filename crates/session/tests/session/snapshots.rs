@@ -77,6 +77,30 @@ async fn a_writer_depends_on_the_rows_that_it_took_after_it_moved() {
 }
 
 #[tokio::test]
+async fn rows_that_a_reader_was_refused_do_not_count_as_taken() {
+    let (_cluster, mut a, mut b) = start().await;
+    let fill = "CREATE TABLE u (k INT PRIMARY KEY, v INT);
+        INSERT INTO u SELECT generate_series(1, 50000), 100";
+    b.query(fill).await.unwrap();
+    a.query("BEGIN READ ONLY").await.unwrap();
+    for (name, column) in [("c", "v"), ("d", "v"), ("same", "1")] {
+        let declare = format!("DECLARE {name} CURSOR FOR SELECT {column} FROM u ORDER BY k");
+        a.query(&declare).await.unwrap();
+    }
+    b.query("UPDATE u SET v = 90 WHERE k = 50000").await.unwrap();
+    b.query(&format!("CALL daybook.advance_horizon({})", b.position().unwrap())).await.unwrap();
+    a.query("SELECT v FROM u WHERE k = 1; SAVEPOINT s").await.unwrap();
+    assert_eq!(say(&mut a, "FETCH 20000 c").await, ["| 100"; 20000]);
+    for name in ["c", "d"] {
+        assert_eq!(say(&mut a, &format!("FETCH ALL {name}")).await, ["error YD002"]);
+        a.query("ROLLBACK TO s").await.unwrap();
+    }
+    assert_eq!(say(&mut a, "FETCH ALL same").await, vec!["| 1"; 50000]);
+    b.query("UPDATE u SET v = 80").await.unwrap();
+    assert_eq!(say(&mut a, "COMMIT").await, ["COMMIT"]);
+}
+
+#[tokio::test]
 async fn an_open_transaction_is_not_answered_below_the_horizon() {
     for (seen, answer) in [("SELECT 1", "| 1"), ("SELECT v FROM t", "error YD002")] {
         let (_cluster, mut a, mut b) = start().await;

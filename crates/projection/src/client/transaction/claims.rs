@@ -50,6 +50,15 @@ impl Transaction {
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
 
+    /// Its writes in pieces that are each few enough to claim with no neighbours joined.
+    pub(in crate::client) fn exact_write_spans(&self) -> impl Iterator<Item = Vec<Span>> {
+        let mut ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
+        std::iter::from_fn(move || {
+            let piece = ranges.by_ref().take(FEW_SPANS).map(|range| (range, Access::Write));
+            Some(few(piece.collect())).filter(|spans| !spans.is_empty())
+        })
+    }
+
     /// What keeps the old rows of the keys that it puts back as they are.
     pub(in crate::client) fn replaced_spans(&self) -> impl Iterator<Item = Span> {
         self.replaced_ranges().map(|range| Span { range, access: Access::Both })
