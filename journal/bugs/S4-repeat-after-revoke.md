@@ -7,7 +7,7 @@
 **Cause.** [The check](S4-repeat-shows-rows-unrecorded.md) knew only the relations that the statement names, and took a statement that no longer binds for allowed.
 
 **Fix.** Where the text does not say what was read, the role must have lost nothing since the first try's entry. That covers receipts, and every transaction that changed the schema.
-If that entry's catalog has expired, any name may have meant any table, so the role must be able to read them all.
+If that entry's catalog has expired, any name may have meant any table, so the role had to be able to read them all. [That was too strict](W23-repeat-denied-by-horizon.md).
 
 Storing the relations' ids would be exact. It was not built, since stored records lack them and need this check anyway.
 

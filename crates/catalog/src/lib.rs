@@ -28,7 +28,7 @@ pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis};
 pub use lineage::{Lineage, all_definitions, bearers, defined_by, namesakes};
-pub use record::{CATALOG_VERSION, Change};
+pub use record::{CATALOG_VERSION, Change, RecordOf};
 pub use replay::Replay;
 pub use rows::encode_key;
 pub use saslprep::is_portable_password;

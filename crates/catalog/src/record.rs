@@ -28,6 +28,27 @@ pub struct Change {
     pub value: Option<Vec<u8>>,
 }
 
+/// One record of the catalog. The position that last wrote it outlasts the horizon.
+#[derive(Clone, Copy, Debug)]
+pub enum RecordOf {
+    Definition(Space),
+    Access(Space),
+    Role(RoleId),
+}
+
+impl RecordOf {
+    /// Whether it exists, and nothing after `position` wrote it.
+    pub fn dates_from(self, position: Position, reader: &dyn Reader) -> Result<bool, SqlError> {
+        let (kind, id) = match self {
+            Self::Definition(Space(id)) => (RELATION, id),
+            Self::Access(Space(id)) => (ACCESS, id),
+            Self::Role(RoleId(id)) => (ROLE, id),
+        };
+        let found = reader.get(&change::<()>(kind, id, None).key)?;
+        Ok(found.is_some_and(|record| record.position <= position))
+    }
+}
+
 /// Which records a catalog has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Scope {

@@ -83,9 +83,18 @@ impl Needs {
         Ok(())
     }
 
-    /// Checks what it names.
-    pub(crate) fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        self.known_to(today).check(today, role)
+    /// The tables and views that it reads, those behind views too.
+    pub(crate) fn relations(&self) -> impl Iterator<Item = Space> {
+        self.bound.relations.iter().map(|used| used.id)
+    }
+
+    /// Checks what it names, which the catalog of `then` allowed.
+    pub(crate) fn check(&self, (then, today): (&Catalog, &Catalog), role: RoleId) -> Result<()> {
+        let mut bound = self.known_to(today);
+        if !bound.views.iter().any(|view| then.has_replaced(view, false)) {
+            follow_widening(bound.to_mut(), today);
+        }
+        bound.check(today, role)
     }
 
     fn known_to(&self, today: &Catalog) -> Cow<'_, Bound> {
@@ -231,7 +240,7 @@ impl Permit {
         bound.views.clear();
         bound.check(today, role)?;
         let message = "a view was replaced while this query was reading it";
-        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
             .with_hint("Run the query again."))
     }
 }

@@ -3,6 +3,7 @@
 //! A statement runs without waiting for its record: only its output waits, as `unsent` describes.
 //! A read that must wait for room runs on a thread of its own, and waits there before it starts.
 
+mod expired;
 mod repeats;
 mod unsent;
 mod writes;

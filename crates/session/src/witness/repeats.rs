@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, RoleId, spaces};
+use daybook_catalog::Catalog;
 use daybook_evidence::read_log::may_quote_rows;
 use daybook_format::Position;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 
+use super::expired::Expired;
+use super::writes::may_be_of_value;
 use crate::job::Job;
 use crate::permit::{Beyond, Needs, check_nothing_lost};
 use crate::plans::Source;
@@ -28,7 +30,15 @@ impl Job {
             needs.note(&self.caller, &*self.shared().catalogs.of(&latest)?, &latest)?;
             effect.outcome.needs = Some(needs);
         }
-        if (shows_rows || answer.as_ref().is_err_and(|it| may_quote_rows(it.code.as_str())))
+        let error = answer.as_ref().err();
+        // The record of such a refusal does not say that it got as far as the rows.
+        let quotes_value = match error.filter(|it| !may_quote_rows(it.code.as_str())) {
+            Some(error) if source.is_shared && may_be_of_value(error) => {
+                !self.is_of_binding(source, at, error)?
+            }
+            _ => false,
+        };
+        if (shows_rows || quotes_value || error.is_some_and(|it| may_quote_rows(it.code.as_str())))
             && let Some(denial) = self.denial(source, at, repeat)?
         {
             return Err(withheld(repeat, denial, shows_rows));
@@ -39,10 +49,27 @@ impl Job {
             matches!(&*tag.command, "UPDATE" | "DELETE")
                 && (tag.count == Some(0) || repeat.record.steps.len() > 1)
         });
-        if shows_rows || matches_rows {
+        if shows_rows || matches_rows || quotes_value {
             self.witness_late(Some(at), false);
         }
         answer
+    }
+
+    /// The catalog at a position, unless it has expired. That at the horizon may date from before it.
+    fn catalog_at(&self, position: Position) -> Result<Option<Arc<Catalog>>> {
+        let latest = self.shared().projection.view().latest();
+        let retained = position.clamp(latest.horizon(), latest.position());
+        let catalog = self.shared().catalogs.of(&latest.snapshot_at(retained)?)?;
+        Ok(Some(catalog).filter(|it| it.version() <= position))
+    }
+
+    /// Whether the statement's text alone gives this error, so that it quotes no row.
+    fn is_of_binding(&self, source: &Source, at: Position, error: &SqlError) -> Result<bool> {
+        let catalog = match self.catalog_at(at)? {
+            Some(catalog) => catalog,
+            None => self.shared().catalogs.of(&self.shared().projection.view().latest())?,
+        };
+        Ok(source.plan(&catalog).is_err_and(|it| it.message == error.message))
     }
 
     /// Why the role may not read today what this statement read `at` a position, if it may not.
@@ -53,16 +80,11 @@ impl Job {
         if today.version() < entry || today.is_superuser(role) {
             return Ok(None);
         }
-        // The catalog at the horizon may have been in force since before it.
-        let catalog_at = |position: Position| -> Result<_> {
-            let retained = position.clamp(latest.horizon(), latest.position());
-            let catalog = catalogs.of(&latest.snapshot_at(retained)?)?;
-            Ok(Some(catalog).filter(|it| it.version() <= position))
+        let Some(then) = self.catalog_at(entry)? else {
+            let expired = Expired { at, today: &today, latest: &latest, role };
+            return expired.denial(source, changes_schema(repeat));
         };
-        let Some(then) = catalog_at(entry)? else {
-            return Ok(check_expired(source, &today, role).err());
-        };
-        let first = catalog_at(at)?.and_then(|catalog| source.plan(&catalog).ok());
+        let first = self.catalog_at(at)?.and_then(|catalog| source.plan(&catalog).ok());
         let is_clear = first.is_some() && !changes_schema(repeat);
         // Its own transaction may have made the table.
         let planned = first.or_else(|| source.plan(&then).ok());
@@ -71,7 +93,7 @@ impl Job {
             Some(needs) if is_clear || needs.is_nothing() => needs.beyond,
             _ => Beyond::Anything,
         };
-        let named = needs.map_or(Ok(()), |needs| needs.check(&today, role));
+        let named = needs.map_or(Ok(()), |needs| needs.check((&then, &today), role));
         Ok(named.and_then(|()| check_nothing_lost((&then, &today), role, beyond)).err())
     }
 }
@@ -79,24 +101,13 @@ impl Job {
 /// If so, its statements' names may have meant what they do at no position.
 fn changes_schema(repeat: &Repeat) -> bool {
     let effects = repeat.record.steps.iter().flat_map(|step| &step.result);
-    let mut verbs = effects.flat_map(|effect| effect.command().split(' ').next());
+    // These cannot take a name that meant something else before.
+    let only_adds = |command: &&str| {
+        matches!(*command, "CREATE TABLE" | "CREATE INDEX" | "CREATE SEQUENCE" | "CREATE ROLE")
+    };
+    let commands = effects.map(|effect| effect.command()).filter(|it| !only_adds(it));
+    let mut verbs = commands.flat_map(|command| command.split(' ').next());
     verbs.any(|verb| matches!(verb, "CREATE" | "ALTER" | "DROP"))
-}
-
-/// Nothing says any longer what the statement's names meant, so they may have meant anything.
-fn check_expired(source: &Source, today: &Arc<Catalog>, role: RoleId) -> Result<()> {
-    let needs = source.plan(today).map_or_else(|_| Needs::unknown(), |it| Arc::clone(&it.needs));
-    let shows_log = needs.beyond != Beyond::Nothing;
-    let mut all = today.accesses().map(|(id, _)| id).filter(|&id| id >= spaces::FIRST_USER);
-    let is_allowed = |id| today.allows(role, id, Privileges::SELECT);
-    if needs.is_nothing()
-        || all.all(is_allowed)
-            && (!shows_log || [spaces::LOG, spaces::READ_LOG].into_iter().all(is_allowed))
-    {
-        return Ok(());
-    }
-    let message = "permission denied: the schema that the first try read has expired";
-    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
 }
 
 /// The denial's own code would say that nothing was written.

@@ -26,7 +26,7 @@ pub fn is_read(plan: &Plan) -> bool {
 }
 
 /// Whether an error of a running statement may be about a value, and not about its try or its role.
-fn may_be_of_value(error: &SqlError) -> bool {
+pub(super) fn may_be_of_value(error: &SqlError) -> bool {
     error.code != SqlState::INSUFFICIENT_PRIVILEGE
         && matches!(&error.code.as_str()[..2], "42" | "54" | "XX")
 }

@@ -175,7 +175,7 @@ async fn a_name_whose_password_is_not_proved_is_no_session() {
 }
 
 #[tokio::test]
-async fn a_cursor_outlives_a_wider_view_and_is_told_to_retry_after_another() {
+async fn a_cursor_outlives_a_wider_view_and_ends_after_another() {
     let cluster = Cluster::start();
     let mut admin = cluster.session(0, "admin").await;
     admin
@@ -188,7 +188,7 @@ async fn a_cursor_outlives_a_wider_view_and_is_told_to_retry_after_another() {
     admin.query(wider).await.unwrap();
     assert!(shows(&mut reader, "FETCH 5000 c").await);
     admin.query(&format!("{wider} WHERE k < 0")).await.unwrap();
-    assert_eq!(say(&mut reader, "FETCH c").await, ["error 40001"]);
+    assert_eq!(say(&mut reader, "FETCH c").await, ["error 55000"]);
 }
 
 #[tokio::test]
@@ -253,6 +253,47 @@ async fn a_repeat_shows_nothing_that_has_been_taken_away() {
             admin.query(&format!("CALL daybook.advance_horizon({now})")).await.unwrap();
         }
         assert_eq!(send().await, ["error 40003"], "{read}");
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_past_the_horizon_is_withheld_only_for_what_it_may_have_read() {
+    let swap =
+        "ALTER TABLE rx RENAME TO old; ALTER TABLE pay RENAME TO rx; GRANT SELECT ON rx TO r";
+    let narrow = "CREATE OR REPLACE VIEW shown AS SELECT k, v FROM rx WHERE k < 0";
+    let anew = "DROP TABLE rx CASCADE; CREATE TABLE rx (v TEXT); GRANT SELECT ON rx TO r";
+    for (source, change, is_given) in [
+        ("rx", "CREATE TABLE new (k INT); DROP TABLE pay; CREATE ROLE other".into(), true),
+        ("rx", "ALTER TABLE rx ADD n INT; ALTER TABLE pay ADD n INT".into(), true),
+        ("shown", "REVOKE ALL ON rx FROM readers".into(), true),
+        ("rx", "REVOKE ALL ON rx FROM readers".into(), false),
+        ("rx", format!("REVOKE ALL ON rx FROM readers; {swap}"), false),
+        ("rx", format!("REVOKE readers FROM r; {swap}"), false),
+        ("rx", format!("REVOKE ALL ON rx FROM readers; {anew}"), false),
+        ("shown", format!("REVOKE ALL ON rx FROM readers; {narrow}"), false),
+    ] {
+        let cluster = Cluster::start();
+        let mut admin = cluster.session(0, "admin").await;
+        let schema =
+            "CREATE TABLE rx (k INT PRIMARY KEY, v TEXT); INSERT INTO rx VALUES (1, 'marked');
+            CREATE TABLE pay (v TEXT); CREATE TABLE done (k INT); GRANT ALL ON done TO PUBLIC;
+            CREATE VIEW shown AS SELECT k, v FROM rx; CREATE ROLE r LOGIN; CREATE ROLE readers;
+            GRANT readers TO r; GRANT SELECT ON rx, shown TO readers";
+        admin.query(schema).await.unwrap();
+        let script = format!(
+            "BEGIN; SET LOCAL daybook.request_id = 'once'; SELECT v FROM {source}; INSERT INTO done VALUES (1); COMMIT"
+        );
+        let send = async || say(&mut cluster.session(1, "r").await, &script).await;
+        let first = send().await;
+        assert!(first.iter().any(|line| line.contains("marked")), "{first:?}");
+        admin.query(&change).await.unwrap();
+        let now = admin.position().unwrap();
+        admin.query(&format!("CALL daybook.advance_horizon({now})")).await.unwrap();
+        assert_eq!(
+            send().await,
+            if is_given { first } else { vec!["error 40003".into()] },
+            "{change}"
+        );
     }
 }
 

@@ -176,6 +176,22 @@ async fn a_repeat_is_a_read_and_needs_todays_privilege() {
 }
 
 #[tokio::test]
+async fn a_repeated_error_that_quotes_a_value_is_a_read_and_needs_todays_privilege() {
+    let (cluster, mut admin) = start().await;
+    admin.query("CREATE ROLE app LOGIN; GRANT SELECT, UPDATE ON rx TO app").await.unwrap();
+    let send = async |name| {
+        let mut app = person(&cluster, "app", name).await;
+        app.query("SET daybook.request_id = 'once'").await.unwrap();
+        say(&mut app, "UPDATE rx SET secret = (secret || '(')::regtype::text").await
+    };
+    assert_eq!(send("first").await, ["error 42601"]);
+    assert_eq!(send("second").await, ["error 42601"]);
+    admin.query("REVOKE SELECT ON rx FROM app").await.unwrap();
+    assert_eq!(send("third").await, ["error 42501"]);
+    assert_eq!(listed(&cluster, &mut admin, "rx").await, ["first".into(), "second".into()].into());
+}
+
+#[tokio::test]
 async fn a_long_record_is_cut_and_stays_possible() {
     let (cluster, mut admin) = start().await;
     let mut ann = person(&cluster, "ann", "long").await;

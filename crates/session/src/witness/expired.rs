@@ -1,0 +1,97 @@
+//! Whether a role may still read what a statement read, once the catalog of that time has expired.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daybook_catalog::{Catalog, Privileges, RecordOf, RoleId, spaces};
+use daybook_format::{Position, Space};
+use daybook_store::Snapshot;
+use daybook_value::{Result, SqlError, SqlState};
+
+use crate::permit::{Beyond, Needs};
+use crate::plans::Source;
+
+pub(super) struct Expired<'a> {
+    /// The position that the statement read.
+    pub at: Position,
+    pub today: &'a Arc<Catalog>,
+    pub latest: &'a Snapshot,
+    pub role: RoleId,
+}
+
+impl Expired<'_> {
+    /// Why the role may not be given the statement's result, if it may not.
+    pub fn denial(&self, source: &Source, is_of_own_schema: bool) -> Result<Option<SqlError>> {
+        let today = self.today;
+        let needs =
+            source.plan(today).map_or_else(|_| Needs::unknown(), |it| Arc::clone(&it.needs));
+        let shows_log = needs.beyond != Beyond::Nothing;
+        let reads_all = self.all().all(|id| self.allows(id))
+            && (!shows_log || self.allows(spaces::LOG) && self.allows(spaces::READ_LOG));
+        if needs.is_nothing() || reads_all {
+            return Ok(None);
+        }
+        if !shows_log
+            && !is_of_own_schema
+            && (self.names_the_same(&needs)? || self.has_lost_nothing_redefined()?)
+        {
+            return Ok(needs.check((today, today), self.role).err());
+        }
+        let message = "permission denied: the schema that the first try read has expired";
+        Ok(Some(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)))
+    }
+
+    fn names_the_same(&self, needs: &Needs) -> Result<bool> {
+        for id in needs.relations() {
+            if !self.is_unchanged(RecordOf::Definition(id))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A name can have meant another relation only if that has been redefined or dropped since.
+    /// Nothing says what such a view showed, and a dropped relation may have been a view.
+    fn has_lost_nothing_redefined(&self) -> Result<bool> {
+        let has_same_roles = self.has_same_roles()?;
+        for id in self.all() {
+            let has_same_grants = self.is_unchanged(RecordOf::Access(id))?;
+            let was_never_allowed = has_same_roles && has_same_grants && !self.allows(id);
+            let is_harmless = match self.today.relation_by_id(id) {
+                None => has_same_grants,
+                Some(_) if self.is_unchanged(RecordOf::Definition(id))? => true,
+                Some(relation) if relation.as_view().is_some() => false,
+                Some(_) => self.allows(id) || was_never_allowed,
+            };
+            if !is_harmless {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the role, and all that it inherits, are as they were.
+    fn has_same_roles(&self) -> Result<bool> {
+        let (mut waiting, mut seen) = (vec![self.role], BTreeSet::new());
+        while let Some(id) = waiting.pop() {
+            if !self.is_unchanged(RecordOf::Role(id))? {
+                return Ok(false);
+            }
+            let groups = self.today.role(id).into_iter().flat_map(|role| &role.member_of);
+            waiting.extend(groups.filter(|&&group| seen.insert(group)));
+        }
+        Ok(true)
+    }
+
+    fn all(&self) -> impl Iterator<Item = Space> {
+        self.today.accesses().map(|(id, _)| id).filter(|&id| id >= spaces::FIRST_USER)
+    }
+
+    fn allows(&self, id: Space) -> bool {
+        self.today.allows(self.role, id, Privileges::SELECT)
+    }
+
+    fn is_unchanged(&self, record: RecordOf) -> Result<bool> {
+        record.dates_from(self.at, self.latest)
+    }
+}

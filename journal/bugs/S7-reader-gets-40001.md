@@ -1,0 +1,14 @@
+# A reader's cursor ends when its view is replaced by one that shows no less (open)
+
+**Found by** the `guard2` tester, a model (guard2-5).
+
+**How it showed.** In a read-only transaction, `FETCH` got `40001` after the view gained a `LEFT JOIN`, or a condition that drops no row. P12 says that a reader never gets `40001`.
+
+**Cause.** [The check of cursors](S7-allowed-query-cut-off.md) lets only a longer select list pass, and gave `40001` for every other replacement.
+
+**What changed.** The code is now `55000`. `a_cursor_outlives_a_wider_view_and_ends_after_another` in `crates/session/tests/session/revocations.rs` expects that in place of `40001`. A loop that retries on `40001` no longer retries it.
+
+**Still open.** The cursor still ends, where 0.3.0 finished it. Whether one query shows all that another did cannot be decided in general, and going on would leak the rows that a narrower view hides.
+An added `LEFT JOIN` could count as a widening, but its table can take over a bare name. That was not tried.
+
+**Test.** `access/reader_gets_40001`, which still shows it.
