@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use daybook_disk::{Disk, File, SimDisk};
+use daybook_format::key::{HORIZON, horizon_value};
 use daybook_format::{Body, Label, LogId, Now, Position, ProjectionId, Time, Timestamp};
 use daybook_log::Sizes;
 use daybook_projection::standalone::{Lockstep, Surroundings};
@@ -125,12 +126,20 @@ impl Cluster {
     }
 
     fn insert(&mut self, row: u16) {
+        self.write_row(row, row.into());
+    }
+
+    fn write_row(&mut self, row: u16, seed: u64) {
+        let value: [u8; 32] = ChaCha8Rng::seed_from_u64(seed).random();
+        self.put(&[&[0, 0, 0, 9][..], &row.to_be_bytes()].concat(), &value);
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
         let first = self.first.clone();
         let mut write = pin!(async {
             let mut attempts = first.attempts(Duration::from_secs(10));
             let mut run = attempts.begin(Position::ORIGIN).await.unwrap();
-            let value: [u8; 32] = ChaCha8Rng::seed_from_u64(row.into()).random();
-            run.insert([&[0, 0, 0, 9][..], &row.to_be_bytes()].concat(), value.to_vec()).unwrap();
+            run.put(key.to_vec(), value.to_vec()).unwrap();
             let finish = attempts.finish(&run, Label::default()).await.unwrap();
             assert!(!matches!(finish, Finish::RunAgain));
         });
@@ -160,6 +169,25 @@ fn the_files_of_a_copy_go_when_the_disk_is_full() {
     let second = cluster.start_second(disk.clone());
     cluster.until("the copy's files go", |_| runs(&disk).iter().all(|it| !theirs.contains(it)));
     cluster.until("it flushes", |_| second.store().durable().position > Position::new(100));
+}
+
+#[test]
+fn an_empty_store_keeps_its_copy_while_the_disk_is_full_if_history_has_expired() {
+    let mut cluster = Cluster::with_rows(100);
+    (0..3000).for_each(|n| cluster.write_row(n % 100, 100 + u64::from(n)));
+    let horizon = cluster.first.view().tip().position;
+    cluster.put(HORIZON, &horizon_value(horizon));
+    cluster.until("cleanup ends", |it| it.first.store().stats().cleaned == horizon);
+    let (disk, size) = (SimDisk::new(0), cluster.first.store().export().total_bytes());
+    disk.set_capacity(Some(size / 2));
+    let second = cluster.start_second(disk.clone());
+    let freed = cluster.clock.now() + Duration::from_secs(3);
+    cluster.until("space is freed", |it| it.clock.now() >= freed);
+    assert_eq!(second.status().state, State::Recovering);
+    // Room for a copy, but not for the history.
+    disk.set_capacity(Some(size * 5));
+    cluster.until("it serves", |_| second.status().state == State::Serving);
+    assert_eq!(second.view().tip(), cluster.first.view().tip());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use daybook_format::{Tip, probe};
+use daybook_format::{Position, Tip, probe};
 use daybook_lock::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -171,6 +171,10 @@ impl Importer {
     /// Check this against the log before installing.
     pub fn tip(&self) -> Tip {
         self.layout.head.tip
+    }
+
+    pub fn horizon(&self) -> Position {
+        self.layout.head.horizon
     }
 
     pub fn total_bytes(&self) -> u64 {

@@ -274,12 +274,19 @@ impl Rebuild {
     }
 
     /// Gives up any copy, and the files of earlier ones. Replaying needs no room for a second store.
+    ///
+    /// But an empty store that has yet to replay expired history keeps its copy, and waits for space.
+    /// That history may be far larger than the copy, and none of it goes until the replay has passed it.
     pub fn make_room(
         &mut self,
         shared: &Shared,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
-        if self.transfer.is_some() {
+        if let Some((transfer, _)) = &self.transfer {
+            let applied = backlog(shared).0;
+            if self.emptied.is_some() && transfer.horizon().is_none_or(|it| it > applied) {
+                return Ok(());
+            }
             reached("rebuild-has-no-room");
             self.replay_until = shared.host.now() + REPLAY_FOR;
             self.end_transfer(shared, false, effects);

@@ -8,7 +8,7 @@ use daybook_fetch::{Demand, Fetch, Supply};
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Answer, Query};
 use daybook_format::pull::Piece;
-use daybook_format::{LogId, ProjectionId, Time};
+use daybook_format::{LogId, Position, ProjectionId, Time};
 use daybook_store::{Chunk, Importer, StoreError};
 
 use crate::desk::Reply;
@@ -41,6 +41,8 @@ pub(super) struct Transfer {
     /// What the stream has still to bring, in order.
     coming: VecDeque<Chunk>,
     fetched_bytes: u64,
+    /// After a write has failed, nothing is asked for until then.
+    resting_until: Time,
     check: Check,
 }
 
@@ -64,6 +66,7 @@ impl Transfer {
             fetch: Fetch::new(copy << 24, PATIENCE),
             coming: VecDeque::new(),
             fetched_bytes: 0,
+            resting_until: now,
             check: Check::Unasked,
         }
     }
@@ -71,6 +74,11 @@ impl Transfer {
     /// The importer, once the log has vouched for its position.
     pub fn importer(&self) -> Option<&Importer> {
         self.importer.as_deref().filter(|_| matches!(self.check, Check::Passed))
+    }
+
+    /// The donor's horizon, once its manifest is here.
+    pub fn horizon(&self) -> Option<Position> {
+        self.importer.as_deref().map(Importer::horizon)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -89,7 +97,10 @@ impl Transfer {
         self.fetched_bytes += piece.bytes.len() as u64;
         let parcels = self.fetch.take(now, self.donor, piece);
         for (bytes, chunk) in parcels.iter().zip(std::iter::from_fn(|| self.coming.pop_front())) {
-            importer.accept(chunk, bytes)?;
+            importer.accept(chunk, bytes).inspect_err(|_| {
+                self.resting_until = now + RESEND_AFTER;
+                self.fetch.stop();
+            })?;
         }
         if self.coming.is_empty() {
             self.fetch.stop();
@@ -130,7 +141,8 @@ impl Transfer {
         if self.coming.is_empty() && importer.missing(1).is_empty() {
             return true;
         }
-        let has_room = importer.unchecked_files() < MAX_UNCHECKED_FILES;
+        let has_room =
+            now >= self.resting_until && importer.unchecked_files() < MAX_UNCHECKED_FILES;
         let demand = Demand { sources: &[self.donor], least_rate: 0.0, has_room };
         let supply = self.fetch.advance(now, demand, || {
             self.coming = importer.missing(CHUNKS_IN_A_STREAM).into();
