@@ -10,6 +10,6 @@
 
 **Tests.** `the_files_of_a_copy_go_when_the_disk_is_full` and `a_copy_needs_room_for_what_is_missing_and_some_to_spare` in `crates/projection/tests/recovery.rs`, and the script `copy_fills_own_disk`.
 
-**Cost.** A disk that is full for a moment, for any reason, loses the copy so far. The next is tried 30 s later.
+**Cost.** A disk that is full for a moment, for any reason, loses the copy so far. The next is tried 30 s later. That caused [a regression](H15-dropped-copy-never-returns.md), and is partly undone.
 
 **Other ways, and what is left.** A copy that only loses to replaying still keeps its files for the next one, since a full disk now drops them.
