@@ -342,3 +342,288 @@ Tried, and found sound:
 - The lead about two marker folders: by reading, each folder has its own incarnation, so a majority knows that the older one is retired.
 
 Not reached: S3 (read, not run), power cuts during the commands, `renew` beside `member replace`, and the systemd unit.
+
+## The `connectors` tester
+
+### Seen, with no script
+- pg-cursor over `INSERT ... SELECT ... RETURNING`: read the rows, another session changes the source, `close()`. It resolves and nothing is saved; PostgreSQL saves. Presumably the commit's `40001` at Sync is dropped, as in find 4. Read in two parts, it hung. postgres.js's cursor raises it.
+- asyncpg's `Cursor.forward()` gets `34000`: `MOVE` does not find a portal of the protocol (`session/cursors.rs`, `take_rows`). clients.md lists asyncpg's cursors.
+- asyncpg's `prepare()` sends no Sync. If the text has `AS OF` or `AT LEAST`, it sets the session's `began`, so the next transaction's `now()` and `DEFAULT now()` are that old (2 s seen). PostgreSQL probably does likewise.
+- A `WITH HOLD` cursor that shows its transaction's own write reports, after the commit, the earlier snapshot's position (12, for a write at 15). Its rows are not true there (P95).
+- `FETCH FORWARD 0` gives no row; PostgreSQL gives the current one, and `FETCH 0` is refused. `FOR NO KEY UPDATE` and `FOR KEY SHARE` get `42601`, not `0A000`.
+- postgres.js: three pipelined runs of a stale statement all got `0A000`; on PostgreSQL two did. None was written.
+
+### Read only
+- Find 3 should also reach TypeORM's nested transactions and tokio-postgres's dropped savepoints, which ignore the answer to `ROLLBACK TO`.
+- Find 2 should need no fault at saturation, where a read's record takes 6 s, or after a lock wait that uses up the wait limit.
+- psqlODBC sends its catalog queries (`SQLTables`, `SQLColumns`, `select current_schema()`) with no savepoint, so a `YD003` there may end the transaction unseen.
+- A result's description may differ in its modifiers, so JDBC with `binaryTransfer=false` may keep an old scale after a `NUMERIC` is widened.
+
+### Tried, and nothing new
+- Two 90 s loads of psycopg and asyncpg (pipelines, COPY, upserts, locks, savepoints, cursors, tokens), with renames, other schema changes, cancels, and nodes killed, stopped and paused. No partitions.
+  10,673 writes and 7,516 reads were checked against the positions that they reported.
+- 12,600 random upserts, cascades, deferred keys, COPYs and schema changes, many prepared, against PostgreSQL 15. Those examined differed only as the manual says, or by PostgreSQL's fault.
+- 318 random psqlODBC sessions with autocommit off, five sets of options, errors and timeouts, and no faults or schema changes. 13 cases of postgres.js and node-postgres.
+
+### Not reached
+pgx, tokio-postgres, Npgsql, Django, SQLAlchemy, PgBouncer (conda-forge has none that follows prepared statements), partitions, and a rebuild under open cursors.
+
+## The `forms2` tester
+
+- Not tried: load with kills and partitions; 0.1.0; a dump and reload of first-reading definitions (the text has no reading, so it should come back as the second);
+  the cost of stand-ins with a pattern for each row; find 1's lifting in correlated EXISTS and IN.
+- `CREATE OR REPLACE VIEW` with the same text keeps the first reading, and I saw no way in the diff for a user to see a definition's reading.
+- Differ from 0.3.0 and 0.4.0, and look like PostgreSQL's order (not run against it): `ADD c, DROP c`, `ADD CONSTRAINT k, DROP CONSTRAINT k` and `ALTER b ..., DROP b` are refused;
+  `ADD c, DROP IF EXISTS c` and `ADD IF NOT EXISTS b, DROP b` now silently leave the column. The changelog's upgrade table does not name these.
+- A stored view over `pg_constraint.conkey` now shows a check's columns, where it showed NULL.
+- `z JOIN y ON <draw>, LATERAL (SELECT <draw>, z.id)` draws 9 times, not 3. It reads another item's row, so the manual allows it.
+
+### Held
+- About 38 view forms offered to 0.2.0, 0.3.0 and 0.4.0 (NULLIF, IN, NOT EXISTS, brackets, substring, patterns, intervals) answered the same after the upgrade, but for `conkey`.
+  I did not count how many each old release refused to store.
+- 28 patterns, with and without `i`, match the same with and without a boundary that is always true, over some 5,000 characters. (`[:graph:]` is refused.)
+- 30 ALTER TABLE lists, and about 70 joins that draw, against 0.4.0, but for the above.
+
+## The `guard` tester
+
+- Seen once, no script: `readers()` at an old position gives more rows after the upgrade from `ffdf4f4` (a refused `INSERT` becomes `possible`), so that build's receipt fails its replay. The changelog does not name this (P42). That build is version 4, from before 0.4.0 was complete.
+- A cursor on `pg_stat_activity` still shows other roles' sessions after `NOSUPERUSER`.
+- After a restore, the first `REVOKE` takes ten seconds, since the old projections count as retired. By reading, so it is after every later start.
+- By reading: a repeat's stored receipt is not checked. A multi-row `ON CONFLICT DO NOTHING` that skips only some rows is not recorded.
+- By reading: two rival member lists that each revoke a key make every `member` command fail, whichever `cluster.toml` is copied to the operator.
+- Not tried: rival member lists, HTTP limits, the turnstile, the pace of long records, full disks, power cuts, partitions.
+
+### What held
+- 61 kills and stops of a projection, some with the log paused, under `synced`, `batched` and `strict` reads: 66,179 answered reads, each with one record, and no false gap.
+- `NOLOGIN` 15 times under 16 writers: no acknowledged write lost. Three scripts of `...; COMMIT; SET` got 42501 with their row committed; I take that to be the `SET`'s error, and did not confirm it.
+- Two restores in a row, from this build and from 0.3.0: one gap each, with the right ends.
+- Cursors on the log, the read log and holds end at `REVOKE`. Cursors outlive `DROP TABLE` and the horizon.
+- About 50 reads and failed writes against `readers()`: only find 6. `REVOKE` does not return early for a timeout or SIGTERM.
+- `member remove` fails without a majority and succeeds when run again; `add`, `replace` and later removals work. Nine non-ASCII passwords log in with libpq.
+
+## The `guard2` tester
+
+- A session's parts get a needless 55000 if it counts the whole feed from the same start between two parts, or pages with LIMIT. Only one end is remembered.
+- `_position IN (SELECT position FROM daybook.log WHERE actor = ...)`, and a log join with `l.position > 0`, get YD002 where 0.4.0 answered. Arguably right.
+- Also silently short past the horizon: `NOT (_position > at)`, `IS NOT DISTINCT FROM at`, `at IN (SELECT _position ...)`, `sum(CASE WHEN _position = old ...)`.
+
+### Not tried
+- `record_as_source`, the claims at the upgrade, and `unfinished_at`, on real upgraded folders.
+- The console's CSV; the single wait with a projection down; clusters under faults or load.
+- A bare name taken over by a source *view's* new column: `meanings` has no columns for views.
+
+### Held
+- Portals of RETURNING after REVOKE, on the raw protocol, pipelined and with a blocked client: 42501, and nothing committed.
+- `readers()` for deferred keys by END, COMMIT AND CHAIN, EXECUTE and multi-statement strings.
+- The fence, for over 20 shapes of view with joins, WITH, groups and windows, under 11 to 18 outer queries each.
+- Views over a table that gains, renames and drops a key. Range joins whose expired values other conditions remove. AS OF on WITH queries.
+
+## The `ledger3` tester
+
+- Other readers of `projection.view()` during a repair (find 1's cause): `local_read_log_mode` may take a role's *former*, weaker mode; `Job::context_with` takes old privileges for a resumed catalog query; `begun_at`.
+- A start sees a gap between sealed files (`Catalog::place`) but notes no damage. The replica should then be confirmed, and `status` silent, until a read or the scrub gets there, which takes days on a long log.
+- Repairing find 2's one huge sealed file reads it whole (`sealed::index_frames`).
+- A vote reply bounds a clock from `tally.began`, up to 550 ms wide. A newly started candidate with a fast clock could be borne out by it before the first ping. The window is milliseconds.
+- A lone replica whose only open segment has just an empty frame and a torn write sets it aside. Killed before its next write, it should refuse to start.
+- Find 4's sibling: a delete and an insert of one key in one entry during the build should turn from `insert` to `update`.
+
+### Seen, with no script
+- `diff()` is empty across `REAL` to `DOUBLE PRECISION`, though `AS OF` shows 0.1 and then 0.10000000149011612. The feed's form of this is known.
+- `COPY t AS OF POSITION p TO STDOUT` is a syntax error, though `ends_with_table` allows for it.
+- An empty-folder refill aborted under `RLIMIT_DATA` of 900 MiB, though its resident peak is about 330 MiB. I did not find out why.
+
+### Tried, and held
+- 328 rounds of faults on clusters of 3 and 5 replicas with 3 projections, under load and an 8 s retention: kills, pauses, lost markers, empty folders, live copies put back or laid over, and missing, cut and overwritten files.
+  All 94,265 acknowledged inserts kept their positions, about 4,700 audits were right, and no node ended or stayed unwell. No partitions or wrong clocks.
+- About 185 stories of three clients mixing DDL, index builds, `TRUNCATE` and writes, some under kills and wipes: `history()`, `diff()` and index filters against `AS OF`, before and after the horizon.
+  One more story lost its projections at the end of the run. The likely cause is my harness: nodes started from a thread die with it (`--pdeathsig`).
+- 276 stories with keys added and dropped, and `history()` read inside transactions with their own DDL; the feed replayed against `AS OF`.
+- 50 s of a horizon moved twice a second beside builds, reloads, locks, cursors and foreign keys; 155 chains of two retypes; extreme bounds on `_time` and `_position`; `INSERT ... AS OF` forms.
+
+### Not tried
+Clock shims, partitions, restored clusters under faults, power cuts, full disks, and stores of more than a few hundred MB.
+
+## The `links2` tester
+
+- Once each, in three clusters that ran at the same time under handovers, one or two lockers got `YD003` after 5 s; in two of them one got "waited 5s for the record of this statement". It did not come back in about 800 more handovers. It may have been the shared disk.
+- A late `TakeOver` carries a lock that has since lapsed and been granted to another. If the log has not grown, the first holder may commit, and the second get `40001` (P18).
+- A lock released just after the bequest stays at the heir for up to 1 s, so `NOWAIT` may get `55P03` with no holder.
+- The sieve ignores a hash table's rows whose key failed, and `join.whole`. A concurrent row that would have caused an error goes unnoticed.
+- `CREATE INDEX` needs several changes of schema, and each may wait 3 s for a long writer's hold (P59). A loser's schema claim that waits for `LOCK TABLE` may hold up a `REVOKE`.
+- `Source::stays_until` survives a return to the preferred source, so it may stay with a slow one for rows under 1.2 MB too.
+- Once two of three replicas stand back, a slow third is not voted out for ten minutes.
+- Below about 1.2 Mbit/s a 16 KiB TLS record outlasts the 110 ms timeout, so "a message may take any time to arrive" probably fails there.
+- Not tried: hung disks, partial partitions, mixed versions. My full-disk runs meant to drop markers too, but by a slip did not; only find 5 has a reboot.
+
+### What held
+- Scan watches: 11,000 random queries with joins, laterals and subqueries, and 3,600 UPDATE and DELETE statements, beside concurrent changes and against the serial result.
+- Foreign keys: 1,000 committed races of `ADD FOREIGN KEY`, deletes and cascades left no orphan.
+- Locks and identity groups through about 1,100 handovers (`lead`, SIGTERM, pauses): no two holders at once, lost update or changed identity value.
+- Three and five replicas with disks filled, and leaders killed or paused: 128,000 reads, none stale; sampled `AS OF` agreed. The disks were truly full for only part of that time.
+- `NOWAIT` and `LOCK TABLE` errors in one piece or a pipeline, with savepoints and request ids: 80 cases, the same as 0.4.0.
+- Entries of 55 MB caused no election.
+
+
+## The `mending` tester
+
+- `check_room` runs straight after `Importer::new`, before the sweep removes a reset store's or an earlier donor's files. It may refuse a copy that fits, and then replays for 30 s.
+- A damaged `manifest` is still erased in `open_store` without meeting the log, so a store that is ahead of the log is lost there.
+- `has_met_log` checks only the length. A damaged store with another history may be reset before the feed finds that it diverged (P48).
+- `Sealing::is_blocked` reads by the footer's index, and the copy by `index_frames`. A lone replica with a bad footer and a passing EIO may stay blocked until a restart.
+- An unreadable label is rewritten with the oldest layout and skips `adopt_folder`. Try it during the step from 0.3.0.
+- A `member replace` that fails before its list is saved leaves private keys in `keys/NAME.new`.
+
+### What held
+- `chaos_load.py SEED`, one run: 16 rounds of kill -9 with flipped bytes, missing segments or runs, wiped folders and lag, on 3 logs and 3 projections under load.
+  All 32,000 or so acknowledged writes were at their positions on every projection, no read missed one, and every node came back.
+- Both projections damaged and started with no quorum, then the quorum back.
+- `member replace` killed 8 times once the list had changed, for a log replica and a projection.
+- `DECLARE` with text parameters, `AS OF POSITION $1`, `AS OF TIME $1`, `LIMIT $1`, arrays, and `$` in strings and comments.
+- The scripts `full_tmpfs_stops_replica`, `unreadable_label` and `repair_rewrites_for_ever` pass, though `open.txt` still lists them.
+
+## The `operator3` tester
+
+The `daybook` in my folder has the same bytes as `ffdf4f4`. `earlier-finds/` has no `backups` folder.
+
+### Seen once, no script
+- The changelog sends operators to `daybook.schema_changes` three times. As a relation it gives `42P01`. By reading, it is a function of a *live* table's name, and the manual never describes it,
+  so "look in it for tables dropped then" cannot be done.
+- `import` into an `INTERVAL` takes `7-10 days` as 7 years 10 months, .NET's `1.02:03:04` as 1 day 03:32:48, and `<5 days` or `(5 days)` as 5 days. PostgreSQL reads the first two so too, but `import` refuses such doubt elsewhere.
+- With `--years-from`, `24-Jan-31` is read day first without a question, though `24-01-31` needs `--dates`.
+- A one-column file with commas in its values (`address` / `Main Street, Springfield` / `12, High Street`) and `--create` makes its first row the header, with only a note.
+- `up --base-port N` saves the new ports before it knows that they are free, so a mistake stays. It ignores an N up to 99 below the present one.
+- A view from a dump works in the importer's time zone, not the source database's. That follows from roles.md, but files.md does not warn.
+- An export whose only column is named `sep=;` does not import again.
+
+### Not tried
+- S3, power cuts during the commands, `member replace` of log replicas under load, and the console.
+- By reading: a small file that 0.3.0 loaded should load twice after a column is widened, since only its binary values name it.
+- By reading: two backups at once can move `head` backward, so the loss of the last part would then go unnoticed.
+
+### Held
+- 3 runs of 170 s on 3 logs and 3 projections, with removals, replacements, wipes, moves, kills and pauses: 310,000 reads in three modes.
+  No `strict` read was lost, none was recorded twice, and each of 3,418 lost ones lay in a gap of reads. No acknowledged write was lost (18,000).
+- A restore at each of the 102 positions of a log that went through 0.1.0, 0.3.0, 0.4.0 and two earlier restores: the same answers (but for find 10), and it takes writes, backs up and verifies.
+- Restore of a 64 MiB entry and of 8 KiB keys. The pause of retention ends with the same period.
+- 36 random histories of views, grants, owners and passwords across upgrades, and 37 role settings: no login changed. Access to the past changed in many; the three that I traced fit roles.md.
+  About 40 awkward stored views and checks from 0.1.0 and 0.3.0 kept their answers.
+- 46 real `pg_dump`s of unusual features were each refused, or matched PostgreSQL 15 but for the view's zone and the sign of `-0` under `--inserts`.
+- 700 random CSV exports imported as the same rows, but for `sep=;`. Files loaded by 0.1.0, 0.2.0 and 0.3.0 are not loaded again.
+
+## The `past2` tester
+
+- Two of 252 generated views were answered by 0.4.0 and failed here on a hidden row. Alone, a script for them failed on 0.4.0 too, so it goes by estimates and I withdrew it.
+- `('now' || '')::timestamptz` on an idle cluster was seconds old. 0.4.0 gave a fresh time. `ClockUse::Possible` does not ask for a tick (P37).
+- `_position >= (SELECT min(_position) FROM history(..))` gets `YD002`, as in 0.4.0, but sql.md now says that comparisons with another version's position are not refused.
+- Console, as in 0.4.0: `Tue,05/01/2027` is taken for 1 May without asking. `2026-03-03 EST-5` and `CET+1`, with no time of day, take the POSIX sign.
+- `changes(p) WHERE table_name = 'rx'` is refused when the role has lost another table.
+
+### Held
+- 2,800 random joins with failing keys, with and without indexes: no wrong rows. Three differed in error or none by index, all with a subquery or an outer join, which sql.md allows.
+- 2,800 more with correlated subqueries and `LIMIT`: the same as 0.4.0.
+- 252 views by 10 questions: no wrong rows.
+- Index builds beside `TRUNCATE`, `ADD PRIMARY KEY` and `DROP INDEX`. The clock functions under `AS OF`. New views of the feed through renames. The feed after `DROP TABLE`.
+
+### Not tried
+- The console in a browser (only its HTTP API was used). The wire's lookahead. Index builds during a repair. Load with node faults.
+- Old receipts of statements that now get `0A000` or `YD002`. The cost of a join with many failing keys, each of which is tried with every row.
+
+## The `retries` tester
+
+### Seen, with no script
+- psqlODBC with `UseServerSidePrepare=0`, autocommit, `executemany` under an id: the repeat saves all but the first row again (250 -> 499), or all but the first 100 with `fast_executemany` (400). 0.4.0 and 0.3.0 too. clients.md names only JDBC and psycopg2.
+- With psqlODBC, an error in a catalog call (`columns()` while the log is away) fails the transaction, and `commit()` then succeeds with nothing saved. PostgreSQL may do the same.
+- A read-only transaction gets 40001 when a YD003 costs a RELEASE or a SAVEPOINT (against P12, though documented).
+- `LOCK u IN ACCESS SHARE MODE` in a writing transaction now succeeds after `u` was dropped, and it commits (0.4.0: 42P01). `ask_schema` records only errors.
+- After a cursor WITH HOLD whose rows have changed, a DELETE of no rows gets 40001, where 0.4.0 committed.
+
+### Not tried
+- A portal whose `confirm_rows` fails for a while (YD003, cancel) already has its next batch. If it outlives ROLLBACK TO, the batch may leave unchecked.
+- Find 4's stale stream on a SELECT's step: probably a false 40001.
+- `earlier.rs` takes the tag SELECT for no write.
+- A driver's own retry with arguments that differ, such as asyncpg's `executemany` over a generator.
+- `now()` with wrong clocks; `late.rs` reading from the log; expiry of refusals; ids of 0.2.0 and 0.1.0; a 0.4.0 projection reading the new `Stored::Refusal`.
+- No load with kills or partitions was run, only pauses of the log.
+
+### Held
+- Random transactions with savepoints, cursors, timeouts, schema changes and horizon moves (about 2,000, psycopg and psqlODBC): no undone write was saved, and none was lost without a pause of the log.
+- ROLLBACK TO or RELEASE of an unknown name, and SAVEPOINT in a failed block, are as before.
+- FOR UPDATE, a token or the horizon after ADD COLUMN in an open transaction give the right columns through psycopg.
+- A repeated psqlODBC `executemany` with the default settings gets 55000, also with NULLs and `fast_executemany`.
+
+### The driver's own bug, worth a line in clients.md
+With `UseDeclareFetch=1` and autocommit **off**, which clients.md advises: insert; fetch past a cursor's first block; a statement fails; insert; commit.
+Only the second insert is saved, since the driver sends a full ROLLBACK. PostgreSQL 15 gives the same, so it is no find.
+
+## The `retries2` tester
+
+### By reading, not shown
+- `begin_fresh` (`transaction/script.rs:107`) marks a cursor's rows as taken before `begin` can fail. If it then fails with the old run kept, a commit would not check those rows. My try with a paused log did not make it fail; it seems to need the ten-second cut-off to fall between two calls.
+- Each `Recheck` forks the run, for up to 100 cursors, with no `Claim` for the copy.
+- `ask_schema` moves a READ ONLY transaction for the Parse of a bad write, which could give it 40001.
+- `foresee_commit` does not check deferred constraints, so psqlODBC may lose that error too.
+- A write after a held cursor can end another's lock even if it is later rolled back.
+- Find 5's refused rows should also fail a later move of the horizon.
+
+### Not tried
+- Kills, partitions, several projections, pauses over ten seconds; JDBC beyond the diff's own script; suspended portals (only DECLARE was run); cursors of over a million rows; the read log's records after `forget_since`.
+
+### Held
+- About 2,600 random transactions with several cursors, savepoints, tokens, locks, schema changes and horizon moves: all rows were of one state, no commit was stale, and no write was lost. Only find 5 showed.
+- About 500 psqlODBC transactions with short pauses of the log, with and without ids and server-side prepares: each commit that succeeded saved exactly its writes.
+- 262 psqlODBC autocommit sessions with `UseDeclareFetch=1` and table locks, without FOR UPDATE: nothing lost.
+- 126 shapes of a failed request, each tried three times, against 0.4.0. The differences that I read (the first half) were all find 2.
+
+## The `status2` tester
+
+- A projection whose syncs hang is "All is well". Strict reads work there. I did not try a `synced` role, a long hang or a full disk.
+- With the newest sealed file unopenable on all three replicas, `status` says that they "have empty disks" and suggests `restore`. The disks are whole, and a restart without the fault mends it. Seen in three runs; no script.
+- `member replace` in the states of find 3, and with a majority of full disks, where its only advice is `--disk-is-lost`.
+- A projection whose key is revoked, or that is cut off, passes `--wait` for up to ten seconds, by reading.
+- `Catalog::is_continued` still opens a sealed file with `open_if_present`.
+- The README's known issues still list the `status` and scenario bugs that this diff fixes.
+- `test_checker.py`: my 400 s limit ended it after 80 passes and no failure. Its new tests passed separately.
+
+### What held
+- Rolling restarts of 5 + 2 under writes; `member replace` of a live leader, a dead leader, followers and a projection. No write failed.
+- The full-stop upgrade from `ffdf4f4`. That binary is of cluster version 4, so no rolling upgrade could be tried.
+- A passing failure to open the newest or every sealed file at a start, on three replicas, and the newest on one, also after a reboot: nothing was set aside or lost.
+- `unavailable`, `57P03` and recovery when the log loses its quorum. `stale_after_ms = 500`.
+- Five whole CI fault runs. `polls` and `lost-candidates` on 40 fresh seeds each.
+
+## The `tools2` tester
+
+Seen once, with no script:
+- `sql` with a full standard error exits with 101 (a panic). `--help` into a full disk exits with 0.
+- `import` loads a grown copy's old rows again if their keys were updated since, or if the first file had one row. It loads a repeated header in a file of one column. It reads `1h30` as 01:00:30.
+
+From reading only:
+- A dump's `--dry-run` says "checked the dump's statements" when its first part was loaded earlier, though nothing is rehearsed then.
+- A file that 0.4.0 or earlier loaded has no unordered mark, so its re-sorted copy should still load twice.
+- Running a whole dump that 0.4.0 finished again writes a note, and says "nothing was written".
+
+Tried, and sound:
+- The store's new audit: about 70 `verify` runs on projections killed under inserts, deletes, hot keys, long keys and horizons, written by 0.1.0, 0.2.0, 0.3.0 and this build. No accusation, nor from the scrub after the upgrade.
+- 0.4.0 to version 5 on 3+2 nodes: stopped, killed, and with a lost folder. A gap only for the lost one. Old receipts and backups verify. An old backup restores, and starts from its bundles.
+- Receipts of `history`, `diff`, the read log and `AS OF TIME`, across a horizon, against a killed replica's folder. `export` of typed numbers in three formats (Parquet by exit code only). A frozen first projection. Full standard output.
+
+Not reached: forged stores, `verify` during a copy from a peer, a real uncommitted tail, S3, kills inside `init` and `restore`, and a load with partitions and a history checker.
+
+## The `values2` tester
+
+- The upgrade's replay reads the log from entry 1 whenever any superuser's view (admin's too) last changed before the horizon: nearly every cluster with retention and a view.
+  All projections do it, with no client served, and a restart or a failed commit begins again. Meanwhile `status` says "at position 3029 of 3029 ... Nothing, as long as the
+  figure rises", with a figure that cannot rise (seen). Not measured at size. Not tried with an unreadable old segment, or after a restore.
+- The changelog is stale or silent: it still says "unless the horizon has passed that change"; it names neither NULLIF, `DO UPDATE SET a = a + 1` (now refused), nor the new refusals.
+- Small, seen once each: `pg_catalog.substring(b, '1', '2')` escapes the new refusal and still differs from PostgreSQL; `substring(bytea FROM '1' FOR '2')` and
+  `(SELECT ... OFFSET 0) ORDER BY 1` were right and are refused; `'ᾼ' ~* 'ᾳ'` is now false; `real IN (1.1, outer_query.column)` still differs;
+  `TRUNCATE ... RESTART IDENTITY` misses an owned sequence whose default was dropped; `import` takes `1h30 ago` and `30 min -1 hour`, and refuses the one-row file `4,""` after `4,`.
+- A file loaded by `daybook-0.3.0` or `-0.4.0`, then sorted anew, loads twice under this build. They left no marks. files.md does not except them.
+- `ffdf4f4` is cluster version 4, so it does not run beside this build: a full stop is needed.
+- Not tried: COPY's line ends, URLs with several hosts, `export`, dumps with labels, the OID limit.
+
+### Held
+- Views' review: from 0.1.0 and 0.3.0 on 3+2 nodes with 8 kills during the start; 0.3.0 to 0.4.0 to this build, with adoption before and after the horizon; no false demotion by another
+  owner's renames, TRUNCATE or replaced inner view (0.1.0 to 0.3.0); a dropped author.
+- The sweep: 234 rounds of create, drop, TRUNCATE and index changes with kills of every node; all live and past counts right on both projections. That the keys went was not checked.
+- About 400 joins that draw, against PostgreSQL and 0.4.0, but for find 2. IN, NOT EXISTS, WITH RECURSIVE, ON CONFLICT, sequences, about 60 patterns. `renew` with a node dead or paused.

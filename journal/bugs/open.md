@@ -1,49 +1,39 @@
 # Bugs found since 0.3.0 that are still open
 
 Each has a script of that name under `tests/regressions/scripts`, whose opening lines give the steps. Every finder is a tester, and a model.
-The cause is its finder's, from reading the code. A bug gets a file of its own when it is fixed, or when a fix has been tried.
-Rank 1 comes first. *New* means that 0.3.0 did not have it.
+A bug has a file of its own once a fix has been tried. Otherwise the cause here is its finder's, from reading the code.
+*New* means that 0.3.0 did not have it. The rows of the first list that are still open are H7, H8, R1, R2, R6 and one case of H11.
 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
-| W67 | 1 | `caught_parse_error_commits` | `promises2` | An error at Parse is no step, so the commit does not check it. Make it a step that a later run prepares again |
-| W69 | 1 | `old_id_ignores_savepoint_name` | `third` | A record of 0.3.0 has no savepoint names, so it vouches for a try that keeps what the first undid |
-| S3 | 1 | `emptied_file_leaves_no_gap`, `first_claim_hides_loss`, `old_copy_leaves_no_gap` | `reads` | Only the weaker modes. See their files |
-| W70 | 1, new | `rollback_burns_id` | `third` | A `ROLLBACK` after a handled error ends the request, so each true retry gets `22023`. It came with the fix of W61 |
-| S2 | 2 | `horizon_hides_borrowed_view` | `second` | Only expired entries say who changed the view. See its file |
+| W74 | 1 | `odbc_autocommit_write_races`, `odbc_write_lost_after_for_update` | `connectors`, `retries2` | The driver ignores the error of its own `COMMIT`. See its files |
+| W11 | 1 | `lone_stale_cluster_folder` | The fixer of W11 | After a reboot no fix is possible. See its file |
+| W49 | 2 | `parts_on_two_connections_miss_table` | `guard2` | Only a session remembers which tables its last part had |
+| W76 | 2 | `odbc_autocommit_reads_stale` | `connectors` | The driver's hidden transaction reads one snapshot. See its file |
+| W86 | 2, new | `given_up_request_misdated` | `promises3` | `give_up` commits the record without the run's reads. Store the run's position in it |
+| W68 | 2, new | `try_sees_no_one_state`, `repeat_contradicts_itself` | `promises2`, `retries2` | Its fix let a failed request commit, and was undone. It needs a new stored form |
+| W28 | 2 | `expired_record_in_join`, `expired_span_new_holes` | The fixer of W28, `guard2` | The guard goes by the shape of a condition. See its files |
 | W18 | 2 | `horizon_still_changes_op` | `history` | Only for reloads that 0.3.0 stored. See its file |
-| W29 | 2 | `uuid_drawn_per_row_in_subquery` | The fixer of W29 | An item that could see an outer row is not kept |
-| W58 | 2 | `resorted_file_loads_twice` | The fixer of W58 | A file is known by its bytes and its first and last rows. See its files |
-| W49 | 2 | `feed_skips_during_regrant` | `drivers` | The feed filters tables by today's grants and moves on. Refuse at an entry where the role gains or loses a table |
-| W68 | 2, new | `try_sees_no_one_state` | `promises2` | A stored error replaces a statement that succeeded, while the others read today's state. Give `40001` at `ROLLBACK TO` |
-| H28 | 2, new | `lagging_projection_refuses_past` | `strict` | The read log's batches wait to be applied. Try `Ack::OnNotice`, and renew the claim apart |
-| H26 | 2, new | `undone_reload_starves` | `third` | A reload that `ROLLBACK TO` undid still conflicts with the table's writers |
-| R24 | 2, new | `repeat_blocks_later_writes`, `plain_write_gets_40001` | `promises2` | The guards against a driver's split batch and its own retry match too widely, and never expire |
-| S14 | 2 | `refusal_without_record` | `promises2` | A fatal error is sent without passing the session's record of refusals |
-| H16 | 2 | `feed_stuck_at_large_entry` | `ledger` | `ask_log` drops a question after 100 ms and throws away a late answer. Keep earlier questions open |
-| H21 | 2 | `restart_on_full_disks` | `ledger` | A new leader answers no read until its first entry commits. Keep a reserve on each disk |
-| R12 | 2 | `cut_off_projection_is_healthy` | `tools` | `serving` ignores staleness. Use the test that a login uses |
-| R23 | 2, new | `group_names_refused`, `old_dump_cannot_finish` | `second` | The price of refusing what might be lost or loaded twice. See their files |
-| H19 | 3 | `damage_on_stalled_disk_freezes` | `ledger` | A repair holds the feed's lock through its syncs |
-| H20 | 3 | `waiting_revocations_use_up_threads` | `ledger` | Each wait for a roll call takes a blocking thread |
-| H22 | 3 | `full_tmpfs_stops_replica` | `ledger` | The marker's first write is fatal. Allocate its page when it is opened |
-| H23 | 3 | `unreadable_label` | `ledger` | `EIO` on the label is fatal. Treat it as damage |
-| H24 | 3 | `feed_readers_put_off_election` | `ledger` | Answers to queries count as work on a large entry |
-| R11 | 3 | `verify_accuses_first_fill` | `tools` | A new store has no manifest until its first flush |
-| R13 | 3 | `django_keeps_old_check` | `drivers` | `pg_constraint.conkey` is NULL for a check |
+| W19 | 2 | `constant_error_by_index` | The fixer of W19 | See its files |
+| W32 | 2 | `replay_in_other_zone` | `console` | The read log does not record the time zone |
+| W87 | 2, new | `canceled_request_keeps_error` | `promises3` | A cancel ends the wait for a read's record after the outcome has committed. Let it not, and give `40003` on a timeout |
+| W70 | 2, new | `rollback_burns_id` | `third` | Its fix broke P14, and was undone. See its files |
+| R24 | 2, new | `repeat_blocks_later_writes` | `promises2` | Its fix saved a batch twice, and was undone |
+| W69 | 2, new | `old_true_retry_refused` | `retries` | A record of 0.3.0 cannot tell this from a false repeat |
+| W23 | 2, new | `repeat_denied_after_migration` | The fixer of W23 | A request's record needs the ids of the relations that it read |
+| S7 | 2, new | `access/reader_gets_40001` | `guard2` | A cursor on a replaced view ends. See its file |
+| S8, W49 | 2, new | `replayed_view_closes_past`, `feed_in_parts_refused` | `past2` | Their fixes leaked a column and hid a gap, and were undone |
+| R23 | 2, new | `group_names_refused`, `old_dump_cannot_finish` | `second` | The price of refusing what might be lost or loaded twice |
+| R3 | 2 | `wait_passes_unreliable` | `status2` | Soundness is the leader's view alone, and knows no slow disk and no single wrong clock |
+| H30 | 2 | `stall_loses_lock` | `status2` | Not established. A link that is abandoned during a stall may stop renewing its places |
+| H8 | 3 | `projection_catch_up_memory` | `mending` | A projection unpacks whole parcels |
+| R29 | 3, new | `full_join_keeps_whole_side` | `forms2` | `kept_if_drawn` keeps the whole side. Keep only the members that draw |
+| R27 | 3, new | `whole_restore_moves_time` | `operator3` | With no later entry to ask, the genesis takes the last one's time |
 | R14 | 3 | `cancel_breaks_other_cursor` | `drivers` | All of a session's queries watch one flag |
-| R15 | 3 | `slow_copy_counts_as_idle` | `drivers` | A `COPY`'s wait for data is under the idle limit |
-| R16 | 3 | `wide_claim_takes_lock` | `ledger` | A claim that was widened to a range ends a lease |
-| R17 | 3 | `horizon_puts_write_in_doubt` | `ledger` | The result is read back from a view whose horizon has passed it |
-| R18 | 3 | `refused_token_loses_transaction` | `ledger` | A token becomes the floor before it is checked |
-| R19 | 3 | `repair_rewrites_for_ever` | `ledger` | A repair with no peer starts again every 250 ms |
-| R22 | 3, new | `uuid_item_runs_whole` | `second` | A kept item is computed whole. See its file |
-| R25 | 3 | `record_wait_charged_to_commit` | `promises2` | The wait for a read's record spends the next statement's limit |
-| R26 | 3, new | `own_login_fails_review` | `strict` | A new connection that counts `daybook.reads` and then writes conflicts with its own records |
 
 With no script yet:
 
-- At `7cad225`, `daybook sim --seed 800375` missed the catch-up bound, with one replica and 15% loss. It has not been traced.
-- `status --wait` exits with 0 while writes are refused for the clocks, and `status` warns of one clock only at 30 s.
-- The fault checker lets any gap on a projection excuse all of its `synced` losses, whatever their time.
-- The simulator's checks of entry times still allow 1% of the run's age.
+- At `bae3e42`, `daybook sim --seed 126354432608765` missed the catch-up bound. A new cluster's first leader resigned, and no other was elected
+  within the second, after one replica had been doubled and another emptied. Seed 800375 missed it at `7cad225`. Neither has been traced further.
+- With one second of slack, 3 of 13 records of CI's fault run broke `wait-limit` on a busy machine. So that run has four.
+- What the README's known issues mark as having none, and what each bug's own file says is left.

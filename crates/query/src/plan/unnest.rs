@@ -37,7 +37,9 @@ impl Planner<'_> {
             }
             return on.into_iter().try_for_each(|condition| self.add_condition(condition, flat));
         }
-        while let Node::Join(inner) = &mut member.node {
+        while let Node::Join(inner) = &mut member.node
+            && !(member.kind == JoinKind::Left && draws_by_row(inner))
+        {
             // A condition on the outer side is the join's, so that the rest can be run once.
             let own = Node::Join(inner.clone()).filled();
             let is_alone = matches!(&inner.members[..], [only] if only.kind == JoinKind::Inner);

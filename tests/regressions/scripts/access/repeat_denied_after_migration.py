@@ -45,7 +45,11 @@ def check() -> list[str]:
         if not CONTROL:
             db.execute(f"CALL daybook.advance_horizon({position(db)})")
         again = {name: send(app, name, sql) for name in first}
-        return [f"{name}: first {first[name]}, then {again[name]}" for name in first if first[name] != again[name]]
+        return [
+            f"{name}: first {first[name]}, then {again[name]}"
+            for name in first
+            if first[name] != again[name]
+        ]
 
 
 run(check)

@@ -17,8 +17,8 @@ import psycopg
 from rig import Cluster, run
 
 CONTROL = os.environ.get("CONTROL") == "1"
-ROW, CLIENTS = int(os.environ.get("ROW", 1_300_000)), int(os.environ.get("CLIENTS", 1))
-PAUSE, MEGABITS = float(os.environ.get("PAUSE", 0.5)), float(os.environ.get("MEGABITS", 3))
+ROW, CLIENTS = 1_300_000, 1
+PAUSE, MEGABITS = 0.5, 3
 SHIFT, SECONDS = 50, 20
 slow: set[str] = set()
 

@@ -30,7 +30,7 @@ def check() -> list[str]:
         db.execute("UPDATE rx SET n = 32")
         horizon = position(db)
         db.execute("UPDATE rx SET n = 33")
-        new = position(db)
+        position(db)
         db.execute(
             f"CREATE TABLE incident (id INT PRIMARY KEY, at BIGINT); INSERT INTO incident VALUES (1, {old})"
         )

@@ -25,7 +25,7 @@ def position(db: psycopg.Connection) -> int:
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE TABLE rx (id INT PRIMARY KEY, n INT); INSERT INTO rx VALUES (1, 30)")
-        old = position(db)
+        position(db)
         db.execute("UPDATE rx SET n = 31")
         db.execute("UPDATE rx SET n = 32")
         horizon = position(db)

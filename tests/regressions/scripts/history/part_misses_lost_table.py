@@ -3,6 +3,7 @@
 CONTROL=1 leaves out the REVOKE, and grants the table before it has rows.
 """
 
+import itertools
 import os
 
 import psycopg
@@ -35,7 +36,7 @@ def check() -> list[str]:
             db.execute(f"INSERT INTO rx VALUES ({n}); INSERT INTO fill VALUES ({n})")
             ends.append(position(db))
         follower, got = c.connect(user="follower", password="pw"), []
-        for number, (start, end) in enumerate(zip(ends, ends[1:])):
+        for number, (start, end) in enumerate(itertools.pairwise(ends)):
             if number == 1 and not CONTROL:
                 db.execute("REVOKE SELECT ON fill FROM follower")
             if number == 2:

@@ -28,9 +28,9 @@ def check() -> list[str]:
         old = position(db)
         db.execute("UPDATE rx SET n = 31")
         db.execute("UPDATE rx SET n = 32")
-        horizon = position(db)
+        position(db)
         db.execute("UPDATE rx SET n = 33")
-        new = position(db)
+        position(db)
         named, used = (
             (f"rx AS OF POSITION {old}", "w") if CONTROL else ("rx", f"w AS OF POSITION {old}")
         )

@@ -1,0 +1,40 @@
+"""A backlog in parts skips a table's changes, if the part between a REVOKE and a GRANT comes on a new connection.
+
+Steps: take three parts of the feed, each on a connection of its own. The role lacks one table during the second.
+Expected: that table's row, or a refusal. Got: neither. CONTROL=1 revokes nothing.
+"""
+
+import itertools
+import os
+
+import psycopg
+from rig import Cluster, run
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def check() -> list[str]:
+    with Cluster() as c, c.connect() as db:
+        db.execute("CREATE ROLE follower LOGIN PASSWORD 'pw'")
+        db.execute("CREATE TABLE fill (id int PRIMARY KEY); GRANT SELECT ON fill TO follower")
+        ends = [int(db.info.parameter_status("daybook.position"))]
+        for n in (1, 2, 3):
+            db.execute(f"INSERT INTO fill VALUES ({n})")
+            ends.append(int(db.info.parameter_status("daybook.position")))
+        got = []
+        for number, (start, end) in enumerate(itertools.pairwise(ends)):
+            if number == 1 and not CONTROL:
+                db.execute("REVOKE SELECT ON fill FROM follower")
+            if number == 2:
+                db.execute("GRANT SELECT ON fill TO follower")
+            part = f"SELECT new->>'id' FROM daybook.changes({start}) WHERE position <= {end}"
+            with c.connect(user="follower", password="pw") as follower:
+                try:
+                    got += follower.execute(part).fetchall()
+                except psycopg.Error as error:
+                    assert error.sqlstate in ("55000", "42501") and not CONTROL, error
+                    return []
+        return [] if ("2",) in got else [f"no part was refused, and row 2 never came: {got}"]
+
+
+run(check)
