@@ -1,7 +1,7 @@
 """A backlog in parts skips a table's changes, if the part between a REVOKE and a GRANT comes on a new connection.
 
 Steps: take three parts of the feed, each on a connection of its own. The role lacks one table during the second.
-Expected: that table's row, or a refusal. Got: neither. CONTROL=1 revokes nothing.
+Expected: that table's row, or a refusal. Got: neither. CONTROL=1 revokes nothing, and grants the table before it has rows.
 """
 
 import itertools
@@ -16,9 +16,11 @@ CONTROL = os.environ.get("CONTROL") == "1"
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
         db.execute("CREATE ROLE follower LOGIN PASSWORD 'pw'")
-        db.execute("CREATE TABLE fill (id int PRIMARY KEY); GRANT SELECT ON fill TO follower")
+        db.execute("CREATE TABLE fill (id int PRIMARY KEY)")
         ends = [int(db.info.parameter_status("daybook.position"))]
         for n in (1, 2, 3):
+            if n == (1 if CONTROL else 2):
+                db.execute("GRANT SELECT ON fill TO follower")
             db.execute(f"INSERT INTO fill VALUES ({n})")
             ends.append(int(db.info.parameter_status("daybook.position")))
         got = []
