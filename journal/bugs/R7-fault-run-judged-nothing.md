@@ -31,5 +31,5 @@ Eight seconds.
 Of 14 runs at 4 s, with a load average of 100 to 320 on 32 cores, 13 passed. In the other a paused projection died of SIGHUP just as the shell that had started the run exited, and no rule was violated. At one second, three of those 13 records break `wait-limit`, so CI does not get the long run's slack. Those waits have not been traced.
 
 **Review.** The `status2` tester, a model, found the changes needed and as strict, and one way to fail by chance. With the host's syncs paused for 1.5 s,
-`stale-after` blamed a `synced` role's read whose limit was 1 s. As it proposed, a wait for a record is now excused if the limit is less than the slack.
+`stale-after` blamed a `synced` role's read whose limit was 1 s. As it proposed, a wait for a record is now excused if the limit is less than the slack. The `votes2` tester, a model, called that weaker above one second of slack, so the limit must also have passed.
 The same pause can fail `queue`, through a real bug (`stall_loses_lock`), if it falls in the three seconds that this rule judges.

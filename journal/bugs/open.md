@@ -26,6 +26,10 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 | R23 | 2, new | `group_names_refused`, `old_dump_cannot_finish` | `second` | The price of refusing what might be lost or loaded twice |
 | R3 | 2 | `wait_passes_unreliable` | `status2` | Soundness is the leader's view alone, and knows no slow disk and no single wrong clock |
 | H30 | 2 | `stall_loses_lock` | `status2` | Not established. A link that is abandoned during a stall may stop renewing its places |
+| H28 | 2, new | `stays_with_slow_source` | `votes2` | `stays_until` is renewed for as long as bytes arrive. Bound it. The fix was kept, since without it every slow link made a projection change source without end |
+| H2 | 2, new | `slow_leader_with_large_rows` | `votes2` | Arriving bytes still excuse a leader whose rows are over 2 MB. The fix was kept, since without it one large entry stopped the log |
+| H14 | 2 | `reboot_beside_full_disks` | `votes2` | Confirming a replica needs a commit. Keep a reserve on each disk |
+| R16 | 2 | `bulk_write_ends_unrelated_lock` | `votes2` | A bulk write that keeps meeting locks claims whole ranges |
 | H8 | 3 | `projection_catch_up_memory` | `mending` | A projection unpacks whole parcels |
 | R29 | 3, new | `full_join_keeps_whole_side` | `forms2` | `kept_if_drawn` keeps the whole side. Keep only the members that draw |
 | R27 | 3, new | `whole_restore_moves_time` | `operator3` | With no later entry to ask, the genesis takes the last one's time |

@@ -677,16 +677,22 @@ def test_a_slack_longer_than_every_wait_limit_leaves_a_rule_idle(original: bytes
 
 
 @pytest.mark.parametrize(
-    ("role", "awaited", "is_wrong"),
-    [("admin", "a fresh commit point", True), (LOOKOUT, RECORD, True), ("admin", RECORD, False)],
+    ("role", "awaited", "wait_limit", "is_wrong"),
+    [
+        ("admin", "a fresh commit point", 1, True),
+        (LOOKOUT, RECORD, 1, True),
+        (LOOKOUT, RECORD, 0.5, True),
+        (LOOKOUT, RECORD, 0.05, False),
+        ("admin", RECORD, 1, False),
+    ],
 )
 def test_only_a_strict_role_may_be_refused_a_position_that_is_fresh(
-    original: bytes, role: str, awaited: str, is_wrong: bool
+    original: bytes, role: str, awaited: str, wait_limit: float, is_wrong: bool
 ) -> None:
     record = pickle.loads(original)
     read = find(record, mode="position")
     read = replace(read, role=role, outcome="YD003", message=f"waited 1s for {awaited}")
-    read.ended, read.wait_limit, record.operations = read.began + 0.1, 1, [read]
+    read.ended, read.wait_limit, record.operations = read.began + 0.1, wait_limit, [read]
     for sample in record.samples:
         sample.state, sample.staleness_ms, sample.position = "serving", 0, read.at
         sample.began = sample.ended

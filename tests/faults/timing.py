@@ -62,7 +62,8 @@ def stale_after(history: History, findings: Findings, slack: float) -> None:
 def _awaited_record(operation: Operation, slack: float) -> bool:
     """A strict role's answer needs a commit, whatever its position, and other rules judge that
     wait. Any other role's needs a sync, which may take as long as the slack."""
-    may_wait = operation.role not in SYNCED_ROLES or operation.wait_limit < slack
+    ran_out = operation.wait_limit < min(slack, operation.ended - operation.began)
+    may_wait = operation.role not in SYNCED_ROLES or ran_out
     return may_wait and "for the record of this statement" in operation.message
 
 
