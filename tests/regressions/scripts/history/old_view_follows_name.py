@@ -1,4 +1,4 @@
-"""A view of the feed that 0.4.0 stored still follows the name, and shows another table
+"""A view of the feed that 0.3.0 stored still follows the name, and shows another table
 
 CONTROL=1 makes the view after the upgrade.
 """
@@ -24,7 +24,7 @@ def position(db: psycopg.Connection) -> int:
 
 
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_FOURTH"]
+    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
     with Cluster() as c:
         view = "CREATE VIEW feed AS SELECT new FROM daybook.changes(1, 'rx')"
         with c.connect() as db:
