@@ -627,3 +627,28 @@ Not reached: forged stores, `verify` during a copy from a peer, a real uncommitt
   owner's renames, TRUNCATE or replaced inner view (0.1.0 to 0.3.0); a dropped author.
 - The sweep: 234 rounds of create, drop, TRUNCATE and index changes with kills of every node; all live and past counts right on both projections. That the keys went was not checked.
 - About 400 joins that draw, against PostgreSQL and 0.4.0, but for find 2. IN, NOT EXISTS, WITH RECURSIVE, ON CONFLICT, sequences, about 60 patterns. `renew` with a node dead or paused.
+
+## The `promises3` tester
+
+- A leader that is cut from all projections keeps the lead for about 2.1 s (r1, r6, n2), so requests with a limit of 2 s fail. Just after an entry of 60 MiB, no write was acknowledged for 9.9 s (r3) and 7.8 s (r7).
+  The projections wait out the announced grace (`cluster/src/network/channel.rs`, `beat`), and `better_leader` waits too. P71 allows 10 s for a silent leader, but P56 and P96 do not. No script.
+- A transaction whose only statement, a `FOR UPDATE` in a savepoint, gets `YD003` then commits with no position, or an old one (`fresh`, once each in r4 and r7). It read and wrote nothing. `has_met_lock` covers only `55P03`. No script.
+- Find 1: a repeat's privileges are checked under the catalog just before the record's entry. If a table is renamed or replaced before the `ROLLBACK`, that may be the wrong table, for `readers()` too. Not run.
+- The refusal that ends a connection is recorded with no statement, so nothing ties it to its read.
+- In r1, at a load average near 300, hot rows' queues stayed long for a minute after the leader was cut off. That did not recur in n2.
+- `limits/one_read_stalls_readers` is in `open.txt`, and passed its one run.
+
+What held is in `check.md`.
+
+## The `votes2` tester
+
+- With two slow sources of five, two moves may land on the second slow one, and find 1 then needs no spell of healing.
+- If every link is slow, a full link now causes trial changes of leader, which lose locks.
+- A transaction that loses twice to the schema still queues behind a waiting GRANT and a long run (links2's find 3).
+- `obstacles` counts gains before `make_way`, so a gainer that dies just after the clearing round leaves fewer confirmed.
+- The dropped story in `refusals.txt`: can a repeat show `23505` and then no such row?
+- Not tried: hung disks, partitions, old disks, mixed versions, links2's scripts unchanged.
+
+### What held
+Five replicas, two projections, 45 s of reboots without markers, pauses and kills: 3,713 acknowledged writes, none lost; 3,949 reads, none stale.
+Two disks were shrunk in each of six rounds, but `status` showed them full only in the first. Script: `chaos.py` in the tester's folder.
