@@ -7,7 +7,11 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 | Bug | Rank | Script | Finder | Cause, and a fix to try |
 |---|---|---|---|---|
 | W74 | 1 | `odbc_autocommit_write_races`, `odbc_write_lost_after_for_update` | `connectors`, `retries2` | The driver ignores the error of its own `COMMIT`. See its files |
+| W29 | 1 | `in_sample_redrawn` | `last2` | `add_member` in `plan/unnest.rs` keeps a side that draws whole only for an outer join. Do so for a semi join too |
+| W70 | 1 | `query_frees_failed_request` | `last2` | A rerun does not give the stored error again, and any `40001` withdraws it |
 | W11 | 1 | `lone_stale_cluster_folder` | The fixer of W11 | After a reboot no fix is possible. See its file |
+| W49 | 2 | `feed_limit_gap`, `feed_numeric_bound_gap` | `last1` | `coverage.rs` uses the last part's tables only if the next starts at its very end. Remember its start too |
+| S4 | 2 | `explain_repeat_quotes_value` | `last1` | The guard on a repeat's error leaves out `EXPLAIN` |
 | W49 | 2 | `parts_on_two_connections_miss_table` | `guard2` | Only a session remembers which tables its last part had |
 | W76 | 2 | `odbc_autocommit_reads_stale` | `connectors` | The driver's hidden transaction reads one snapshot. See its file |
 | W86 | 2, new | `given_up_request_misdated` | `promises3` | `give_up` commits the record without the run's reads. Store the run's position in it |
@@ -33,6 +37,8 @@ A bug has a file of its own once a fix has been tried. Otherwise the cause here 
 | H8 | 3 | `projection_catch_up_memory` | `mending` | A projection unpacks whole parcels |
 | R29 | 3, new | `full_join_keeps_whole_side` | `forms2` | `kept_if_drawn` keeps the whole side. Keep only the members that draw |
 | R27 | 3, new | `whole_restore_moves_time` | `operator3` | With no later entry to ask, the genesis takes the last one's time |
+| R30 | 3, new | `export_through_link_refused` | `tools2` | No draft can be made beside the file. See `W33-output-file-not-kept.md` |
+| R31 | 3 | `seed_dates_entry_early` | The simulator | Not traced. The leader may have learned the time in the very step in which it wrote an entry without one |
 | R14 | 3 | `cancel_breaks_other_cursor` | `drivers` | All of a session's queries watch one flag |
 
 With no script yet:
