@@ -589,12 +589,12 @@ def read_lost_with_the_power(record: Record) -> None:
 
 
 def lose_with_the_disk(record: Record, role: str) -> None:
-    rows = {row.trace: row for row in record.reads if row.role == role}
-    traced = (o for o in record.operations if o.steps[0].name == "traced" and o.outcome == OK)
-    read = next(o for o in traced if o.steps[0].params[1] in rows)
-    row = rows[str(read.steps[0].params[1])]
+    """A read is lost in a gap, after the run. No gap of the run's own can cover it there."""
+    row = last_read(record)
+    like = next(o for o in record.operations if row.trace in o.steps[0].params)
+    read = add_at_end(record, like, after=SLACK + 20)
+    read.role, read.steps = role, [Step("traced", [like.steps[0].params[0], "lost"])]
     record.marks.append(Mark(read.ended, "wipe", [row.projection]))
-    record.reads.remove(row)
     record.reads.append(ReadRow(GAP, "", row.projection, 0, read.began, read.ended))
 
 
@@ -611,7 +611,7 @@ def default_read_lost_with_the_disk(record: Record) -> None:
 @caught_by(Rule.READ_LOG)
 def synced_read_lost_with_no_gap(record: Record) -> None:
     lose_with_the_disk(record, LOOKOUT)
-    record.reads[:] = [row for row in record.reads if row.trace != GAP]
+    record.reads.pop()
 
 
 @caught_by(Rule.READ_LOG)
@@ -670,6 +670,12 @@ def test_a_repair_may_report_no_durable_position(original: bytes) -> None:
     record = pickle.loads(original)
     report_at_end(record, DAMAGE, None, None, 10**9)
     assert Rule.MONOTONIC not in check(record, SLACK, SLACK).violations
+
+
+def test_a_synced_read_may_be_lost_in_its_gap(original: bytes) -> None:
+    record = pickle.loads(original)
+    lose_with_the_disk(record, LOOKOUT)
+    assert Rule.READ_LOG not in check(record, SLACK, SLACK).violations
 
 
 def test_a_slack_longer_than_every_wait_limit_leaves_a_rule_idle(original: bytes) -> None:
