@@ -177,6 +177,20 @@ pub(crate) struct Join {
     pub filter: Vec<Expr>,
 }
 
+impl Join {
+    /// Whether it draws values for each of its rows. Taken apart, or given more members, it would
+    /// draw for other items' rows too.
+    pub fn draws_by_row(&self) -> bool {
+        let mut conditions = self.members.iter().flat_map(|member| &member.on).chain(&self.filter);
+        let reads_earlier = |place: usize| {
+            let free = self.members[place].node.free(&[]);
+            self.members[..place].iter().any(|earlier| !earlier.node.filled().is_disjoint(&free))
+        };
+        conditions.any(Expr::is_volatile)
+            || (1..self.members.len()).any(|it| self.members[it].node.draws() && reads_earlier(it))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Member {
     /// It may read the slots of the members before it.
@@ -387,14 +401,7 @@ impl Node {
 
     /// Whether a second run may give other values.
     pub fn draws(&self) -> bool {
-        self.nodes().flat_map(Self::exprs).flat_map(Expr::terms).any(|term| match term {
-            Expr::Host { function, .. } => function.volatile,
-            Expr::Subquery { query, .. } if !query.free.is_empty() => {
-                query.outputs.iter().any(Expr::is_volatile)
-                    || crate::with_stack(|| query.node.draws())
-            }
-            _ => false,
-        })
+        self.nodes().flat_map(Self::exprs).any(Expr::is_volatile)
     }
 
     /// The slots that it or anything below it fills.

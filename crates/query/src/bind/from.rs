@@ -7,10 +7,8 @@ use sqlparser::ast;
 use super::coerce::shared_type;
 use super::scope::{Clause, Column, Level, Reach, Scope, find};
 use super::{Binder, Typed, check_depth, qualified_name, refuse, unsupported};
-use crate::expr::SubqueryKind;
-use crate::expr::slots_of;
-use crate::tree::{Branch, Generator, Join, JoinKind, Node, Source};
-use crate::{Comparison, Expr, Slot};
+use crate::tree::{Join, JoinKind, Node};
+use crate::{Comparison, Expr};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Side {
@@ -167,9 +165,15 @@ impl Binder<'_> {
         }
     }
 
-    fn attach(&mut self, first: Node, second: Node, kind: JoinKind, on: Vec<Expr>) -> Result<Node> {
+    pub(super) fn attach(
+        &mut self,
+        first: Node,
+        second: Node,
+        kind: JoinKind,
+        on: Vec<Expr>,
+    ) -> Result<Node> {
         let mut join = match first {
-            Node::Join(join) => join,
+            Node::Join(join) if !join.draws_by_row() => join,
             other => Join {
                 members: vec![self.member(other, JoinKind::Inner, Vec::new())?],
                 filter: Vec::new(),
@@ -177,57 +181,6 @@ impl Binder<'_> {
         };
         join.members.push(self.member(second, kind, on)?);
         Ok(Node::Join(join))
-    }
-
-    /// The left join, and then the right side's rows that matched nothing.
-    fn full_join(&mut self, left: Node, right: Node, on: Vec<Expr>, scope: &Scope) -> Result<Node> {
-        let copied = [&left, &right].into_iter().flat_map(Node::nodes);
-        let terms =
-            copied.map(|node| 100 + node.exprs().into_iter().flat_map(Expr::terms).count()).sum();
-        self.count_terms(terms)?;
-        let columns = scope.tables.iter().flat_map(|table| &table.columns).chain(&scope.columns);
-        let slots = Vec::from_iter(slots_of(columns.map(|column| &column.value.expr)));
-        let (read, mut first) = (slots_of(&on).into_iter().chain(slots.clone()), Vec::new());
-        let read = read.unique().collect_vec();
-        let left = self.kept_if_drawn(left, &read, &mut first)?;
-        let right = self.kept_if_drawn(right, &read, &mut first)?;
-        let of_left = left.filled();
-        let all = slots.iter().copied().map(Expr::Slot).collect();
-        let only_right =
-            |&slot: &Slot| if of_left.contains(&slot) { Expr::NULL } else { Expr::Slot(slot) };
-        let unmatched = Branch {
-            node: self.attach(right.clone(), left.clone(), JoinKind::Anti, on.clone())?,
-            outputs: slots.iter().map(only_right).collect(),
-        };
-        let matched = Branch { node: self.attach(left, right, JoinKind::Left, on)?, outputs: all };
-        let both = Node::Append { slots, branches: vec![matched, unmatched] };
-        if first.is_empty() {
-            return Ok(both);
-        }
-        let members = first.into_iter().chain([both]);
-        let members = members.map(|node| self.member(node, JoinKind::Inner, Vec::new()));
-        Ok(Node::Join(Join { members: members.collect::<Result<_>>()?, filter: Vec::new() }))
-    }
-
-    /// A full join has two copies of each side. So the rows of one that draws values are made once
-    /// for each run of the join, by a node that is added to `first`, and both copies read them.
-    fn kept_if_drawn(&mut self, side: Node, read: &[Slot], first: &mut Vec<Node>) -> Result<Node> {
-        if !side.draws() {
-            return Ok(side);
-        }
-        let (run, rows, filled) = (self.new_slot("run")?, self.new_slot("rows")?, side.filled());
-        let mut slots = Vec::from_iter(read.iter().copied().filter(|slot| filled.contains(slot)));
-        // A subquery that reads no outer slot would run only once in the statement.
-        let outputs = slots.iter().chain([&run]).copied().map(Expr::Slot).collect();
-        slots.push(self.new_slot("run")?);
-        let array =
-            self.enclose(SubqueryKind::Array, Branch { node: side, outputs }, Vec::new())?;
-        let steps = [(run, Expr::NULL), (rows, array)].into_iter();
-        first.push(steps.fold(Node::Join(Join::default()), |input, step| Node::Compute {
-            input: Box::new(input),
-            assignments: vec![step],
-        }));
-        Ok(Node::Generate(Generator { source: Source::Work, args: vec![Expr::Slot(rows)], slots }))
     }
 
     fn factor(&mut self, factor: &ast::TableFactor) -> Result<(Node, Scope)> {

@@ -12,6 +12,7 @@ mod expand_array;
 mod expr;
 mod fence;
 mod from;
+mod full_join;
 mod group;
 mod guards;
 mod locks;

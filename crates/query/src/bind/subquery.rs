@@ -72,6 +72,7 @@ impl Binder<'_> {
         let stamps = stamp_slots(&node);
         let has_stamps = outputs.iter().any(|output| is_from_stamps(output, &stamps));
         let is_of_view = self.stored_view().is_some();
+        let draws = node.draws() || outputs.iter().any(Expr::is_volatile);
         let query = Arc::new(Subquery {
             id,
             kind,
@@ -81,6 +82,7 @@ impl Binder<'_> {
             width,
             depth,
             has_stamps,
+            draws,
             is_of_view,
         });
         Ok(Expr::Subquery { query, operands })

@@ -134,6 +134,8 @@ pub struct Subquery {
     pub(crate) depth: usize,
     /// Whether any of its outputs comes from a version's position or time.
     pub(crate) has_stamps: bool,
+    /// Whether a second run may give other values.
+    pub(crate) draws: bool,
     /// Whether a stored view's text has it. Its errors must then quote no value.
     pub(crate) is_of_view: bool,
 }
@@ -317,8 +319,13 @@ impl Expr {
         self.any(|term| matches!(term, Self::Subquery { query, .. } if !query.free.is_empty()))
     }
 
+    /// Whether it may give another value for the same row. An uncorrelated subquery runs only once.
     pub fn is_volatile(&self) -> bool {
-        self.any(|term| matches!(term, Self::Host { function, .. } if function.volatile))
+        self.any(|term| match term {
+            Self::Host { function, .. } => function.volatile,
+            Self::Subquery { query, .. } => query.draws && !query.free.is_empty(),
+            _ => false,
+        })
     }
 
     /// Whether one evaluation can take long, or give a large value, even from short values.

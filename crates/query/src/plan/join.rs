@@ -86,9 +86,10 @@ impl Planner<'_> {
                     .flat_map(|edge| edge.members.clone())
                     .chain(sorter.members_of(&slots_of(&last))),
             );
-            // A lateral member would draw again for each row of whatever came before it.
-            after.extend((0..index).filter(|&it| relations[it].draws && relations[it].is_lateral));
-            let draws = matches!(kind, JoinKind::Inner | JoinKind::Left) && node.draws();
+            // A lateral member draws for each row of those written before it, and of no others.
+            let draws = node.draws();
+            let draws_by_row = draws && !lateral.is_empty() || last.iter().any(Expr::is_volatile);
+            after.extend((0..index).filter(|&it| draws_by_row || relations[it].draws_by_row));
             after.retain(|&other| other != index);
             let own_edges = if kind == JoinKind::Inner { &mut edges } else { &mut on };
             let local: Vec<_> = own_edges
@@ -119,6 +120,7 @@ impl Planner<'_> {
                 after,
                 is_lateral,
                 draws,
+                draws_by_row,
                 local,
                 on,
                 last,

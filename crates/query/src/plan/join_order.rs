@@ -42,6 +42,8 @@ pub(super) struct Relation {
     pub is_lateral: bool,
     /// A second run would give other values.
     pub draws: bool,
+    /// It, or its condition, draws anew for each row so far.
+    pub draws_by_row: bool,
     /// The conditions on its slots alone.
     pub local: Vec<Expr>,
     /// The rest of an outer, semi or anti join's own conditions: early ones, and last ones.

@@ -30,7 +30,7 @@ impl Planner<'_> {
         if member.kind == JoinKind::Inner {
             let on = std::mem::take(&mut member.on);
             match member.node {
-                Node::Join(inner) if !draws_by_row(&inner) => {
+                Node::Join(inner) if !inner.draws_by_row() => {
                     crate::with_stack(|| self.splice(inner, flat))?
                 }
                 _ => flat.members.push(member),
@@ -38,7 +38,7 @@ impl Planner<'_> {
             return on.into_iter().try_for_each(|condition| self.add_condition(condition, flat));
         }
         while let Node::Join(inner) = &mut member.node
-            && !(member.kind == JoinKind::Left && draws_by_row(inner))
+            && !inner.draws_by_row()
         {
             // A condition on the outer side is the join's, so that the rest can be run once.
             let own = Node::Join(inner.clone()).filled();
@@ -72,10 +72,14 @@ impl Planner<'_> {
                 self.add_member(member_of(query, kind, Vec::new()), flat)
             }
             Expr::Subquery { query, operands }
-                if query.kind == SubqueryKind::Any(Comparison::Eq) && kind == JoinKind::Semi =>
+                if query.kind == SubqueryKind::Any(Comparison::Eq)
+                    && kind == JoinKind::Semi
+                    && !operands.iter().chain(&query.outputs).any(Expr::is_volatile)
+                    && !(query.draws && query.free.is_empty() && self.env.is_none()) =>
             {
+                // One that draws has one answer in the statement, however often this join runs.
                 if let Some(env) = self.env.filter(|_| query.free.is_empty())
-                    && query.estimated_rows(env)? <= LISTED_ROWS
+                    && (query.draws || query.estimated_rows(env)? <= LISTED_ROWS)
                 {
                     let lists = operands.iter().zip(query.columns(env)?);
                     flat.filter.extend(
@@ -99,17 +103,6 @@ impl Planner<'_> {
             }
         }
     }
-}
-
-/// Whether it draws values for each of its rows. Taken apart, it would draw for other items' too.
-fn draws_by_row(join: &Join) -> bool {
-    let mut conditions = join.members.iter().flat_map(|member| &member.on).chain(&join.filter);
-    let reads_earlier = |place: usize| {
-        let free = join.members[place].node.free(&[]);
-        join.members[..place].iter().any(|earlier| !earlier.node.filled().is_disjoint(&free))
-    };
-    conditions.any(Expr::is_volatile)
-        || (1..join.members.len()).any(|it| join.members[it].node.draws() && reads_earlier(it))
 }
 
 fn member_of(query: &Subquery, kind: JoinKind, on: Vec<Expr>) -> Member {
