@@ -11,4 +11,4 @@ or gained one that had rows. This memory can only add a refusal.
 
 **Tests.** The scripts `part_misses_lost_table` and `new_follower_gap`.
 
-**Left.** On another connection, or after another query of the feed, only the grants at the part's start are known. The manual says so.
+**Replaced.** That memory left gaps, and [a rule that needs none](W49-gap-by-shape-or-connection.md) took its place.

@@ -20,8 +20,9 @@ use daybook_store::{Reader, Snapshot, VersionRef};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use daybook_write::read_error;
 
+use crate::coverage::Coverage;
 use crate::log::{position_value, role_in, text_or_null};
-use crate::{Emit, System, SystemTable, coverage, document};
+use crate::{Emit, System, SystemTable, document};
 
 pub(crate) const OF_ALL: SystemTable = SystemTable {
     name: "changes",
@@ -50,10 +51,8 @@ fn changes(
 ) -> Result<()> {
     let after = start(system.snapshot, &args[0])?;
     let only = args.get(1).map(|name| named_table(system, name)).transpose()?;
-    if only.is_none() {
-        let bound = Position::new((*bounds.of(0).end()).max(0) as u64);
-        coverage::check(system, after, bound.min(system.snapshot.position()))?;
-    }
+    let last = Position::new((*bounds.of(0).end()).max(0) as u64).min(system.snapshot.position());
+    let mut coverage = if only.is_none() { Coverage::new(system, after, last)? } else { None };
     let (feed, view) = (Feed { system, only }, system.snapshot.view());
     if *bounds.of(0).end() > system.snapshot.position().get() as i64 {
         let now = feed.state(system.snapshot.clone())?;
@@ -61,6 +60,7 @@ fn changes(
         shown.for_each(|table| (system.depend_on)(table.space()));
     }
     system.for_each_entry(after, bounds.of(0), |entry, _, _| {
+        coverage.iter_mut().try_for_each(|coverage| coverage.pass(entry))?;
         let position = entry.header.position;
         let (before, after) = (feed.state(view.at(position.previous())?)?, view.at(position)?);
         Step { feed: &feed, entry, before, after: feed.state(after)? }.give(emit)

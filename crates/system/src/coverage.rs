@@ -1,71 +1,147 @@
 //! Keeping a feed of all tables whole when the role's grants change.
 //!
-//! Such a feed shows the tables that the role may read today. Its follower was last answered at the
-//! position that it starts from, with the tables of that moment. If the two differ, it has missed
-//! rows or is about to, and only it can say what to do about that. One that takes a backlog in parts was
-//! answered later, with later grants, so those of its session's last part must agree too.
+//! Such a feed shows the tables that the role may read today, and its follower may go on from any
+//! position that it passes. So the grants at each of those must agree with today's:
+//!
+//! - It passes no position at which the role could read a table that it now leaves out.
+//! - It passes no grant of a table that had rows at its start, which earlier answers may have left out.
+//!
+//! Neither rule needs to know where a part will end, or what an earlier part gave.
 
 use std::collections::BTreeSet;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Arc;
 
-use daybook_catalog::{Catalog, Privileges, Table};
-use daybook_format::{Position, Space};
-use daybook_store::Reader;
+use daybook_catalog::{Catalog, Privileges, ReadLogMode, Table};
+use daybook_evidence::read_log::ReadLogRows;
+use daybook_format::{Entry, Position, Space, Timestamp, key};
+use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::System;
 
-/// Where a session's last part of the feed ended, and the tables that it could show. It can only add a
-/// refusal: the statement may have filtered the part, so nothing says that the follower has its rows.
-#[derive(Default)]
-pub struct Followed(Mutex<Option<(Position, BTreeSet<Space>)>>);
+pub(crate) struct Coverage<'a> {
+    system: &'a System<'a>,
+    start: Snapshot,
+    then: Arc<Catalog>,
+    last: Position,
+    /// The tables of the start that no earlier answer can have left out.
+    whole: BTreeSet<Space>,
+    /// For a role that was made after the start: it had not asked for a feed before this time.
+    unasked_until: Option<Timestamp>,
+}
 
-/// For a feed of the entries after `after`, up to `last`.
-pub(crate) fn check(system: &System<'_>, after: Position, last: Position) -> Result<()> {
-    let view = system.snapshot.view();
-    if after >= last || after >= view.schema_changed() {
-        return Ok(());
+impl<'a> Coverage<'a> {
+    /// For a feed of the entries after `after`, up to `last`. `None` if there is nothing to check.
+    pub fn new(system: &'a System<'a>, after: Position, last: Position) -> Result<Option<Self>> {
+        let view = system.snapshot.view();
+        if after >= last || after >= view.schema_changed() {
+            return Ok(None);
+        }
+        let start = view.at(after)?;
+        let then = system.catalogs.of(&start)?;
+        let whole = held(system, &then).map(|table| table.id).collect();
+        let coverage = Self { system, start, then, last, whole, unasked_until: None };
+        coverage.check_none_lost(&coverage.then, after)?;
+        // Most refusals can come before the first row.
+        let at_end = system.catalogs.of(&view.at(last)?)?;
+        coverage.check_none_lost(&at_end, last)?;
+        if coverage.then.role(system.role).is_some() {
+            coverage.gained(&at_end)?.first().map_or(Ok(()), |it| Err(coverage.refusal(it)))?;
+        }
+        Ok(Some(coverage))
     }
-    let start = view.at(after)?;
-    let then = system.catalogs.of(&start)?;
-    let has_role = then.role(system.role).is_some();
-    let mut followed = system.followed.0.lock().unwrap_or_else(PoisonError::into_inner);
-    let shown = followed.as_ref().filter(|(end, _)| *end == after).map(|(_, tables)| tables);
-    let may_read = |catalog: &Catalog, table: &Table| {
-        catalog.allows(system.role, table.id, Privileges::SELECT)
-    };
-    let go_on = format!(
-        "Read the tables that the role has kept by name, with daybook.changes({after}, 'name') \
-         WHERE position <= {last}, and go on from {last}."
-    );
-    for table in then.tables() {
-        let name = &table.name;
-        let at_start = has_role.then(|| may_read(&then, table));
-        let in_last_part = shown.map(|tables| tables.contains(&table.id));
-        if !may_read(system.today, table) {
-            if at_start == Some(true) || in_last_part == Some(true) {
-                let message = format!(
-                    "the role could read table {name} at position {after}, and now cannot, so its feed would have a gap"
-                );
-                return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                    .with_hint(format!("{go_on} Or grant SELECT on {name} again.")));
+
+    /// Call for each entry, before its rows are given.
+    pub fn pass(&mut self, entry: &Entry<'_>) -> Result<()> {
+        let (system, position, time) = (self.system, entry.header.position, entry.header.time);
+        if !entry.body.writes().any(|write| write.key == key::SCHEMA) {
+            return Ok(());
+        }
+        let catalog = system.catalogs.of(&system.snapshot.view().at(position)?)?;
+        self.check_none_lost(&catalog, position)?;
+        if catalog.role(system.role).is_none() {
+            return Ok(());
+        }
+        let gained = self.gained(&catalog)?;
+        if let Some(table) = gained.first()
+            && (self.then.role(system.role).is_some() || self.may_have_asked(entry)?)
+        {
+            return Err(self.refusal(table));
+        }
+        if self.unasked_until.is_none() || !gained.is_empty() {
+            self.unasked_until = Some(time);
+        }
+        self.whole.extend(held(system, &catalog).map(|table| table.id));
+        Ok(())
+    }
+
+    /// Whether a role that was made after the start may have been given a part before this entry.
+    /// A new role that is granted its tables, and only then asks for their past, has missed nothing.
+    fn may_have_asked(&self, entry: &Entry<'_>) -> Result<bool> {
+        let System { snapshot, catalogs, check, today, role, .. } = *self.system;
+        let Some((since, role)) = self.unasked_until.zip(today.role(role)) else {
+            return Ok(false);
+        };
+        if role.read_log_mode() != ReadLogMode::Strict {
+            return Ok(true);
+        }
+        let reads = ReadLogRows { snapshot: &snapshot.view().latest(), catalogs, check };
+        let positions = self.start.position()..entry.header.position;
+        reads.has_read_of(&role.name, "changes", positions, since..=entry.header.time)
+    }
+
+    fn check_none_lost(&self, catalog: &Catalog, position: Position) -> Result<()> {
+        let lost = held(self.system, catalog).find(|table| !self.is_shown(table));
+        let Some(Table { name, .. }) = lost.map(|table| &**table) else { return Ok(()) };
+        let message = format!(
+            "the role could read table {name} at position {position}, and now cannot, so its feed would have a gap"
+        );
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint(format!("{} Or grant SELECT on {name} again.", self.way_on())))
+    }
+
+    /// The tables that `catalog` adds to the whole ones, and that had rows at the start.
+    fn gained(&self, catalog: &Catalog) -> Result<Vec<Arc<Table>>> {
+        let new = held(self.system, catalog).filter(|table| !self.whole.contains(&table.id));
+        let mut gained = Vec::new();
+        for table in new.filter_map(|table| self.then.table_by_id(table.id)) {
+            if self.start.scan(&table.space().range())?.next()?.is_some() {
+                gained.push(Arc::clone(table));
             }
-            continue;
         }
-        let is_gained = in_last_part == Some(false)
-            || at_start == Some(false) && may_read(&*system.catalogs.of(&view.at(last)?)?, table);
-        if is_gained && start.scan(&table.space().range())?.next()?.is_some() {
-            let message = format!(
-                "the role has gained table {name} since position {after}, when it had rows that its feed may have left out"
-            );
-            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                .with_hint(format!(
-                    "Unless you have those rows, copy each new table AS OF POSITION {last}. {go_on}"
-                )));
-        }
+        Ok(gained)
     }
-    let at_end = system.catalogs.definitions(&view.at(last)?)?;
-    let readable = at_end.tables().filter(|table| may_read(system.today, table));
-    *followed = Some((last, readable.map(|table| table.id).collect()));
-    Ok(())
+
+    fn is_shown(&self, table: &Table) -> bool {
+        self.system.today.allows(self.system.role, table.id, Privileges::SELECT)
+    }
+
+    fn refusal(&self, Table { name, .. }: &Table) -> SqlError {
+        let (after, last) = (self.start.position(), self.last);
+        let message = format!(
+            "the role has gained table {name} since position {after}, when it had rows that its feed may have left out"
+        );
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(format!(
+            "Unless you have those rows, copy each new table AS OF POSITION {last}. {}",
+            self.way_on()
+        ))
+    }
+
+    fn way_on(&self) -> String {
+        let (after, last) = (self.start.position(), self.last);
+        format!(
+            "Read the tables that the role has kept by name, with daybook.changes({after}, 'name') \
+             WHERE position <= {last}, and go on from {last}."
+        )
+    }
+}
+
+/// The tables that `catalog` lets the role read.
+fn held<'c>(
+    system: &System<'_>,
+    catalog: &'c Catalog,
+) -> impl Iterator<Item = &'c Arc<Table>> + use<'c> {
+    let role = system.role;
+    let exists = catalog.role(role).is_some();
+    catalog.tables().filter(move |it| exists && catalog.allows(role, it.id, Privileges::SELECT))
 }

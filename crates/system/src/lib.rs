@@ -17,7 +17,6 @@ use daybook_query::{Bounds, Extensions, Host, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
 use daybook_value::{Context, Result, Type, Value};
 
-pub use self::coverage::Followed;
 pub use self::proofs::position_from;
 
 /// Tables take the ids from here up. The only function, `checkpoint`, takes this one too.
@@ -88,7 +87,6 @@ pub struct System<'a> {
     /// Privileges are today's, whatever position is read.
     pub today: &'a Catalog,
     pub role: RoleId,
-    pub followed: &'a Followed,
     pub context: Context,
     pub wait_limit: Duration,
     /// Fails once the statement should stop. For loops that may give no row for a long time.

@@ -10,6 +10,8 @@ mod reach;
 mod readers;
 mod refusals;
 
+use std::ops::{Range, RangeInclusive};
+
 use daybook_catalog::CatalogCache;
 use daybook_format::{Actor, Position, Timestamp};
 use daybook_query::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
@@ -30,6 +32,9 @@ const READS: u32 = 1 << 15;
 const READERS: u32 = READS + 1;
 /// As in PostgreSQL.
 const MAX_KEY_COLUMNS: usize = 32;
+
+/// How far a projection's clock, which dates a record, is taken to be from the log's at most.
+const CLOCK_SLACK_MICROS: i64 = 60_000_000;
 
 /// Both tables have `time` and `position` in these places.
 const TIME: usize = 0;
@@ -120,6 +125,7 @@ impl Host for ReadLogRows<'_> {
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
+        let bounds = (bounds.of(TIME), bounds.of(POSITION));
         if id == READS {
             return self.for_each(bounds, |found| emit(&found.row(READS_COLUMNS, "")?));
         }
@@ -132,13 +138,33 @@ impl Host for ReadLogRows<'_> {
 }
 
 impl ReadLogRows<'_> {
-    /// Visits at least the records within `bounds`, until `visit` returns false.
+    /// Whether `role` read one of `positions`, at about these times of the log, by a statement that
+    /// has `word`, which is in lower case.
+    pub fn has_read_of(
+        &self,
+        role: &str,
+        word: &str,
+        positions: Range<Position>,
+        times: RangeInclusive<Timestamp>,
+    ) -> Result<bool> {
+        let times = times.start().0 - CLOCK_SLACK_MICROS..=times.end().0 + CLOCK_SLACK_MICROS;
+        let wanted = positions.start.get() as i64..=positions.end.get() as i64 - 1;
+        let mut is_found = false;
+        self.for_each((times, wanted), |Found { record, .. }| {
+            is_found = record.position.is_some_and(|it| positions.contains(&it))
+                && Actor::decode(record.actor).role == role
+                && record.statement.to_ascii_lowercase().contains(word);
+            Ok(!is_found)
+        })?;
+        Ok(is_found)
+    }
+
+    /// Visits at least the records of these times and positions, until `visit` returns false.
     fn for_each(
         &self,
-        bounds: &Bounds,
+        (times, wanted): (RangeInclusive<i64>, RangeInclusive<i64>),
         mut visit: impl FnMut(Found<'_>) -> Result<bool>,
     ) -> Result<()> {
-        let (times, wanted) = (bounds.of(TIME), bounds.of(POSITION));
         let is_any_position = wanted == Bounds::ALL;
         let (least, most) = ((*wanted.start()).max(0) as u64, (*wanted.end()).max(0) as u64);
         let mut scratch = Scratch::default();

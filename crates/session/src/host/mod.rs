@@ -174,7 +174,6 @@ impl SessionHost<'_> {
             depend_on: &|rows| self.view.depend_on(rows.range()),
             today: self.today,
             role: job.caller.role,
-            followed: &job.caller.followed,
             context: job.context(),
             wait_limit: job.settings.wait_limit,
             check: &|| self.check(),
