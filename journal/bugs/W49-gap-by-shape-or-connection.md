@@ -12,7 +12,8 @@ or then gained one that had rows at the start. Wherever a follower stops, every 
 One case cannot be told from the grants. From a start before the role was made, its first grants look like gains. Refusing them would refuse every new auditor,
 and passing them would miss a part taken between `CREATE ROLE` and `GRANT`. So there the read log says whether the role had asked for a feed. A role whose reads are not `strict` is taken to have.
 
-**Tests.** `session/tests/stories/changes.txt`, and the scripts `feed_limit_gap`, `feed_numeric_bound_gap` and `parts_on_two_connections_miss_table`.
+**Tests.** `session/tests/stories/changes.txt`, and the scripts `feed_limit_gap`, `feed_numeric_bound_gap`, `parts_on_two_connections_miss_table` and `new_role_part_gap`.
+`feed_numeric_bound_gap` let only its second part be refused. It now lets the first be, and then demands every row and no error.
 
 **Cost.** A role that once had a table, and has lost it, cannot take the feed of all tables over that time, even from position 0. It reads that stretch table by table.
 

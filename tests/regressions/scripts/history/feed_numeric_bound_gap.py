@@ -1,6 +1,6 @@
 """A backlog taken in parts as the manual says, on one connection, silently misses a table if the bound is NUMERIC.
 
-CONTROL=1 passes the bound as an integer, and the second part is refused with 55000.
+CONTROL=1 passes the bound as an integer.
 """
 
 import os
@@ -26,12 +26,16 @@ def check():
         db.execute("REVOKE SELECT ON t FROM f")
         f = c.connect(user="f", password="pw")
         sql = "SELECT position, table_name FROM daybook.changes(%s) WHERE position <= %s"
-        got = f.execute(sql, (start, number(middle))).fetchall()
+        try:
+            got = f.execute(sql, (start, number(middle))).fetchall()
+        except psycopg.errors.InsufficientPrivilege:
+            got, middle = [], start  # A refusal keeps the follower's place.
         db.execute("GRANT SELECT ON t TO f")
         end = pos()
         try:
             got += f.execute(sql, (middle, number(end))).fetchall()
         except psycopg.errors.ObjectNotInPrerequisiteState:
+            assert middle != start, "nothing was missed"
             return []
         whole = f.execute(sql, (start, end)).fetchall()
         return [] if got == whole else [f"got {got}, the feed has {whole}"]
