@@ -1,6 +1,7 @@
 //! The leader's sequencer: links, and turning proposals into entries.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use daybook_format::poll::Footprint;
 use daybook_format::probe::{planted, reached};
@@ -131,6 +132,10 @@ impl Sequencer {
     }
 
     pub fn advance_queue(&mut self, core: &mut Core) {
+        // A projection cannot speak over a link that has not committed, so that is not its silence.
+        for (&link, _) in self.links.range(core.storage.commit().next()..) {
+            self.queue.allow_silence(link, core.now.time, Duration::ZERO);
+        }
         self.queue.advance(core, &self.certifier);
     }
 

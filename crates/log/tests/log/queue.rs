@@ -5,7 +5,7 @@ use std::time::Duration;
 use daybook_format::probe::take_reached;
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::queue::{Access, Claim, Grant, GrantedRow, MAX_SPANS, News, Note, Span};
-use daybook_format::{KeyRange, Op, Position, Proposal, Refusal};
+use daybook_format::{KeyRange, LinkName, Op, Position, Proposal, Refusal};
 use daybook_log::{Input, Sizes};
 
 use crate::cluster::Cluster;
@@ -171,6 +171,24 @@ fn a_place_outlasts_the_silence_that_a_large_proposal_causes() {
     let silence = Duration::from_secs(2);
     cluster.send(script.leader, ToLog::AllowSilence { link: script.link, silence });
     cluster.run(2900);
+    assert_eq!(heard(cluster), "1");
+    cluster.run(200);
+    assert_eq!(heard(cluster), "1 1:ended");
+}
+
+#[test]
+fn a_place_is_not_silent_while_its_next_link_waits_to_commit() {
+    let (cluster, script) = &mut start(Sizes::default());
+    assert_eq!(say(cluster, script, [lock(1, 0, "row")]), "1");
+    cluster.machines.iter_mut().for_each(|machine| machine.write_ms = 1500);
+    let name = LinkName { process: 9, count: u64::MAX };
+    cluster.send(script.leader, ToLog::OpenLink(name));
+    let before = cluster.history.tip();
+    cluster.run(100);
+    cluster.machines.iter_mut().for_each(|machine| machine.write_ms = 1);
+    assert!(cluster.until("the link commits", 2000, |it| it.history.tip() != before) > 1000);
+    assert_eq!(heard(cluster), "1");
+    cluster.run(900);
     assert_eq!(heard(cluster), "1");
     cluster.run(200);
     assert_eq!(heard(cluster), "1 1:ended");
