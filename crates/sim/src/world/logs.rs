@@ -188,9 +188,13 @@ impl World {
         let cost = self.profile.message_cost * (inputs + effects.len()) as u32;
         log.machine.busy_until = log.machine.busy_until.max(self.now) + cost;
         let after = replica.status();
+        let earlier_time = self.checker.borrow().log.latest_time;
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
-        // With no agreed time, the cluster's own entries take the last one's.
-        let has_no_time = after.troubles.contains(&Trouble::ClocksDisagree);
+        // With no agreed time, the cluster's own entries take the last one's. The clocks may come to
+        // agree later in the same step.
+        let is_repeated = self.checker.borrow().log.latest_time == earlier_time;
+        let has_no_time = after.troubles.contains(&Trouble::ClocksDisagree)
+            || (before.troubles.contains(&Trouble::ClocksDisagree) && is_repeated);
         let has_dated = after.counters.proposals_accepted > before.counters.proposals_accepted
             || !(has_no_time && self.checker.borrow().clocks.have_differed());
         if after.role == Role::Leader && after.last > before.last && has_dated {

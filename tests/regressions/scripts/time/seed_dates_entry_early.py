@@ -1,6 +1,6 @@
-"""One seed of the simulator breaks the check that no entry is dated before every clock.
+"""In one seed of the simulator, a leader writes an entry of its own with no agreed time, and learns the time in that step.
 
-It is not known whether the log or the check is wrong. Any change to the log may move this seed's events, so a pass
+The check that no entry is dated before every clock must allow that. Any change to the log may move this seed's events, so a pass
 proves no fix. CONTROL=1 runs the next seed.
 """
 
