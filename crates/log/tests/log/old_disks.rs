@@ -78,6 +78,25 @@ fn after_a_power_cut_four_wait_and_five_elect() {
     cluster.heal_and_check();
 }
 
+/// Had the power failed everywhere when D and E lost it, B to E would start with these very disks,
+/// and hold every write. Here two of them are old, which is allowed, and they lack saved writes.
+#[test]
+fn four_rebooted_replicas_cannot_know_that_they_hold_every_write() {
+    let mut cluster = Cluster::running(5, 4);
+    let [a, b, c, d, e] = cluster.cast();
+    [d, e].into_iter().for_each(|machine| cluster.cut_power(machine));
+    let earlier = [b, c].map(|machine| (machine, cluster.machines[machine].disk.copy(0)));
+    cluster.write(100);
+    let saved = cluster.history.tip().position;
+
+    [a, b, c].into_iter().for_each(|machine| cluster.cut_power(machine));
+    earlier.into_iter().for_each(|(machine, disk)| cluster.swap_disk(machine, disk));
+    [d, e].into_iter().for_each(|machine| cluster.start(machine));
+    stays_leaderless(&mut cluster, &[b, c, d, e]);
+    assert!([b, c, d, e].iter().all(|&machine| cluster.status(machine).durable < saved));
+    cluster.heal_and_check();
+}
+
 #[test]
 fn nobody_waits_for_a_blank_disk_to_fill() {
     let mut cluster = Cluster::running(5, 5);

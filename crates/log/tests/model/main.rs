@@ -188,6 +188,13 @@ fn no_state_within_the_bounds_breaks_a_property() {
 }
 
 #[test]
+fn a_rebooted_majority_that_serves_can_lack_a_commit() {
+    let checker = Bounded(Rule::TrustTheRebooted, REBOOTS).checker().spawn_dfs().join();
+    let path = checker.discovery("a later leader holds what has committed");
+    println!("{:?}", path.expect("the rule is unsafe").into_actions());
+}
+
+#[test]
 fn each_mistake_is_found_within_the_same_bounds() {
     for (rule, budget) in [
         (Rule::CountUnconfirmed, RIVALS),

@@ -33,6 +33,8 @@ pub enum Rule {
     AnyVoteFounds,
     FillAnyBlank,
     InformedByAnyMajority,
+    /// A majority in which nobody is confirmed, as after a power cut, is a quorum.
+    TrustTheRebooted,
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
@@ -150,7 +152,10 @@ impl Replica {
     fn is_quorum(&self, rule: Rule, answers: impl Iterator<Item = (Id, Answer)> + Clone) -> bool {
         let counted = answers.clone().filter(|&(id, it)| self.counts(rule, id, it));
         let present = answers.filter(|&(id, it)| !self.has_retired(rule, id, it.incarnation));
-        counted.count() >= MAJORITY || present.count() == REPLICAS
+        let is_trusted =
+            rule == Rule::TrustTheRebooted && present.clone().all(|(_, it)| !it.confirmed);
+        counted.count() >= MAJORITY
+            || present.count() >= if is_trusted { MAJORITY } else { REPLICAS }
     }
 
     fn enter_term(&mut self, term: u8) {
