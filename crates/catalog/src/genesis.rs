@@ -2,7 +2,7 @@
 
 use daybook_format::{Body, ClusterVersion, Label, Op, Position, Write, key};
 
-use crate::{Catalog, ClusterKey, Role, RoleId, Verifier, spaces};
+use crate::{Catalog, ClusterKey, Role, RoleId, Verifier};
 
 /// The encoded [`Body`] that gives a new cluster its version and its administrator.
 pub fn genesis(administrator: &str, password: &str, key: &ClusterKey) -> Vec<u8> {
@@ -38,7 +38,7 @@ pub fn is_key_of_genesis(key: &ClusterKey, first: &Body<'_>) -> bool {
 /// The body for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
 /// pauses retention: the restore may have undone a hold, or be for the very history that is due.
 pub fn genesis_after(last: Position, reason: &str) -> Vec<u8> {
-    let key = [&spaces::RETENTION.prefix()[..], &last.get().to_be_bytes()].concat();
+    let key = key::restore_after(last);
     let (pause, mut body) = (Write { op: Op::Insert, key: &key, value: &[] }, Vec::new());
     Body::encode(Label { reason, ..Label::default() }, [pause], &mut body);
     body

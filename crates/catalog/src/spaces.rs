@@ -18,7 +18,7 @@ pub const READ_LOG: Space = Space::READ_LOG;
 /// The last value reserved for each identity column.
 pub const IDENTITIES: Space = Space(5);
 /// The retention period, and a key for each restore.
-pub const RETENTION: Space = Space(6);
+pub const RETENTION: Space = Space::RETENTION;
 /// Holds no keys. Names `daybook.log` in grants.
 pub const LOG: Space = Space(7);
 /// Holds no keys. Names the schema `public` in grants.

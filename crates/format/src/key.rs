@@ -17,6 +17,9 @@ impl Space {
     /// The record of who read what. Only projections write it, on their own account.
     pub const READ_LOG: Self = Self(4);
 
+    /// The retention period, and a key for each restore.
+    pub const RETENTION: Self = Self(6);
+
     /// No entry may write here, so that every range has an end. The store uses it for itself.
     pub const RESERVED: Self = Self(u32::MAX);
 
@@ -47,6 +50,11 @@ pub const VERSION: &[u8] = b"\0\0\0\0version";
 
 pub fn horizon_value(horizon: Position) -> [u8; 8] {
     horizon.get().to_be_bytes()
+}
+
+/// The key that a restore's genesis writes, if `last` is the last entry before it.
+pub fn restore_after(last: Position) -> Vec<u8> {
+    [&Space::RETENTION.prefix()[..], &last.get().to_be_bytes()].concat()
 }
 
 pub fn horizon_from(value: &[u8]) -> Option<Position> {
