@@ -1,4 +1,4 @@
-# S8: writing a view again closes its past (open)
+# S8: writing a view again closes its past
 
 **Found by** the `past2` tester, a model.
 
@@ -9,4 +9,8 @@
 **Tried, and undone.** A name counted only if the text had it, which [showed a masked column](S8-star-view-shows-old-column.md). A refusal is better than a leak.
 A sure fix must compare the columns that the bound queries read. One part stays: a table that only one definition records, as a system function's argument, does not count.
 
-**Test.** The script `replayed_view_closes_past`.
+**Fix.** A view now stores the cells that its bound query reads of each source, those of `*`, `USING` and alias lists too. Where both definitions have that, only those count.
+
+**Tests.** `session/tests/stories/view_secrets.txt`, and the scripts `replayed_view_closes_past` and `star_view_shows_old_column`.
+
+**Cost.** One more optional field in a stored view. Against a definition that an earlier release stored, every name still counts.

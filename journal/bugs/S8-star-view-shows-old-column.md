@@ -10,4 +10,4 @@
 
 **Test.** The script `star_view_shows_old_column`.
 
-**Cost.** The needless refusal is back, and `view_secrets.txt` now expects it for the view `paired`.
+**Cost.** The needless refusal was back, until views came to store the columns that they read.

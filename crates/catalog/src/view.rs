@@ -47,6 +47,9 @@ pub struct Source {
     /// How many columns a view had, once it has gained more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub width: Option<usize>,
+    /// The cells that the view's query reads. Not known for one that an earlier release stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub used: Option<BTreeSet<u16>>,
 }
 
 impl View {
@@ -61,16 +64,19 @@ impl View {
         if self.sql != other.sql || self.sources.iter().any(is_other) {
             return false;
         }
-        let (own, theirs) = (self.meanings(other), other.meanings(self));
+        let knows_uses = self.sources.iter().chain(&other.sources).all(|it| it.used.is_some());
+        let (own, theirs) = (self.meanings(other, knows_uses), other.meanings(self, knows_uses));
         own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
     }
 
     /// What each column's name stood for. A source that `other` lacks is only named to a system function.
-    fn meanings(&self, other: &Self) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
+    fn meanings(&self, other: &Self, only_used: bool) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
         let mut meanings = BTreeMap::<_, BTreeSet<_>>::new();
         for source in self.sources.iter().filter(|it| other.sources.iter().any(|o| o.id == it.id)) {
             for (cell, name) in &source.columns {
-                meanings.entry(name.as_str()).or_default().insert((source.id, *cell));
+                let counts = !only_used || source.used.as_ref().is_some_and(|it| it.contains(cell));
+                let columns = meanings.entry(name.as_str()).or_default();
+                columns.extend(counts.then_some((source.id, *cell)));
             }
         }
         meanings
@@ -98,6 +104,7 @@ impl Source {
             name: relation.name().to_owned(),
             columns: columns.iter().map(|column| (column.cell, column.name.clone())).collect(),
             width: None,
+            used: None,
         }
     }
 

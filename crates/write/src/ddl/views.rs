@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{identifier, is_catalog_name, parse_query};
+use daybook_query::{ColumnUse, identifier, is_catalog_name, parse_query};
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -50,7 +50,7 @@ impl Editor<'_, '_> {
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
         let reading = same.map_or(Reading::LATEST, |old| old.reading);
-        let (mut columns, read) = self.bind_view(query, reading)?;
+        let (mut columns, read, used) = self.bind_view(query, reading)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
         if was_replaced {
@@ -66,7 +66,8 @@ impl Editor<'_, '_> {
             self.hide_new_columns(old);
         }
         let sources = read.iter().filter_map(|&id| self.catalog.relation_by_id(id)).map(Source::of);
-        let sources: Vec<_> = sources.collect();
+        let cells = |id| used.iter().filter(|it| it.table == id).map(|it| it.cell).collect();
+        let sources = Vec::from_iter(sources.map(|it| Source { used: Some(cells(it.id)), ..it }));
         // Within the view, the bare name would mean the source.
         if let Some(source) =
             sources.iter().find(|it| is_catalog_name(self.run.extensions, &it.name))
@@ -89,19 +90,20 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    /// A query's columns, and the relations that it names itself.
+    /// A query's columns, and the relations and columns that it names itself.
     fn bind_view(
         &self,
         query: &ast::Query,
         reading: Reading,
-    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
+    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>, Vec<ColumnUse>)> {
         let mut binder = self.definition_binder().with_reading(reading);
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
         let columns = plan.columns().iter().map(|c| ViewColumn { name: c.name.clone(), ty: c.ty });
         let named = bound.relations.iter().filter(|used| used.through.is_none());
-        Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect()))
+        let used = bound.columns.iter().filter(|used| used.through.is_none()).copied().collect();
+        Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect(), used))
     }
 
     fn check_replacement(
