@@ -13,4 +13,4 @@ or a window that the view joins. Holding the reader's conditions back was weighe
 
 **Cost.** The owner, too, must run the view's query on its tables to see the value.
 
-**Left.** That the error happens still tells that some hidden row fails the view's own expression. A view that only groups or limits has no fence.
+**Left.** That the error happens still tells that some hidden row fails the view's own expression.

@@ -18,5 +18,5 @@ estimates, and the scripts `answer_or_error_by_replica` and `answer_changes_with
 
 **Cost.** A computed key is evaluated up to three times for each match, and each row whose key fails costs a pass over the other side.
 
-**Left.** An expression that fails inside a subquery, in an outer join's `ON`, or for every row alike can still be reached by one plan and not
-by another. docs/sql.md says so, and the script `constant_error_by_index` shows it.
+**Left.** An expression that fails inside a subquery or in an outer join's `ON` can still be reached by one plan and not
+by another. docs/sql.md says so. [A constant that fails](W19-constant-error-by-index.md) was mended later.

@@ -13,6 +13,4 @@ A start alone is not checked: "changed since its review" is answered by the last
 
 **Cost.** A report that joins old events to the versions of their day must leave out those before the horizon.
 
-**Left.** A join by key to a record that has wholly expired meets no version, so nothing checks its value. Letting the key match every version
-would refuse joins whose other conditions drop the old row. A `MATERIALIZED` query is read before any outer condition is known. The script
-`expired_record_in_join` shows both.
+[A record that had wholly expired](W28-value-meets-no-version.md) was mended later.

@@ -17,5 +17,4 @@ The first version refused `(_until IS NULL) = true` and `to_char(_time, 'Dy') = 
 
 **Cost.** Once there is a horizon, a test such as `_time::text LIKE '2027%'` needs a start beside it, also in a stored view.
 
-**Left.** A join's value is checked only when it meets a retained version that passes the other conditions. A condition outside a
-`MATERIALIZED` query is not checked. The script `expired_record_in_join` shows these.
+[A value that meets no version](W28-value-meets-no-version.md) was mended later.

@@ -10,5 +10,4 @@
 
 **Test.** `session/tests/stories/expired_spans.txt`.
 
-**Left.** The other eleven questions of the script `expired_span_new_holes` were not worked on: bounds on `daybook.log` other than by an inner `=`, rankings that
-do not pick a record's latest version, a left join that `WHERE` makes inner, `BETWEEN` in `EXISTS`, and `FILTER` on a window or against another table's value.
+The script `expired_span_new_holes` has [eleven more questions](W28-exemptions-too-wide.md).

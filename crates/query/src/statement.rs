@@ -33,6 +33,9 @@ pub struct Plan {
     is_volatile: bool,
     /// Steps chosen without estimates, for a query that is likely to be a short lookup.
     direct: Option<Step>,
+    /// The terms of conditions that are the same for every row, and that may fail. If one does,
+    /// `direct` might reach it where another plan would not.
+    constants: Vec<Expr>,
     /// Whether the outputs are the row's first slots, as for `SELECT *`.
     outputs_in_place: bool,
 }
@@ -48,10 +51,11 @@ impl Plan {
         if !is_volatile && is_simple(&query) {
             direct = Some(Planner::blind().branch(query.clone())?.step).filter(Step::is_short);
         }
+        let constants = if direct.is_some() { fallible_constants(&query.node) } else { Vec::new() };
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
         let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
-        Ok(Self { columns, query, names, is_volatile, direct, outputs_in_place })
+        Ok(Self { columns, query, names, is_volatile, direct, constants, outputs_in_place })
     }
 
     pub fn columns(&self) -> &[OutputColumn] {
@@ -73,6 +77,9 @@ impl Plan {
     /// returns its number of rows. Otherwise the sink gets nothing: call [`Plan::execute`].
     pub fn try_direct(&self, env: &Env, sink: &mut Sink) -> Result<Option<u64>> {
         let Some(step) = &self.direct else { return Ok(None) };
+        if self.constants.iter().any(|term| term.eval(&[], env).is_err()) {
+            return Ok(None);
+        }
         if step.is_point() {
             return self.run(step, &self.query.outputs, env, sink).map(Some);
         }
@@ -155,6 +162,19 @@ impl Plan {
         };
         Halt::finish(flow).map(|()| count)
     }
+}
+
+fn fallible_constants(node: &Node) -> Vec<Expr> {
+    let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
+    let (mut pending, mut found) = (Vec::from_iter(joins.flat_map(Node::exprs)), Vec::new());
+    while let Some(term) = pending.pop() {
+        if !term.slots().is_empty() {
+            pending.extend(term.children());
+        } else if !term.never_fails() {
+            found.push(term.clone());
+        }
+    }
+    found
 }
 
 /// Whether a query has few sources of rows, and nothing whose cost is hard to foresee.

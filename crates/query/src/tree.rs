@@ -33,8 +33,8 @@ pub(crate) enum Node {
     Limit { input: Box<Node>, offset: Expr, count: Expr, ties: Vec<SortKey> },
     /// Numbers the rows from 1, keeping their order.
     Number { input: Box<Node>, slot: Slot },
-    /// The same rows. No condition from above that can fail is tried below it, and no error
-    /// from below quotes a value.
+    /// The same rows. No error from below quotes a value. Around a join, no condition from above
+    /// that can fail is tried below it.
     Fence(Box<Node>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
@@ -166,8 +166,9 @@ pub(crate) enum Source {
         name: Text,
         table: VirtualTable,
     },
-    /// The items of the one argument, an array, row after row.
-    Work,
+    /// The items of the one argument, an array, row after row. If those are a shared query's rows,
+    /// this has its scans of `history()`, with what this use of it asks.
+    Work(Vec<Scan>),
 }
 
 #[derive(Clone, Debug, Default)]

@@ -26,13 +26,12 @@ struct Uses {
 
 impl Binder<'_> {
     /// Fences each join in a view's query that may leave rows out. A join within a join needs no
-    /// fence of its own.
+    /// fence of its own. A step that merges or picks rows gets one too, for its errors.
     pub(super) fn put_up_fences(&mut self, node: &mut Node, is_in_join: bool) -> Result<()> {
         self.hides_rows |= match &*node {
             Node::Fence(_) => return Ok(()),
             Node::Join(join) if hides_rows(join) => true,
-            Node::Sort { distinct_on: Some(_), .. } => true,
-            Node::Group { .. } | Node::Limit { .. } | Node::Recursive { .. } => true,
+            other if merges_or_picks(other) => true,
             other => other.exprs().into_iter().any(Expr::has_subquery),
         };
         let (is_join, hides_rows) = match node {
@@ -45,6 +44,8 @@ impl Binder<'_> {
         if hides_rows && !is_in_join {
             let lifted = self.lift(node, Uses::default())?;
             *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
+        } else if merges_or_picks(node) {
+            *node = Node::Fence(Box::new(take(node)));
         }
         Ok(())
     }
@@ -53,6 +54,7 @@ impl Binder<'_> {
     fn lift(&mut self, node: &mut Node, mut uses: Uses) -> Result<Lifted> {
         crate::with_stack(|| match node {
             Node::Join(join) => self.lift_from_join(join, uses),
+            Node::Fence(input) if merges_or_picks(input) => self.lift(input, uses),
             Node::Sort { input, keys, .. } => {
                 uses.pinned.extend(slots_of(keys.iter().map(|key| &key.expr)));
                 self.lift(input, uses)
@@ -110,6 +112,16 @@ impl Binder<'_> {
 
 fn take(node: &mut Node) -> Node {
     std::mem::replace(node, Node::Join(Join::default()))
+}
+
+fn merges_or_picks(node: &Node) -> bool {
+    matches!(
+        node,
+        Node::Sort { distinct_on: Some(_), .. }
+            | Node::Group { .. }
+            | Node::Limit { .. }
+            | Node::Recursive { .. }
+    )
 }
 
 fn hides_rows(join: &Join) -> bool {

@@ -5,21 +5,45 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::spans::{inline_within_bounds, latest_first};
+use super::latest::picks_latest;
+use super::spans::inline_within_bounds;
 use crate::expr::SubqueryKind;
 use crate::horizon::{Floor, Term};
-use crate::tree::{JoinKind, Node, Scan, Versions};
+use crate::tree::{Join, JoinKind, Node, Scan, Versions};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// `plain` are the slots whose values come from no version's stamp.
 pub(super) fn put_in(node: &mut Node, plain: &Slots) {
+    let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
+    let tests = joins.flat_map(Node::exprs).filter(|it| it.slots().len() == 1);
+    let tests = Vec::from_iter(tests.cloned());
+    put_below(node, &Guards { plain, tests: &tests, scans: Vec::new(), computed: Vec::new() });
+}
+
+/// `none` has gathered nothing.
+fn put_below(node: &mut Node, none: &Guards) {
     for input in node.inputs_mut() {
-        crate::with_stack(|| put_in(input, plain));
+        crate::with_stack(|| put_below(input, none));
     }
-    let Node::Join(join) = node else { return };
-    let mut all = Guards { plain, scans: Vec::new(), computed: Vec::new() };
+    let mut all = none.clone();
+    let (input, filters): (_, Vec<_>) = match node {
+        Node::Join(join) => return put_in_join(join, none),
+        Node::Group { input, grouping } => {
+            (input, grouping.calls.iter_mut().flat_map(|it| &mut it.1.filter).collect())
+        }
+        Node::Window { input, window } => {
+            (input, window.calls.iter_mut().flat_map(|it| &mut it.1.filter).collect())
+        }
+        _ => return,
+    };
+    all.gather(input);
+    filters.into_iter().for_each(|filter| all.guard_all(vec![filter]));
+}
+
+fn put_in_join(join: &mut Join, none: &Guards) {
+    let mut all = none.clone();
     for member in &mut join.members {
-        let mut own = Guards { plain, scans: Vec::new(), computed: Vec::new() };
+        let mut own = none.clone();
         own.gather(&member.node);
         if member.kind != JoinKind::Inner {
             own.guard_all(member.on.iter_mut().collect());
@@ -31,8 +55,11 @@ pub(super) fn put_in(node: &mut Node, plain: &Slots) {
     all.guard_all(inner.flat_map(|member| &mut member.on).chain(&mut join.filter).collect());
 }
 
+#[derive(Clone)]
 struct Guards<'a> {
     plain: &'a Slots,
+    /// The query's conditions on one slot, of which some may pick latest versions.
+    tests: &'a [Expr],
     scans: Vec<Scan>,
     /// Outermost first.
     computed: Vec<Vec<(Slot, Expr)>>,
@@ -40,19 +67,23 @@ struct Guards<'a> {
 
 impl Guards<'_> {
     fn gather(&mut self, node: &Node) {
-        let mut pending = vec![node];
-        while let Some(node) = pending.pop() {
+        let mut pending = vec![(node, None::<Expr>)];
+        while let Some((node, is_latest)) = pending.pop() {
             match node {
                 Node::Scan(scan) if scan.versions == Versions::History => {
-                    self.scans.push(scan.clone())
+                    let last = Expr::IsNull(Box::new(Expr::Slot(scan.slots.until())));
+                    let picked = |test| vec![Expr::Case(vec![test, last, Expr::constant(true)])];
+                    let mut scan = scan.clone();
+                    scan.asked.extend(is_latest.clone().map(picked));
+                    self.scans.push(scan)
                 }
                 Node::Compute { assignments, .. } => self
                     .computed
                     .push(assignments.iter().filter(|it| it.1.is_cheap()).cloned().collect()),
-                _ if latest_first(node) => continue,
                 _ => {}
             }
-            pending.extend(node.inputs());
+            let is_latest = picks_latest(node, self.tests.iter()).or(is_latest);
+            pending.extend(node.inputs().into_iter().map(|input| (input, is_latest.clone())));
         }
     }
 
@@ -94,8 +125,22 @@ impl Guards<'_> {
                 SubqueryKind::Exists => {
                     if let Node::Join(join) = &mut Arc::make_mut(query).node {
                         // A version that looks for a later or an earlier row asks for no span.
+                        let [starts, ends] = [true, false].map(|is_wanted| {
+                            let each = join.filter.iter().filter_map(|condition| {
+                                matches!(condition, Expr::Compare { .. }).then_some(())?;
+                                let wants = |op, term: &Term| {
+                                    is_start(op) == is_wanted && !term.is_of_end()
+                                };
+                                self.guard(&mut condition.clone(), &wants)
+                            });
+                            BTreeSet::from_iter(each)
+                        });
+                        let spanned = &starts & &ends;
                         for condition in &mut join.filter {
-                            self.guard(condition, &|op, _| op == Comparison::Eq);
+                            self.guard(condition, &|op, term| {
+                                op == Comparison::Eq
+                                    || spanned.contains(&term.slots.first) && !term.is_of_end()
+                            });
                         }
                     }
                 }

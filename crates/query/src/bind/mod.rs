@@ -15,6 +15,7 @@ mod from;
 mod full_join;
 mod group;
 mod guards;
+mod latest;
 mod locks;
 mod mentions;
 mod operators;

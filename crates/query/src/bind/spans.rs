@@ -1,10 +1,13 @@
 //! Telling each scan of `history()` what span the statement asks of it. See [`crate::horizon`].
 
+use super::latest::picks_latest;
 use super::{Binder, guards};
-use crate::expr::slots_of;
 use crate::horizon::stamp_slots;
-use crate::tree::{JoinKind, Node, Scan, SortKey, Source, Versions, WindowFunction};
-use crate::{Comparison, Expr, Slot, Slots};
+use crate::tree::{Generator, JoinKind, Node, Scan, Source, Versions};
+use crate::{Comparison, Expr, Slot, Slots, Test};
+
+/// Conditions are followed through this many shared queries, each of which may double the work.
+const SHARED_DEPTH: usize = 4;
 
 /// Copies of copies would otherwise grow without bound through nested subqueries.
 const LARGEST_INLINED: usize = 256;
@@ -15,8 +18,13 @@ impl Binder<'_> {
         if !self.reads_history {
             return;
         }
-        pass_down(node, vec![Vec::new()]);
-        let mut plain = &(&node.filled() - &stamp_slots(node)) - &log_stamps(node);
+        make_inner(node, &Slots::new());
+        pass_down(node, vec![Vec::new()], SHARED_DEPTH);
+        // The log has every entry, so a join with it asks for none, unless it names a request.
+        let mut plain = &node.filled() - &stamp_slots(node);
+        for log in logs(node).filter(|log| !asks_for_one(node, log.request_id)) {
+            plain = &plain - &[log.position, log.time].into();
+        }
         for (slots, ..) in &self.scanned {
             plain.extend((0..slots.columns).map(|place| slots.column(place)));
         }
@@ -24,75 +32,167 @@ impl Binder<'_> {
     }
 }
 
-/// The position and the time of `daybook.log`. It has every entry, so a join with it asks for none.
-fn log_stamps(node: &Node) -> Slots {
-    let each = node.nodes().filter_map(|node| match node {
-        Node::Generate(it) if matches!(&it.source, Source::Virtual { name, .. } if &**name == "log") => {
-            it.slots.get(..2)
+/// A left join is an inner one if a condition above it drops the rows that have no match.
+fn make_inner(node: &mut Node, not_null: &Slots) {
+    crate::with_stack(|| match node {
+        Node::Join(join) => {
+            let inner = join.members.iter().filter(|member| member.kind == JoinKind::Inner);
+            let mut not_null = not_null.clone();
+            not_null.extend(inner.flat_map(|it| &it.on).chain(&join.filter).flat_map(needs_values));
+            for member in &mut join.members {
+                if member.kind == JoinKind::Left
+                    && !member.node.filled().is_disjoint(&not_null)
+                    && !member.on.iter().any(Expr::is_volatile)
+                {
+                    member.kind = JoinKind::Inner;
+                }
+                let none = Slots::new();
+                make_inner(
+                    &mut member.node,
+                    if member.kind == JoinKind::Inner { &not_null } else { &none },
+                );
+            }
+        }
+        Node::Compute { input, .. } => make_inner(input, not_null),
+        other => other.inputs_mut().into_iter().for_each(|it| make_inner(it, &Slots::new())),
+    });
+}
+
+/// The slots in which a NULL keeps the condition from holding.
+fn needs_values(condition: &Expr) -> Vec<Slot> {
+    let sides = match condition {
+        Expr::Compare { left, right, .. } => vec![left, right],
+        Expr::In { input, .. }
+        | Expr::Quantified { test: Test::Compare(_), all: false, input, .. } => vec![input],
+        Expr::Not(test) if let Expr::IsNull(input) = &**test => vec![input],
+        _ => Vec::new(),
+    };
+    sides.into_iter().filter_map(|side| side.as_slot()).collect()
+}
+
+/// Columns of `daybook.log`.
+struct Log {
+    position: Slot,
+    time: Slot,
+    request_id: Slot,
+}
+
+fn logs(node: &Node) -> impl Iterator<Item = Log> {
+    node.nodes().filter_map(|node| match node {
+        Node::Generate(Generator { source: Source::Virtual { name, .. }, slots, .. })
+            if &**name == "log"
+                && let [position, time, _, request_id, ..] = slots[..] =>
+        {
+            Some(Log { position, time, request_id })
         }
         _ => None,
+    })
+}
+
+/// Whether some condition lists the values that it wants in `slot`.
+fn asks_for_one(node: &Node, slot: Slot) -> bool {
+    let joins = node.nodes().filter(|node| matches!(node, Node::Join(_)));
+    joins.flat_map(Node::exprs).any(|condition| {
+        let is_listing = matches!(
+            condition,
+            Expr::Compare { op: Comparison::Eq, .. }
+                | Expr::In { .. }
+                | Expr::Quantified { test: Test::Compare(Comparison::Eq), .. }
+        );
+        is_listing && needs_values(condition).contains(&slot)
+    })
+}
+
+/// The conditions of `node` and of the inner joins in it, which all of its rows have passed.
+fn passed(node: &Node) -> Vec<Expr> {
+    let (mut pending, mut found) = (vec![node], Vec::new());
+    while let Some(node) = pending.pop() {
+        match node {
+            Node::Join(join) => {
+                let inner = join.members.iter().filter(|member| member.kind == JoinKind::Inner);
+                found.extend(inner.clone().flat_map(|it| &it.on).chain(&join.filter).cloned());
+                pending.extend(inner.map(|member| &member.node));
+            }
+            Node::Compute { .. } | Node::Fence(_) | Node::Sort { .. } | Node::Limit { .. } => {
+                pending.extend(node.inputs())
+            }
+            _ => {}
+        }
+    }
+    found
+}
+
+/// The position and the time of each log in `node`, and of each table.
+fn stamp_pairs(node: &Node) -> [Vec<[Slot; 2]>; 2] {
+    let of_tables = node.nodes().filter_map(|node| match node {
+        Node::Scan(scan) => Some([scan.slots.position(), scan.slots.time()]),
+        _ => None,
     });
-    each.flatten().copied().collect()
+    [logs(node).map(|log| [log.position, log.time]).collect(), of_tables.collect()]
 }
 
 /// What the conditions ask of the log's entries, they ask of the versions that are joined to those.
-fn through_log(conditions: &[Expr], log: &Slots) -> Vec<Expr> {
-    let joined = conditions.iter().filter_map(|condition| {
-        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
-        [(left, right), (right, left)].into_iter().find_map(|(entry, version)| {
-            Some((entry.as_slot().filter(|it| log.contains(it))?, Expr::Slot(version.as_slot()?)))
-        })
-    });
-    let joined = Vec::from_iter(joined);
-    let of_log = conditions.iter().filter(|it| it.reads_any(log) && it.slots().len() == 1);
+fn through_log(conditions: &[Expr], [logs, tables]: &[Vec<[Slot; 2]>; 2]) -> Vec<Expr> {
+    let log: Slots = logs.iter().flatten().copied().collect();
+    let mut joined = Vec::new();
+    for condition in conditions {
+        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { continue };
+        let Some((left, right)) = left.as_slot().zip(right.as_slot()) else { continue };
+        for (entry, version) in [(left, right), (right, left)] {
+            joined.extend(log.contains(&entry).then_some((entry, Expr::Slot(version))));
+            let time_at =
+                |pairs: &[[Slot; 2]], at| pairs.iter().find(|it| it[0] == at).map(|it| it[1]);
+            joined.extend(time_at(logs, entry).zip(time_at(tables, version).map(Expr::Slot)));
+        }
+    }
+    let of_log = conditions.iter().filter(|it| it.reads_any(&log) && it.slots().len() == 1);
     let mut copies = Vec::from_iter(of_log.cloned());
     copies.iter_mut().for_each(|copy| copy.inline(&joined));
     copies
 }
 
-/// Whether it picks or ranks versions from the newest back. The newest is retained however old it is.
-pub(super) fn latest_first(node: &Node) -> bool {
-    let is_latest = |key: Option<&SortKey>, input: &Node| {
-        let slot = key.filter(|key| key.descending).and_then(|key| key.expr.as_slot());
-        input.nodes().any(|node| {
-            matches!(node, Node::Scan(scan) if [scan.slots.position(), scan.slots.time()].map(Some).contains(&slot))
-        })
-    };
-    match node {
-        Node::Sort { input, keys, distinct_on: Some(first) } => is_latest(keys.get(*first), input),
-        Node::Window { input, window } => {
-            !ranks(node).is_empty() && is_latest(window.order.first(), input)
+fn may_read_history(node: &Node) -> bool {
+    node.nodes().any(|node| match node {
+        Node::Scan(scan) => scan.versions == Versions::History,
+        Node::Generate(Generator { source: Source::Work(_), args, .. }) => {
+            matches!(&args[..], [Expr::Subquery { query, .. }] if query.has_stamps)
         }
         _ => false,
-    }
+    })
 }
 
-fn ranks(node: &Node) -> Slots {
-    use WindowFunction::{DenseRank, Rank, RowNumber};
-    let Node::Window { window, .. } = node else { return Slots::new() };
-    let calls =
-        window.calls.iter().filter(|it| matches!(it.1.function, RowNumber | Rank | DenseRank));
-    calls.map(|(slot, _)| *slot).collect()
-}
-
-fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
-    if !node.nodes().any(|it| matches!(it, Node::Scan(Scan { versions: Versions::History, .. }))) {
+fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
+    if !may_read_history(node) {
         return;
     }
     let filled = node.filled();
     asked.iter_mut().for_each(|list| list.retain(|condition| condition.reads_any(&filled)));
-    let is_picked =
-        |ranks: Slots| ranks.is_empty() || !ranks.is_disjoint(&slots_of(asked.iter().flatten()));
-    if latest_first(node) && is_picked(ranks(node)) {
-        asked.clear();
+    if let Some(is_latest) = picks_latest(node, asked.iter().flatten()) {
+        for condition in asked.iter_mut().flatten() {
+            let plain = std::mem::replace(condition, Expr::NULL);
+            *condition = Expr::Case(vec![is_latest.clone(), Expr::constant(true), plain]);
+        }
     }
-    let log = log_stamps(node);
+    let pairs = stamp_pairs(node);
+    let within = if pairs[0].is_empty() { Vec::new() } else { passed(node) };
+    let filters = filters_of(node);
     crate::with_stack(|| match node {
         Node::Scan(scan) => {
             let stamps = scan.slots.stamps().into();
             asked.iter_mut().for_each(|list| list.retain(|condition| condition.reads_any(&stamps)));
             asked.retain(|list| !list.is_empty());
             scan.asked = asked;
+        }
+        Node::Generate(Generator { source: Source::Work(scans), args, slots }) => {
+            if let [Expr::Subquery { query, .. }] = &args[..]
+                && shares > 0
+                && asked.iter().any(|list| !list.is_empty())
+            {
+                let mut shared = query.node.clone();
+                let outputs = slots.iter().copied().zip(query.outputs.clone()).collect();
+                pass_down(&mut shared, inlined(asked, outputs), shares - 1);
+                *scans = shared.nodes().flat_map(scans_in).cloned().collect();
+            }
         }
         Node::Join(join) => {
             let inner = join.members.iter().filter(|member| member.kind == JoinKind::Inner);
@@ -102,33 +202,53 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>) {
                 let on = member.on.iter().filter(|_| member.kind != JoinKind::Inner);
                 let nearest = asked.last_mut().expect("there is a list");
                 nearest.extend(own.iter().chain(on).cloned());
-                nearest.extend(through_log(nearest, &log));
-                pass_down(&mut member.node, asked);
+                nearest.extend(through_log(&[&nearest[..], &within].concat(), &pairs));
+                pass_down(&mut member.node, asked, shares);
             }
         }
         Node::Compute { input, assignments } => {
-            pass_down(input, inlined(asked, assignments.clone()))
+            pass_down(input, inlined(asked, assignments.clone()), shares)
         }
         Node::Append { slots, branches } => {
             for branch in branches {
                 let assignments = slots.iter().copied().zip(branch.outputs.clone()).collect();
-                pass_down(&mut branch.node, inlined(asked.clone(), assignments));
+                pass_down(&mut branch.node, inlined(asked.clone(), assignments), shares);
             }
         }
-        Node::Fence(input) | Node::Sort { input, distinct_on: None, .. } => pass_down(input, asked),
+        Node::Fence(input) | Node::Sort { input, distinct_on: None, .. } => {
+            pass_down(input, asked, shares)
+        }
         other => {
-            if let Node::Group { grouping, .. } = other {
-                let filters =
-                    Vec::from_iter(grouping.calls.iter().filter_map(|it| it.1.filter.clone()));
-                // An aggregate with no filter takes every row, and any row makes its group appear.
-                let takes_all = filters.len() < grouping.calls.len() || !grouping.keys.is_empty();
-                let others = takes_all.then(|| Expr::constant(true));
-                asked.push(vec![Expr::Or(filters.into_iter().chain(others).collect())]);
-            }
+            asked.extend(filters.map(|any| vec![any]));
             asked.push(Vec::new());
-            other.inputs_mut().into_iter().for_each(|input| pass_down(input, asked.clone()));
+            other
+                .inputs_mut()
+                .into_iter()
+                .for_each(|input| pass_down(input, asked.clone(), shares));
         }
     });
+}
+
+/// What the `FILTER`s of a group or a window ask, between them.
+fn filters_of(node: &Node) -> Option<Expr> {
+    let (filters, shows_all): (Vec<_>, _) = match node {
+        // Any row makes its group appear.
+        Node::Group { grouping, .. } => {
+            (grouping.calls.iter().map(|it| &it.1.filter).collect(), !grouping.keys.is_empty())
+        }
+        Node::Window { window, .. } => (window.calls.iter().map(|it| &it.1.filter).collect(), true),
+        _ => return None,
+    };
+    let all = filters.into_iter().chain(shows_all.then_some(&None));
+    Some(Expr::Or(all.map(|it| it.clone().unwrap_or(Expr::constant(true))).collect()))
+}
+
+fn scans_in(node: &Node) -> &[Scan] {
+    match node {
+        Node::Scan(scan) if !scan.asked.is_empty() => std::slice::from_ref(scan),
+        Node::Generate(Generator { source: Source::Work(scans), .. }) => scans,
+        _ => &[],
+    }
 }
 
 fn inlined(mut asked: Vec<Vec<Expr>>, mut assignments: Vec<(Slot, Expr)>) -> Vec<Vec<Expr>> {

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 pub(crate) use decode::Decoder;
 pub(crate) use fence::without_values;
@@ -48,7 +48,7 @@ pub(crate) use subquery::SubqueryCache;
 use self::decode::Held;
 use self::subquery::run_ahead;
 use crate::env::{Mode, ROWS_PER_CHECK};
-use crate::plan::{Op, Step, cost};
+use crate::plan::{Op, Probe, Step, cost};
 use crate::{Env, Expr, with_stack};
 
 /// One thread's slots.
@@ -221,6 +221,10 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
                 simple::recurse(slots, [seed, round], *work, *distinct, row, env, out)
             }))
         }
+        Op::Probed { input, probes } => {
+            probes.iter().try_for_each(|probe| run_probe(probe, row, env))?;
+            open_for(input, work, row, env)
+        }
         Op::Join(join) => join::open(join, work, row, env),
         Op::Group { input, grouping, carried } => {
             group::open(open_for(input, step.cost, row, env)?, grouping, carried, row, env)
@@ -261,6 +265,14 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
         });
         step.seen.fetch_add(seen, Relaxed);
         flow
+    }))
+}
+
+/// A value that fails in another way is the join's own error, if a row reaches it.
+fn run_probe(Probe { step, checked }: &Probe, row: &mut Row, env: &Env) -> Result<()> {
+    Halt::finish(open(step, row, env)?.drain(row, &mut |row| match checked.eval(row, env) {
+        Err(error) if error.code == SqlState::BEFORE_HORIZON => Err(error.into()),
+        _ => Ok(()),
     }))
 }
 

@@ -74,7 +74,9 @@ impl Expr {
                     format!("({} {} ANY (subquery))", list(operands, ", "), op.symbol())
                 }
             },
-            Self::Tentative(inner) | Self::Unexpired { value: inner, .. } => show(inner),
+            Self::Tentative(inner)
+            | Self::Failing(inner)
+            | Self::Unexpired { value: inner, .. } => show(inner),
             Self::AtHorizon(_) => "(horizon)".to_owned(),
         }
     }

@@ -113,6 +113,7 @@ impl Expr {
                     _ => Err(crate::horizon::expired("that the join asks for,", env)),
                 }
             }
+            Self::Failing(term) => term.eval(row, env),
             Self::AtHorizon(floor) => floor.value(env),
             Self::Compare { .. }
             | Self::And(_)

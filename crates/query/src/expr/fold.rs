@@ -14,6 +14,9 @@ impl Expr {
     /// Replaces parameters, and terms made only of constants, with their values in this
     /// execution. A term that fails is left to fail if a row ever reaches it.
     pub(crate) fn fold(&mut self, env: &Env) {
+        if matches!(self, Self::Failing(_)) {
+            return;
+        }
         self.children_mut().for_each(|child| child.fold(env));
         if let Self::Unexpired { value, floor, .. } = self
             && **floor == Self::NULL
@@ -25,13 +28,16 @@ impl Expr {
             Self::Host { function, .. } if function.volatile => false,
             other => other.children().all(|child| child.as_const().is_some()),
         };
-        if is_constant
-            && let Ok(value) = self.eval(&[], env)
-            && (!matches!(self, Self::Call { .. })
-                || value.as_array().is_some()
-                || value.heap_bytes() <= MAX_FOLDED_BYTES)
-        {
-            *self = Self::constant(value);
+        match is_constant.then(|| self.eval(&[], env)) {
+            Some(Ok(value))
+                if !matches!(self, Self::Call { .. })
+                    || value.as_array().is_some()
+                    || value.heap_bytes() <= MAX_FOLDED_BYTES =>
+            {
+                *self = Self::constant(value)
+            }
+            Some(Err(_)) => *self = Self::Failing(Box::new(std::mem::replace(self, Self::NULL))),
+            _ => {}
         }
         self.sort_list();
     }

@@ -82,6 +82,8 @@ pub enum Expr {
     /// A condition tried early, to drop rows sooner. An error counts as true, and is raised by
     /// the real test only if the row gets that far.
     Tentative(Box<Expr>),
+    /// A constant term that has been found to fail. No plan may reach it sooner than another.
+    Failing(Box<Expr>),
     /// A value that versions are matched by. It fails with `YD002` unless it is above `floor`.
     Unexpired {
         value: Box<Expr>,
@@ -215,6 +217,7 @@ macro_rules! operands {
             Expr::Not(input)
             | Expr::IsNull(input)
             | Expr::Tentative(input)
+            | Expr::Failing(input)
             | Expr::Cast { input, .. }
             | Expr::In { input, .. } => (Some(input), None, None),
             Expr::Compare { left, right, .. }
@@ -369,6 +372,7 @@ impl Expr {
         };
         let risky = match self {
             Self::Tentative(_) => return false,
+            Self::Failing(_) => return true,
             Self::Cast { cast, .. } => !(cast.from.is_integer() && cast.to == Type::NUMERIC),
             Self::Call { function, args } if is_like(function) => is_doubtful(&args[1]),
             Self::Quantified { test: Test::Call(function), array, .. } if is_like(function) => {
@@ -382,10 +386,14 @@ impl Expr {
             _ => false,
         };
         if risky {
-            self.reads_any(varying)
+            self.reads_any(varying) || self.has_failing_constant()
         } else {
             self.children().any(|child| child.can_fail(varying))
         }
+    }
+
+    pub(crate) fn has_failing_constant(&self) -> bool {
+        self.any(|term| matches!(term, Self::Failing(_)))
     }
 
     /// Stricter than not [`Expr::can_fail`]: it gives no error on any row, or for any parameters.

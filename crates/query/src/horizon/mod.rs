@@ -80,6 +80,14 @@ impl Question<'_> {
         let open = || Ok([Stretch::Open].into());
         let equal = if negated { Comparison::NotEq } else { Comparison::Eq };
         match (condition, negated) {
+            (Expr::Case(parts), _)
+                if let [test, one, other] = &parts[..]
+                    && test.slots().is_empty()
+                    && !test.is_volatile() =>
+            {
+                let holds = matches!(test.eval(&[], self.env), Ok(Value::Bool(true)));
+                self.stretches(if holds { one } else { other }, negated)
+            }
             (Expr::Not(inner), _) => self.stretches(inner, !negated),
             (Expr::And(parts), false) | (Expr::Or(parts), true) => self.all(parts, negated),
             (Expr::And(parts) | Expr::Or(parts), _) => {

@@ -66,8 +66,10 @@ impl Printer<'_> {
             Op::OneRow => ("One Row", vec![], vec![]),
             Op::Generate { generator, .. } => match &generator.source {
                 Source::Values => ("Values", vec![], vec![]),
-                Source::Work if generator.args[0].has_subquery() => ("Shared Rows", vec![], vec![]),
-                Source::Work => ("Last Round", vec![], vec![]),
+                Source::Work(_) if generator.args[0].has_subquery() => {
+                    ("Shared Rows", vec![], vec![])
+                }
+                Source::Work(_) => ("Last Round", vec![], vec![]),
                 Source::Functions(all) => (
                     "Function Scan",
                     vec![("Function", all.iter().map(|f| f.name).join(", "))],
@@ -106,6 +108,10 @@ impl Printer<'_> {
                 let first = first.map_or(String::new(), |first| first.to_string());
                 let title = if distinct_on.is_some() { "Sort Distinct" } else { "Sort" };
                 (title, vec![("Sort Key", self.keys(keys)), ("Keeps First", first)], vec![input])
+            }
+            Op::Probed { input, probes } => {
+                let steps = probes.iter().map(|probe| &probe.step).chain([&**input]);
+                ("Check Horizon", vec![], steps.collect())
             }
             Op::Limit { input, .. } => ("Limit", vec![], vec![input]),
             Op::Number { input, .. } | Op::Mark { input, .. } => {

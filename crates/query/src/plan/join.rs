@@ -21,7 +21,16 @@ const SAMPLING_COST: f64 = 20e6;
 impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
         join.filter.append(&mut wanted.filter);
-        let Join { mut members, mut filter } = self.flatten(join)?;
+        let join = self.flatten(join)?;
+        let probes = self.probes(&join.members, &join.filter)?;
+        let step = self.flat_join(join, wanted)?;
+        if probes.is_empty() {
+            return Ok(step);
+        }
+        Ok(step.then(0.0, |input| Op::Probed { input, probes }))
+    }
+
+    fn flat_join(self, Join { mut members, mut filter }: Join, wanted: Wanted) -> Result<Step> {
         let filled: Vec<_> = members.iter().map(|member| member.node.filled()).collect();
         let varying = filled.iter().flatten().copied().collect();
         match members.as_slice() {

@@ -7,6 +7,7 @@ mod explain;
 mod join;
 mod join_order;
 mod path;
+mod probe;
 mod scan;
 mod span;
 mod step;
@@ -18,7 +19,7 @@ use daybook_value::{Result, Type, Value};
 pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail};
 pub(crate) use span::Span;
-pub(crate) use step::{JoinStep, Method, Op, Planned, Step, cost};
+pub(crate) use step::{JoinStep, Method, Op, Planned, Probe, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
 use self::top::Top;
@@ -114,7 +115,13 @@ impl<'a> Planner<'a> {
                 self.fold(&mut wanted.filter);
                 // Below, a condition on a computed column would take in that column's expression.
                 let risky = input.fallible_slots();
-                let held = wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky));
+                // Any other step passes on only conditions on what it shows of every row.
+                let held = match *input {
+                    Node::Join(_) => {
+                        wanted.hold_back(|it| it.never_fails() && !it.reads_any(&risky))
+                    }
+                    _ => Vec::new(),
+                };
                 let varying = input.filled();
                 let is_fenced = (input.nodes().flat_map(Node::exprs))
                     .any(|it| it.can_fail(&varying) || it.has_subquery());
@@ -148,7 +155,8 @@ impl<'a> Planner<'a> {
         let rows = match (&generator.source, generator.args.as_slice()) {
             (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
             // Shared rows are found once anyway. An error is kept until they are needed.
-            (Source::Work, [rows @ Expr::Subquery { .. }]) if let Some(env) = self.env => {
+            (Source::Work(scans), [rows @ Expr::Subquery { .. }]) if let Some(env) = self.env => {
+                scans.iter().try_for_each(|scan| crate::horizon::check(scan, env))?;
                 let values =
                     rows.eval(&[], env).map_or(0, |all| all.as_array().map_or(0, <[_]>::len));
                 (values / generator.slots.len()).max(1) as f64

@@ -47,7 +47,7 @@ pub(crate) enum Tail {
 
 /// Whether an expression has one value throughout a scan that fills `own`.
 fn is_fixed(expr: &Expr, own: &Slots) -> bool {
-    !expr.reads_any(own) && !expr.is_volatile()
+    !(expr.reads_any(own) || expr.is_volatile() || expr.has_failing_constant())
 }
 
 /// A condition of the form `slot op value`, either way round.

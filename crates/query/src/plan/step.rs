@@ -44,6 +44,13 @@ pub(crate) struct Step {
     pub is_fenced: bool,
 }
 
+/// The rows for which `checked`, an [`Expr::Unexpired`], may fail.
+#[derive(Debug)]
+pub(crate) struct Probe {
+    pub step: Step,
+    pub checked: Expr,
+}
+
 #[derive(Debug)]
 pub(crate) struct Planned {
     pub step: Step,
@@ -53,6 +60,11 @@ pub(crate) struct Planned {
 /// `carried` are the slots that a step stores with each row, or passes between threads.
 #[derive(Debug)]
 pub(crate) enum Op {
+    /// The input's rows, once no probe has found an expired value.
+    Probed {
+        input: Box<Step>,
+        probes: Vec<Probe>,
+    },
     OneRow,
     Scan(Box<ScanPlan>),
     /// `bounds` are on a virtual table's columns, by their places.

@@ -2,7 +2,7 @@
 
 Steps: no row is held. Ask for the held rows whose dose is 1 / 0, before and after indexing the dose.
 Expected: one outcome.
-Got: no rows, and then 22012. docs/sql.md admits this, as it does for subqueries and an outer join's ON.
+Got: no rows, and then 22012.
 """
 
 import psycopg

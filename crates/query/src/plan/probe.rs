@@ -1,0 +1,116 @@
+//! Checking a join's values against the horizon where they meet no version.
+//!
+//! [`Expr::Unexpired`] fails on a finished row, and a record that has wholly expired gives none. So
+//! a probe first looks for such a value in the rest of the join, without the history.
+
+use daybook_value::Result;
+
+use super::{Planner, Probe, Wanted};
+use crate::tree::{Join, JoinKind, Member};
+use crate::{Comparison, Expr, Slot, Slots};
+
+impl Planner<'_> {
+    /// For a flat join. With no horizon, folding has left no value to check.
+    pub(super) fn probes(self, members: &[Member], filter: &[Expr]) -> Result<Vec<Probe>> {
+        let mut probes = Vec::new();
+        for condition in members.iter().flat_map(|member| &member.on).chain(filter) {
+            let Expr::Compare { left, right, .. } = condition else { continue };
+            for (stamp, checked) in [(left, right), (right, left)] {
+                if let Expr::Unexpired { value, floor, or_equal } = &**checked
+                    && let Some(history) =
+                        members.iter().position(|it| stamp.reads_any(&it.node.filled()))
+                    && let Some(mut rest) = without(members, filter, history, value)
+                {
+                    let op = if *or_equal { Comparison::Lt } else { Comparison::LtEq };
+                    rest.filter.push(tried(Expr::compare(
+                        op,
+                        (**value).clone(),
+                        (**floor).clone(),
+                    )));
+                    let wanted = Wanted { ordered: false, ..Wanted::in_order(value.slots()) };
+                    probes.push(Probe {
+                        step: self.join(rest, wanted)?,
+                        checked: (**checked).clone(),
+                    });
+                }
+            }
+        }
+        Ok(probes)
+    }
+}
+
+/// A join that has each `value` that a version of the member `history` could have met.
+fn without(members: &[Member], filter: &[Expr], history: usize, value: &Expr) -> Option<Join> {
+    let is_required = |member: &Member| matches!(member.kind, JoinKind::Inner | JoinKind::Semi);
+    let mut gone = members[history].node.filled();
+    let required = members.iter().filter(|it| is_required(it)).flat_map(|it| &it.on);
+    let mut conditions = Vec::from_iter(required.chain(filter).map(unchecked));
+    if !is_required(&members[history]) {
+        // Those test the row that has no version too, which an expired one would become.
+        conditions.retain(|condition| !condition.reads_any(&gone));
+        conditions.extend(members[history].on.iter().map(unchecked));
+    }
+    let known = equal_to(&conditions, &gone);
+    conditions.iter_mut().for_each(|condition| condition.inline(&known));
+    let mut rest = Vec::new();
+    for (place, member) in members.iter().enumerate() {
+        let mut member = member.clone();
+        member.on = member.on.iter().filter(|_| !is_required(&member)).map(unchecked).collect();
+        member.on.iter_mut().for_each(|condition| condition.inline(&known));
+        if place == history
+            || member.node.draws()
+            || !member.node.free(&[]).is_disjoint(&gone)
+            || member.on.iter().any(|it| it.is_volatile() || it.reads_any(&gone))
+        {
+            gone.extend(member.node.filled());
+        } else {
+            member.kind = if is_required(&member) { JoinKind::Inner } else { member.kind };
+            rest.push(member);
+        }
+    }
+    if value.reads_any(&gone) || value.is_volatile() {
+        return None;
+    }
+    conditions.retain(|it| !(it.is_volatile() || it.reads_any(&gone)));
+    Some(connected(rest, conditions, value.slots()))
+}
+
+/// Leaves out the members that nothing ties to `reached`, which would only multiply the rows.
+fn connected(mut members: Vec<Member>, mut conditions: Vec<Expr>, mut reached: Slots) -> Join {
+    let whole = |member: &Member| &member.node.filled() | &member.node.free(&member.on);
+    let all: Slots = members.iter().flat_map(|member| member.node.filled()).collect();
+    let ties = conditions.iter().map(Expr::slots).chain(members.iter().map(whole));
+    let mut ties = Vec::from_iter(ties.map(|tie| &tie & &all));
+    while let Some(place) = ties.iter().position(|tie| !tie.is_disjoint(&reached)) {
+        reached.extend(ties.swap_remove(place));
+    }
+    members.retain(|member| !member.node.filled().is_disjoint(&reached));
+    conditions.retain(|condition| (&condition.slots() & &all).is_subset(&reached));
+    Join { members, filter: conditions.into_iter().map(tried).collect() }
+}
+
+/// What the conditions make each of `slots` equal to, in terms of the others.
+fn equal_to(conditions: &[Expr], slots: &Slots) -> Vec<(Slot, Expr)> {
+    let pairs = conditions.iter().filter_map(|condition| {
+        let Expr::Compare { op: Comparison::Eq, left, right } = condition else { return None };
+        [(left, right), (right, left)].into_iter().find_map(|(own, other)| {
+            let slot = own.as_slot().filter(|slot| slots.contains(slot))?;
+            (other.is_cheap() && !other.reads_any(slots)).then(|| (slot, (**other).clone()))
+        })
+    });
+    pairs.collect()
+}
+
+fn unchecked(condition: &Expr) -> Expr {
+    let mut plain = condition.clone();
+    plain.replace(&mut |term| match term {
+        Expr::Unexpired { value, .. } => Some((**value).clone()),
+        _ => None,
+    });
+    plain
+}
+
+/// A probe meets rows that the join would not, and must not fail on them.
+fn tried(condition: Expr) -> Expr {
+    if condition.never_fails() { condition } else { Expr::Tentative(Box::new(condition)) }
+}
