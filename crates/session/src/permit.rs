@@ -14,6 +14,7 @@ use daybook_system::SystemNames;
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::caller::Caller;
+use crate::request::Relied;
 use crate::widening::only_adds_columns;
 
 /// What the reader of a statement's rows must hold.
@@ -86,6 +87,13 @@ impl Needs {
     /// The tables and views that it reads, those behind views too.
     pub(crate) fn relations(&self) -> impl Iterator<Item = Space> {
         self.bound.relations.iter().map(|used| used.id)
+    }
+
+    /// The same for a request's record. `None` if they do not account for all that it may show.
+    pub(crate) fn to_record(&self) -> Option<Vec<Relied>> {
+        let relied = |used: &RelationUse| Relied { id: used.id.0, through: used.through.map(|it| it.0) };
+        let is_whole = self.beyond == Beyond::Nothing && !self.is_of_own_schema;
+        is_whole.then(|| self.bound.relations.iter().map(relied).collect())
     }
 
     /// Checks what it names, which the catalog of `then` allowed.

@@ -7,6 +7,7 @@ use daybook_value::{Context, Type, Value, text};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use super::effect::StoredEffect;
 use super::put_row;
 use crate::copy::CopyFrom;
 use crate::engine::Shared;
@@ -15,6 +16,7 @@ use crate::plans::Source;
 use crate::statement::Action;
 use crate::syntax::{self, Command, Outline};
 use crate::table_lock::TableLock;
+use crate::transaction::Effect;
 
 /// A hash of a statement and its arguments. It is keyed, since a statement may hold a password
 /// and the log is shown to outsiders.
@@ -88,6 +90,13 @@ impl Fingerprint {
     pub fn text(shared: &Shared, outline: &Outline) -> Self {
         let mut hash = Hasher::new(shared);
         outline.fill(&[], &[], |part| hash.0.update(part));
+        hash.finish()
+    }
+
+    /// Stands for what a statement gave.
+    pub fn of_result(job: &Job, effect: &Effect) -> Self {
+        let mut hash = Hasher::new(job.shared());
+        hash.part(&postcard::to_extend(&StoredEffect::new(effect), Vec::new()).expect("a result always encodes"));
         hash.finish()
     }
 

@@ -19,8 +19,8 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, Type, Value, binary};
 
 pub use self::fingerprint::Fingerprint;
-pub use self::record::{Identity, Part, Record, Recorded, Stored};
-pub use self::refusals::{Refusal, Refusals};
+pub use self::record::{Identity, Part, Record, Recorded, Relied, Stored};
+pub use self::refusals::{Answer, Refusal, Refusals};
 pub use self::repeat::Repeat;
 
 /// Where the id starts in its key.
@@ -52,6 +52,20 @@ pub fn find(
         return Ok(None);
     }
     Ok(Some((Stored::decode(&found.value)?, found.position)))
+}
+
+/// What earlier tries have left: a record to answer from, and the refusals, unless the request has
+/// ended. Those are read from the second reader, so that a transaction need not depend on them.
+pub fn look_up(
+    (reader, snapshot): (&dyn Reader, &dyn Reader),
+    key: &[u8],
+    lifetime: Duration,
+) -> Result<(Option<Repeat>, Refusals)> {
+    if let Some((Stored::Record(record), at)) = find(reader, key, lifetime)? {
+        return Ok((Some(Repeat::new(record, at, true)), Refusals::default()));
+    }
+    let (refusals, left_off) = Refusals::find(snapshot, key, lifetime)?;
+    Ok((left_off.map(|(record, at)| Repeat::new(record, at, false)), refusals))
 }
 
 /// Records from before this time are forgotten.

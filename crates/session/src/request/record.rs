@@ -5,11 +5,11 @@ use daybook_value::{Result, SqlError, SqlState, Type};
 use serde::{Deserialize, Serialize};
 
 use super::effect::{StoredEffect, Wording};
-use super::{Fingerprint, Refusal};
+use super::{Answer, Fingerprint, Refusal};
 use crate::job::Job;
 use crate::transaction::Effect;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub enum Stored {
@@ -18,6 +18,28 @@ pub enum Stored {
     Refusal(Refusal),
     /// The refusals before it no longer stand.
     Withdrawal,
+    /// A try has rolled back after an error that it may have handled. Later ones are answered from
+    /// this, but it is no outcome: they may go on from its end.
+    LeftOff(Record),
+    /// One has done so. The refusals before it still stand.
+    Resumption,
+}
+
+/// What version 4 puts after the bytes of version 3.
+#[derive(Default, Serialize, Deserialize)]
+struct Additions {
+    read_at: Option<Position>,
+    /// For each step of a record.
+    relations: Vec<Option<Vec<Relied>>>,
+    answers: Vec<Answer>,
+}
+
+/// A table or a view that a statement read.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Relied {
+    pub id: u32,
+    /// The view that names it, unless the statement does.
+    pub through: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +52,9 @@ pub struct Record {
     pub has_follow_up: bool,
     /// The table and the index of each build that it left. Versions before 3 did not say.
     pub builds: Option<Vec<(u32, u32)>>,
+    /// Where its results are true, if its entry was committed without checking them.
+    #[serde(skip)]
+    pub read_at: Option<Position>,
     /// It is from before version 3, and does not say which of its writes `ROLLBACK TO` undid.
     #[serde(skip)]
     pub is_ambiguous: bool,
@@ -53,6 +78,9 @@ pub struct Recorded {
     pub part: Part,
     pub result: Result<StoredEffect>,
     pub wording: Wording,
+    /// All that it may show, if that is known.
+    #[serde(skip)]
+    pub relations: Option<Vec<Relied>>,
     #[serde(skip, default = "version")]
     version: u8,
 }
@@ -115,6 +143,7 @@ impl Recorded {
             part,
             result: result.map(StoredEffect::new).map_err(Clone::clone),
             wording: result.map(|effect| Wording::of(&effect.outcome)).unwrap_or_default(),
+            relations: None,
             version: VERSION,
         }
     }
@@ -135,7 +164,7 @@ impl Recorded {
         version: u8,
     ) -> Self {
         let statement = Identity { fingerprint, as_given: None, argument_types: Vec::new() };
-        Self { statement, shape: None, part, result, wording: Wording::default(), version }
+        Self { statement, shape: None, part, result, wording: Wording::default(), relations: None, version }
     }
 
     /// Whether the job is this statement, sent again.
@@ -189,18 +218,44 @@ impl Record {
         }
         let mut effects = steps.iter().flat_map(|step| &step.result);
         let may_build = effects.any(|it| matches!(it.command(), "CREATE INDEX" | "ALTER TABLE"));
-        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new), is_ambiguous }
+        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new), read_at: None, is_ambiguous }
     }
 }
 
 impl Stored {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a record always encodes")
+        postcard::to_extend(&(self, self.additions()), vec![VERSION]).expect("a record always encodes")
+    }
+
+    fn additions(&self) -> Additions {
+        match self {
+            Self::Record(Record { read_at, steps, .. }) | Self::LeftOff(Record { read_at, steps, .. }) => {
+                let relations = steps.iter().map(|step| step.relations.clone()).collect();
+                Additions { read_at: *read_at, relations, answers: Vec::new() }
+            }
+            Self::Refusal(Refusal { read_at, answers, .. }) => {
+                Additions { read_at: *read_at, relations: Vec::new(), answers: answers.clone() }
+            }
+            Self::Withdrawal | Self::Resumption => Additions::default(),
+        }
+    }
+
+    fn with(mut self, Additions { read_at, relations, answers }: Additions) -> Self {
+        match &mut self {
+            Self::Record(record) | Self::LeftOff(record) => {
+                record.read_at = read_at;
+                record.steps.iter_mut().zip(relations).for_each(|(step, it)| step.relations = it);
+            }
+            Self::Refusal(refusal) => (refusal.read_at, refusal.answers) = (read_at, answers),
+            Self::Withdrawal | Self::Resumption => {}
+        }
+        self
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let decoded = match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&VERSION, rest) => postcard::from_bytes(rest),
+            (&VERSION, rest) => postcard::from_bytes(rest).map(|(stored, more)| Self::with(stored, more)),
+            (3, rest) => postcard::from_bytes(rest),
             (&version @ (1 | 2), rest) => postcard::from_bytes(rest)
                 .map(|earlier| Self::Record(Record::from_earlier(earlier, version))),
             (&version, _) => return Err(DecodeError::UnknownVersion(version)),

@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use daybook_format::Position;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, Stored};
+use super::{Fingerprint, Identity, Record, Stored};
 
 /// An error from a savepoint, or from before the first write. No try that began before it may
 /// commit, and each later one gets it at that statement.
@@ -19,11 +20,25 @@ pub struct Refusal {
     pub place: usize,
     pub statement: Identity,
     pub error: SqlError,
+    /// Where the error and the results before it are true. Versions before 4 did not say.
+    #[serde(skip)]
+    pub read_at: Option<Position>,
+    /// Those results, since its try's refusal before it. Invariant: their places rise.
+    #[serde(skip)]
+    pub answers: Vec<Answer>,
+}
+
+/// A result that a try was given on its way to a [`Refusal`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Answer {
+    pub place: usize,
+    pub statement: Identity,
+    pub result: Fingerprint,
 }
 
 #[derive(Default)]
 pub struct Refusals {
-    /// Those since the last withdrawal. Invariant: if there are any, the last has the last key.
+    /// Those since the last withdrawal.
     pub standing: Vec<Refusal>,
     /// The number of the first free key.
     pub next: u32,
@@ -49,17 +64,32 @@ impl Refusals {
         Some((request, u32::from_be_bytes(*number)))
     }
 
-    pub fn find(reader: &dyn Reader, request: &[u8], lifetime: Duration) -> Result<Self> {
-        let mut found = Self::default();
+    /// The latest answer to the statement that has so many before it.
+    pub fn answer_at(&self, place: usize) -> Option<&Answer> {
+        self.standing.iter().rev().find_map(|Refusal { answers, .. }| {
+            answers.binary_search_by_key(&place, |it| it.place).ok().map(|found| &answers[found])
+        })
+    }
+
+    /// Also gives the record of a try that has left off since, and its position.
+    pub(super) fn find(
+        reader: &dyn Reader,
+        request: &[u8],
+        lifetime: Duration,
+    ) -> Result<(Self, Option<(Record, Position)>)> {
+        let (mut found, mut left_off) = (Self::default(), None);
         while let key = Self::key(request, found.next)
             && reader.get(&key)?.is_some()
         {
+            left_off = None;
             match super::find(reader, &key, lifetime)? {
+                Some((Stored::LeftOff(record), at)) => left_off = Some((record, at)),
+                Some((Stored::Resumption, _)) => {}
                 Some((Stored::Refusal(refusal), _)) => found.standing.push(refusal),
                 _ => found.standing.clear(),
             }
             found.next += 1;
         }
-        Ok(found)
+        Ok((found, left_off))
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 use daybook_value::{Result, SqlError};
 
-use super::{Fingerprint, Part, Record, Recorded};
+use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
 use crate::errors::is_transient;
 use crate::job::Job;
@@ -19,6 +19,12 @@ use crate::transaction::Effect;
 pub struct Repeat {
     pub record: Record,
     pub position: Position,
+    /// The record is the request's outcome, so no try can go past its end.
+    is_outcome: bool,
+    /// It has been given the record's last step.
+    has_reached_end: bool,
+    /// The step that it was last given.
+    given: Option<usize>,
     /// The first step that it has not passed.
     next: usize,
     /// The steps that it has been given and has not undone. Invariant: in rising order.
@@ -31,11 +37,14 @@ pub struct Repeat {
 }
 
 impl Repeat {
-    pub fn new(record: Record, position: Position) -> Self {
+    pub fn new(record: Record, position: Position, is_outcome: bool) -> Self {
         let (kept, given_asides) = Default::default();
         Self {
             record,
             position,
+            is_outcome,
+            has_reached_end: false,
+            given: None,
             next: 0,
             kept,
             given_asides,
@@ -67,7 +76,9 @@ impl Repeat {
         }
         let stored = step.result.as_ref().map_err(Clone::clone);
         let mut answer = stored.and_then(|stored| stored.restore(&step.wording, job.context()));
-        match (step.part, &mut answer) {
+        let part = step.part;
+        self.given = Some(place);
+        match (part, &mut answer) {
             (Part::Past(position), Ok(effect)) => {
                 effect.outcome.at = Some(TrueAt { position, basis: Basis::Past });
                 self.given_asides.insert(place);
@@ -80,10 +91,26 @@ impl Repeat {
             _ => {
                 self.kept.push(place);
                 self.next = place + 1;
+                self.has_reached_end |= self.next == self.record.steps.len();
             }
         }
         self.has_answered = true;
         Some(answer)
+    }
+
+    /// Whether it has had every answer of a try that left off.
+    pub fn may_go_on(&self) -> bool {
+        !self.is_outcome && self.has_reached_end
+    }
+
+    /// The position that goes with its results.
+    pub fn true_at(&self) -> Position {
+        self.record.read_at.unwrap_or(self.position)
+    }
+
+    /// What the step that it was last given read, if the record says.
+    pub fn relations(&self) -> Option<&[Relied]> {
+        self.record.steps[self.given?].relations.as_deref()
     }
 
     /// Call when a statement has failed again before it had arguments.

@@ -20,10 +20,11 @@ impl Session {
             self.has_tried_to_write |= self.may_write(script);
         }
         let mut is_in_block = self.status != TransactionStatus::Idle;
-        let mut has_lost_end = false;
+        let (mut has_lost_end, mut is_outcome) = (false, false);
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
-            error = aborted.error;
+            is_outcome = aborted.is_outcome;
+            error = if is_outcome { as_outcome(aborted.error) } else { aborted.error };
             if work.fate() != Fate::Unwritten {
                 self.untold.note(work.fate());
             }
@@ -67,8 +68,19 @@ impl Session {
             Box::pin(self.caller().witness_refusal(error, refused, (context, &person))).await;
         self.forget_cancel();
         self.renew_wait_limit();
-        error
+        if is_outcome { as_outcome(error) } else { error }
     }
+}
+
+/// A transient error in the place of a request's recorded one would say that its id is free.
+fn as_outcome(error: SqlError) -> SqlError {
+    if !is_transient(&error) || error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN {
+        return error;
+    }
+    let message = "the request has ended with an error, but its answer was cut short";
+    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_detail(error.to_string())
+        .with_hint("Send it again under its request id, to be given that error.")
 }
 
 fn doom(cause: &SqlError) -> SqlError {

@@ -8,7 +8,7 @@ use daybook_value::{Result, SqlError, SqlState};
 
 use super::{Session, TransactionStatus};
 use crate::plans::Source;
-use crate::request::{self, Fingerprint, Record, Recorded, Repeat, Stored};
+use crate::request::{self, Fingerprint, Record, Recorded, Repeat};
 use crate::statement::Action;
 use crate::syntax::{self, Outline};
 use crate::transaction::Work;
@@ -30,10 +30,9 @@ impl Session {
         }
         let (latest, key) =
             (shared.projection.view().latest(), request::key(self.caller().role, id));
-        Ok(match request::find(&latest, &key, shared.options.request_id_lifetime)? {
-            Some((Stored::Record(record), position)) => Some((record, position)),
-            _ => None,
-        })
+        let lifetime = shared.options.request_id_lifetime;
+        let (repeat, _) = request::look_up((&latest, &latest), &key, lifetime)?;
+        Ok(repeat.map(|repeat| (repeat.record, repeat.position)))
     }
 
     /// Whether a statement would be among its request's, and not a query that stands alone.

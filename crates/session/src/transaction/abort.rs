@@ -6,7 +6,7 @@
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
 
-use super::{Order, Work};
+use super::{Logged, Order, Work};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::request::{Fingerprint, Part, Recorded};
@@ -16,6 +16,8 @@ pub struct Aborted {
     pub error: SqlError,
     /// `None` if every held result has been given.
     pub replaced: Option<Replaced>,
+    /// The request has just been recorded as failed.
+    pub is_outcome: bool,
 }
 
 /// The statement whose result an error stands in for.
@@ -84,10 +86,11 @@ impl Work {
         if error.code != SqlState::IN_FAILED_SQL_TRANSACTION {
             self.has_gone_on = !is_at_fault;
         }
-        if error.code == SqlState::SERIALIZATION_FAILURE {
-            self.take_refusal_back().await;
+        if std::mem::take(&mut self.is_committing) && error.code == SqlState::SERIALIZATION_FAILURE {
+            self.take_refusals_back().await;
         }
-        Aborted { error, replaced }
+        self.refused.take_if(|it| it.step >= self.seen);
+        Aborted { error, replaced, is_outcome: self.logged.take() == Some(Logged::AsOutcome) }
     }
 
     /// Call when the error under way has no statement of its own. It then takes the place of a held
@@ -102,7 +105,7 @@ impl Work {
         if let Some(place) = self.failure.take() {
             assert_eq!((place, place + 1), (self.seen, self.steps.len()), "results are held");
             self.attempts.rely_on_locks();
-            self.seen += 1;
+            (self.seen, self.logged) = (self.seen + 1, None);
         }
     }
 

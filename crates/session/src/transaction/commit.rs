@@ -12,7 +12,7 @@ use daybook_write::{Stamp, Stopped, commit_error, read_error, write_error};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
-use super::{LARGE_BYTES, Step, Work};
+use super::{LARGE_BYTES, Logged, Step, Work};
 use crate::fate::Fate;
 use crate::request::{self, Stored};
 use crate::settings::Settings;
@@ -33,7 +33,7 @@ impl Work {
         // Without its writes, the run no longer matches the steps.
         self.run = None;
         let Finish::Committed(position) = finish? else { return Ok(false) };
-        self.position = Some(position);
+        (self.position, self.logged) = (Some(position), Some(Logged::AsOutcome));
         Ok(true)
     }
 
@@ -46,7 +46,8 @@ impl Work {
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
         let may_speculate = is_brief && self.seen == 0 && self.failure.is_none();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
-        self.check_fence()?;
+        self.check_not_overtaken()?;
+        self.check_answers_are_true()?;
         let record = (!self.request_id.is_empty()).then(|| {
             let key = request::key(self.caller.role, &self.request_id);
             self.depend_on_refusals(&key);
@@ -118,7 +119,9 @@ impl Work {
 
     /// Gives the last statement the error that a commit would get now.
     pub(super) async fn foresee_commit(&mut self) -> Result<()> {
+        self.is_committing = true;
         self.fresh_run().await?;
+        self.try_today().await?;
         let Self { caller, attempts, run, .. } = self;
         let txn = &run.as_ref().expect("a run has begun").txn;
         *attempts.wait_left() = caller.waits.left();
@@ -136,7 +139,8 @@ impl Work {
             self.run_again().await?;
             self.settle().await?;
         }
-        self.may_commit_unheard = false;
+        self.check_answers_are_true()?;
+        (self.may_commit_unheard, self.is_committing) = (false, false);
         Ok(())
     }
 
@@ -147,7 +151,10 @@ impl Work {
         released: &mut Vec<Outcome>,
     ) -> Result<()> {
         self.attempts.set_wait_limit(settings.wait_limit);
-        (self.settings, self.is_ending) = (Arc::clone(settings), true);
+        (self.settings, self.is_ending, self.is_committing) = (Arc::clone(settings), true, true);
+        if self.is_following {
+            Box::pin(self.try_today()).await?;
+        }
         if !self.streams.is_empty() && self.note_rows_taken() {
             Box::pin(self.run_again()).await?;
             Box::pin(self.settle()).await?;
@@ -178,7 +185,7 @@ impl Work {
     /// A transaction that only read takes its place at its snapshot, once that is fresh.
     async fn commit_reads(&mut self, released: &mut Vec<Outcome>) -> Result<()> {
         self.confirm().await?;
-        self.check_errors_are_true()?;
+        self.check_answers_are_true()?;
         let has_looked = self.attempts.is_locking()
             || self.schema_errors.has_any()
             || self.has_met_lock

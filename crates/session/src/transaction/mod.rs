@@ -5,6 +5,7 @@ mod binding;
 mod budget;
 mod commit;
 mod deferred;
+mod following;
 mod recheck;
 mod recording;
 mod refusal;
@@ -25,6 +26,7 @@ pub use self::binding::Binding;
 pub use self::budget::Budget;
 use self::budget::Share;
 use self::recording::Asides;
+use self::refusal::{Logged, Refused};
 use self::run::Attempt;
 pub use self::run::{Effect, Order};
 pub use self::schema_errors::Question;
@@ -35,7 +37,7 @@ use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
 use crate::position::Basis;
-use crate::request::Fingerprint;
+use crate::request::{Fingerprint, Repeat};
 use crate::settings::{Scopes, Settings};
 use crate::statement::Action;
 use crate::{Outcome, RowStream, TrueAt};
@@ -79,8 +81,10 @@ pub struct Work {
     settings: Arc<Settings>,
     /// A statement has needed a thread of its own.
     is_long: bool,
-    /// The client's token: no run may be older.
+    /// No run on today's state may be older.
     floor: Position,
+    /// The client's token: no run at all may be older. Invariant: `token <= floor`.
+    token: Position,
     /// The client's last write, which the first run does not wait for unless it has to.
     last_write: Option<LastWrite>,
     /// Where its entry, or the record of its error, landed.
@@ -100,8 +104,13 @@ pub struct Work {
     schema_errors: SchemaErrors,
     /// The statement that has just failed with a transient error, if its request has an id.
     taken_back: Option<Order>,
-    /// If its client has been given a refusal, the number of the next.
-    refused_before: Option<u32>,
+    refused: Option<Refused>,
+    /// Set if the error under way has been committed.
+    logged: Option<Logged>,
+    /// Its client may have been given an earlier try's answers, which today's state does not give.
+    is_following: bool,
+    /// Its commit has been asked for, or is being foreseen.
+    is_committing: bool,
     /// Since the last error of a step, its client has been given an answer that is no step.
     has_gone_on: bool,
     /// Once a result of its request has left: a refusal with this number or a later one overtakes it.
@@ -144,6 +153,7 @@ impl Work {
             settings: Arc::clone(settings),
             is_long: false,
             floor: Position::ORIGIN,
+            token: Position::ORIGIN,
             last_write,
             position: None,
             last_read: None,
@@ -156,7 +166,10 @@ impl Work {
             asides: Asides::default(),
             schema_errors: SchemaErrors::default(),
             taken_back: None,
-            refused_before: None,
+            refused: None,
+            logged: None,
+            is_following: false,
+            is_committing: false,
             has_gone_on: false,
             fence: None,
             may_commit_unheard: false,
@@ -233,6 +246,7 @@ impl Work {
             Box::pin(self.caller.snapshot(ReadAt::AtLeast(floor))).await?;
             self.floor = floor;
         }
+        self.token = self.token.max(floor);
         self.charge(size_of::<Step>() + job.call.memory_bytes())?;
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
@@ -258,7 +272,7 @@ impl Work {
             Box::pin(self.fresh_run()).await?;
             brief = self.current().perform(&order, Pace::Brief);
         }
-        let result = match brief.transpose() {
+        let mut result = match brief.transpose() {
             Some(result) => result,
             None => match Box::pin(self.perform_long(&order)).await {
                 Ok((effect, None)) => Ok(effect),
@@ -271,7 +285,7 @@ impl Work {
                 Err(error) => Err(error),
             },
         };
-        let result = self.or_refused(&order, self.steps.len(), result);
+        let has_footing = self.follow(&order, self.steps.len(), &mut result);
         self.transcript_bytes += job.call.arguments.read_bytes();
         match &result {
             Ok(effect) => self.charge(effect.outcome.memory_bytes())?,
@@ -280,7 +294,7 @@ impl Work {
         }
         let (takes_locks, is_write) = (order.job.call.takes_locks(), order.job.call.is_write());
         self.steps.push(Step { order, result });
-        match self.follow_step(takes_locks, is_write).await {
+        match self.follow_step(has_footing, takes_locks, is_write).await {
             Err(error) if is_transient(&error) => {
                 self.take_back_step();
                 Err(error)
@@ -289,8 +303,18 @@ impl Work {
         }
     }
 
-    /// Waits for what the last step needs: the client's last write, locks, or a final error.
-    async fn follow_step(&mut self, takes_locks: bool, is_write: bool) -> Result<()> {
+    /// Waits for what the last step needs: another footing, the client's last write, locks, or a
+    /// final error.
+    async fn follow_step(
+        &mut self,
+        has_footing: bool,
+        takes_locks: bool,
+        is_write: bool,
+    ) -> Result<()> {
+        if !has_footing {
+            self.run = None;
+            Box::pin(self.run_again()).await?;
+        }
         if let Some(run) = &self.run
             && let Some(missed) = self.last_write.take_if(|write| run.txn.has_missed(write))
         {
@@ -386,7 +410,8 @@ impl Work {
         let today = self.caller.snapshot(ReadAt::AtLeast(self.floor)).await?;
         let schema_changed = today.view().schema_changed();
         // A write must be made under the newest schema. A read needs only its privileges.
-        let needed = if self.tried_to_write { self.floor.max(schema_changed) } else { self.floor };
+        let oldest = self.oldest_run();
+        let needed = if self.tried_to_write { oldest.max(schema_changed) } else { oldest };
         if self.run.as_ref().is_none_or(|run| run.position() < needed) {
             self.run_again().await?;
             self.settle().await?;
@@ -445,6 +470,10 @@ impl Work {
             }
         }
         match self.fate {
+            // A cancel would say that the request's id is as it was.
+            Fate::Unwritten if has_results && self.logged.is_some() => {
+                self.caller.wait_to_release_uncanceled().await?;
+            }
             Fate::Unwritten if has_results => self.caller.wait_to_release().await?,
             Fate::Unwritten => {}
             _ => self.caller.unsent.release_unsaved(),
@@ -480,7 +509,7 @@ impl Work {
     fn shown_position(&self) -> Option<Position> {
         let run = self.run.as_ref().or(self.lent.as_deref())?;
         let repeat = run.repeat().filter(|repeat| !repeat.has_strayed);
-        Some(repeat.map_or(run.position(), |repeat| repeat.position))
+        Some(repeat.map_or(run.position(), Repeat::true_at))
     }
 
     /// Performs every step once `position` has been applied. The run stays stale.

@@ -46,8 +46,11 @@ impl Work {
             let is_wanted =
                 !order.changes_savepoints() && !result.as_ref().is_err_and(crate::is_stale);
             let fingerprint = order.fingerprint.filter(|_| is_wanted);
-            recorded
-                .extend(fingerprint.map(|it| Recorded::new(&order.job, it, part, result.as_ref())));
+            let Some(fingerprint) = fingerprint else { continue };
+            let mut step = Recorded::new(&order.job, fingerprint, part, result.as_ref());
+            let needs = self.run.as_ref().and_then(|run| run.needs.get(&order.job.number));
+            step.relations = needs.and_then(|needs| needs.to_record());
+            recorded.push(step);
         }
         recorded.extend(asides.map(|(_, aside)| aside.clone()));
         let last = steps.last().filter(|last| last.order.changes_savepoints());
@@ -57,6 +60,7 @@ impl Work {
             error: self.commit_error.take().or_else(|| last?.result.as_ref().err().cloned()),
             has_follow_up: follow_ups.clone().next().is_some(),
             builds: Some(follow_ups.flat_map(|it| it.builds()).collect()),
+            read_at: None,
             is_ambiguous: false,
         }
     }

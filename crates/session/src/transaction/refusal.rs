@@ -1,10 +1,12 @@
 //! All tries under one request id are runs of one transaction, which has one outcome.
 //!
-//! - The outcome is the request's record: a commit, or an error that its client cannot go on from,
-//!   or has rolled back after. A try that finds it gets its answers, and no others.
+//! - The outcome is the request's record: a commit, or an error that its client has not gone on from.
+//!   It never changes. A try that finds it gets its answers, and no others.
 //! - Any other error may yet turn out to be its client's last answer. So it is committed as a
 //!   [`Refusal`] before it leaves. That stops the tries that had begun, and later ones get it too.
-//! - No try commits on an error that is not true of the state that it reads. It gets `40001`, as
+//! - Only a try that asks to commit shows that the request has not failed. So nothing else takes a
+//!   refusal back, and until then no refusal may be the cause of an error that a retry would meet too.
+//! - No try commits on an answer that is not true of the state that it commits in. It gets `40001`, as
 //!   any run does whose answers have changed, and takes the refusals back, so that the next is free.
 
 use daybook_format::{KeyRange, Label, Position};
@@ -13,10 +15,27 @@ use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::{commit_error, write_error};
 
-use super::{Effect, Order, Step, Work};
+use super::following::Footing;
+use super::{Step, Work};
 use crate::arguments::is_about_parameter;
-use crate::errors::is_transient;
-use crate::request::{self, Identity, Refusal, Refusals, Stored};
+use crate::request::{self, Identity, Record, Refusal, Refusals, Repeat, Stored};
+
+/// The last refusal that a try's client has been given.
+#[derive(Clone, Copy)]
+pub struct Refused {
+    pub step: usize,
+    /// Where that error and the results before it are true.
+    read_at: Position,
+    /// The number of the next refusal.
+    next: u32,
+}
+
+/// How an error that has yet to leave is in the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Logged {
+    AsRefusal,
+    AsOutcome,
+}
 
 impl Work {
     /// Commits the error of this step, if it must be. Returns false if the run has gone stale.
@@ -28,56 +47,92 @@ impl Work {
         let Some(fingerprint) = order.fingerprint.filter(|_| has_run(error) && may_write) else {
             return Ok(true);
         };
-        if self.repeat().is_some() {
+        if let Some(repeat) = self.repeat() {
+            let is_beyond = *error == request::reused(&self.request_id, repeat.position);
+            return Ok(!(is_beyond && self.resume().await?));
+        }
+        let refusal = self.refusal_of(order, place);
+        let (is_known, footing) = (refusal.is_some_and(|it| it.error == *error), self.footing());
+        let read_at = self.run.as_ref().expect("a run has failed").position();
+        if is_known {
+            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
             return Ok(true);
         }
-        if self.refusal_of(order, place).is_some_and(|refusal| refusal.error == *error) {
-            self.refused_before = Some(self.next_refusal());
-            return Ok(true);
+        // A new error should be today's, if the earlier results allow.
+        if matches!(footing, Footing::Earlier { steps } if place >= steps) {
+            return Ok(false);
         }
         self.settings = order.job.settings.clone();
-        if self.tried_to_write && !self.has_savepoint() {
+        if self.tried_to_write && !self.has_savepoint() && !self.has_untrue_answer() {
             return self.record_only(place + 1).await;
         }
         if order.changes_savepoints() {
             return Ok(true);
         }
-        let statement = Identity::of(&order.job, fingerprint);
-        self.refuse(Refusal { place: self.ordinal(place), statement, error: error.clone() }).await
-    }
-
-    async fn refuse(&mut self, refusal: Refusal) -> Result<bool> {
-        self.check_fence()?;
-        let next = self.next_refusal();
-        let (is_put, at) = self.put_unless_overtaken(next, Stored::Refusal(refusal)).await?;
-        match is_put {
-            true => (self.refused_before, self.fence) = (Some(next + 1), Some(next + 1)),
-            false => self.floor = self.floor.max(at),
+        let refusal = Refusal {
+            place: self.ordinal(place),
+            statement: Identity::of(&order.job, fingerprint),
+            error: error.clone(),
+            read_at: Some(read_at),
+            answers: self.answers_before(place),
+        };
+        let is_put = self.put_next(Stored::Refusal(refusal)).await?;
+        if is_put {
+            self.refused = Some(Refused { step: place, read_at, next: self.next_refusal() });
+            self.logged = Some(Logged::AsRefusal);
         }
         Ok(is_put)
     }
 
-    /// Frees the request of the refusals that this try was given. Failing to costs another `40001`.
-    pub(super) async fn take_refusal_back(&mut self) {
-        if let Some(next) = self.refused_before.take() {
+    /// Commits a value under the next number. Returns false if another try has come first.
+    async fn put_next(&mut self, value: Stored) -> Result<bool> {
+        self.check_not_overtaken()?;
+        // Its own refusal is no reason to run again.
+        let (next, must_be_found) = (self.next_refusal(), !matches!(value, Stored::Refusal(_)));
+        let (is_put, at) = self.put_unless_overtaken(next, value).await?;
+        if is_put {
+            self.fence = Some(next + 1);
+        }
+        if !is_put || must_be_found {
+            self.floor = self.floor.max(at);
+        }
+        Ok(is_put)
+    }
+
+    /// Call when a repeat goes past its record. Returns true if that was of a try that left off at a
+    /// handled error. It must then run again, and really.
+    pub(super) async fn resume(&mut self) -> Result<bool> {
+        if !self.repeat().is_some_and(Repeat::may_go_on) {
+            return Ok(false);
+        }
+        self.put_next(Stored::Resumption).await?;
+        (self.run, self.is_following) = (None, true);
+        Ok(true)
+    }
+
+    /// Call when a commit gets `40001`. Frees the request of the refusals that this try has known of
+    /// from its start, or made. Failing to costs another `40001`.
+    pub(super) async fn take_refusals_back(&mut self) {
+        if let Some(next) = self.fence.filter(|_| self.refused.is_some() || self.is_following) {
             _ = self.put_unless_overtaken(next, Stored::Withdrawal).await;
         }
     }
 
-    /// Call when its client rolls back. If that follows an error, the request has ended with it.
+    /// Call when its client rolls back. If that follows an error, its answers are recorded.
     /// Should this fail, the refusal still stands.
     pub async fn give_up(&mut self) {
         let last = self.steps.iter().rposition(|step| !step.order.changes_savepoints());
-        let is_outcome = |step: &Step| step.result.as_ref().is_err_and(has_run);
-        if let Some(last) =
-            last.filter(|&last| self.tried_to_write && is_outcome(&self.steps[last]))
-            && !self.has_gone_on
-            && let Some(next) = self.refused_before
-        {
-            let record = Stored::Record(self.record(last + 1));
-            if let Ok((true, at)) = self.put_unless_overtaken(next, record).await {
-                self.position = Some(at);
-            }
+        let Some(Refused { step, read_at, next }) = self.refused else { return };
+        if last != Some(step) || !self.tried_to_write || self.has_gone_on {
+            return;
+        }
+        let record = Record { read_at: Some(read_at), ..self.record(step + 1) };
+        // A client that has returned to a savepoint may have handled the error, and have another
+        // reason to roll back.
+        let has_returned = self.steps[step + 1..].iter().any(|it| it.result.is_ok());
+        let value = if has_returned { Stored::LeftOff(record) } else { Stored::Record(record) };
+        if let Ok((true, at)) = self.put_unless_overtaken(next, value).await {
+            self.position = Some(at);
         }
     }
 
@@ -118,39 +173,17 @@ impl Work {
         }
     }
 
-    /// Gives a statement that the client has not seen the error that an earlier try got for it.
-    pub(super) fn or_refused(
-        &mut self,
-        order: &Order,
-        place: usize,
-        result: Result<Effect>,
-    ) -> Result<Effect> {
-        let may_differ = place >= self.seen && !result.as_ref().is_err_and(is_transient);
-        let refused = self.refusal_of(order, place).map(|refusal| &refusal.error);
-        let refused = refused.filter(|&error| may_differ && result.as_ref().err() != Some(error));
-        let Some(error) = refused.cloned() else { return result };
-        let run = self.current();
-        run.txn.keep_locks(run.earlier_locks);
-        run.has_borrowed_error = true;
-        Err(error)
+    /// Refuses to commit on an answer that is no longer true.
+    pub(super) fn check_answers_are_true(&self) -> Result<()> {
+        if self.has_untrue_answer() { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
     }
 
-    /// Refuses to commit on an error that is no longer true. Other statements must still run: they
-    /// may be on the way to a rollback, and `40001` would free a request that has failed.
-    pub(super) fn check_errors_are_true(&self) -> Result<()> {
-        let is_untrue = self.run.as_ref().is_some_and(|run| run.has_borrowed_error);
-        if is_untrue { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
-    }
-
-    /// Refuses a try that another's error has overtaken, or that went on from an untrue one.
-    pub(super) fn check_fence(&self) -> Result<()> {
+    /// Refuses a try that another's error has overtaken.
+    pub(super) fn check_not_overtaken(&self) -> Result<()> {
         let Some(run) = &self.run else { return Ok(()) };
         let is_overtaken = !run.refusals.standing.is_empty()
             && self.fence.is_some_and(|fence| run.refusals.next > fence);
-        if is_overtaken {
-            return Err(commit_error(CommitError::Changed));
-        }
-        self.check_errors_are_true()
+        if is_overtaken { Err(commit_error(CommitError::Changed)) } else { Ok(()) }
     }
 
     /// Makes the run lose to any refusal that it does not know of.
@@ -162,22 +195,6 @@ impl Work {
     /// Its own refusals may be newer than the run.
     fn next_refusal(&self) -> u32 {
         self.run.as_ref().map(|run| run.refusals.next).max(self.fence).unwrap_or(0)
-    }
-
-    fn refusal_of(&self, order: &Order, place: usize) -> Option<&Refusal> {
-        let standing = &self.run.as_ref()?.refusals.standing;
-        let (fingerprint, place) =
-            (order.fingerprint?, standing.first().map(|_| self.ordinal(place))?);
-        standing.iter().find(|it| it.place == place && it.statement.fits(&order.job, fingerprint))
-    }
-
-    /// How many of the request's statements come before a step, without those of its driver.
-    fn ordinal(&self, place: usize) -> usize {
-        let is_own = |Step { order, result }: &&Step| {
-            let is_drivers = result.as_ref().map_or_else(crate::is_stale, |it| it.is_drivers);
-            order.fingerprint.is_some() && !order.changes_savepoints() && !is_drivers
-        };
-        self.steps[..place].iter().filter(is_own).count()
     }
 }
 

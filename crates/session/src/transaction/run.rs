@@ -1,5 +1,6 @@
 //! One run of a transaction's statements, on one snapshot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::Catalog;
@@ -11,13 +12,15 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use daybook_write::{DeferredModes, Drawn, FollowUp, LateRow, Stamp};
 
 use super::Binding;
+use super::following::Footing;
 use super::recheck::Recheck;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
 use crate::past_insert::Past;
+use crate::permit::Needs;
 use crate::plans::{Plan, Planned, ReadPlan, Source};
-use crate::request::{self, Fingerprint, Refusals, Repeat, Stored};
+use crate::request::{self, Fingerprint, Refusals, Repeat};
 use crate::settings::Scopes;
 use crate::statement::Action;
 use crate::stream::Prefix;
@@ -138,6 +141,9 @@ pub struct Attempt {
     pub earlier_locks: usize,
     pub earlier: Earlier,
     pub refusals: Refusals,
+    pub footing: Footing,
+    /// What each of a request's statements reads, by the number of its job.
+    pub needs: BTreeMap<u64, Arc<Needs>>,
     /// It is performing statements that an earlier run has.
     pub is_again: bool,
     /// A statement that succeeded was given the error of an earlier try instead.
@@ -161,6 +167,8 @@ impl Attempt {
             earlier_locks: 0,
             earlier: Earlier::default(),
             refusals: Refusals::default(),
+            footing: Footing::default(),
+            needs: BTreeMap::new(),
             is_again: false,
             has_borrowed_error: false,
             rechecks: Vec::new(),
@@ -198,6 +206,9 @@ impl Attempt {
         match job.call.action() {
             Action::Planned(source) => {
                 let Some(planned) = self.plan(order, source, pace)? else { return Ok(None) };
+                if order.fingerprint.is_some() {
+                    self.needs.insert(job.number, Arc::clone(&planned.needs));
+                }
                 match &planned.plan {
                     Plan::Write(plan) if pace == Pace::Brief && !self.is_direct(plan) => Ok(None),
                     Plan::Write(plan) => {
@@ -285,6 +296,8 @@ impl Attempt {
             // A request with an id streams nothing.
             earlier: Earlier::default(),
             refusals: Refusals::default(),
+            footing: self.footing,
+            needs: BTreeMap::new(),
             is_again: false,
             has_borrowed_error: false,
             rechecks: self.rechecks.clone(),
@@ -429,17 +442,16 @@ impl Attempt {
         if let Earlier::NotLookedUp = self.earlier {
             let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
-            self.earlier = match request::find(&self.txn, &key, lifetime)? {
-                Some((Stored::Record(record), at)) => {
-                    Earlier::Repeat(Box::new(Repeat::new(record, at)))
-                }
-                _ => {
-                    self.refusals = Refusals::find(self.txn.snapshot(), &key, lifetime)?;
-                    Earlier::Nothing
-                }
-            };
+            let (repeat, refusals) = request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?;
+            self.earlier = repeat.map_or(Earlier::Nothing, |it| Earlier::Repeat(Box::new(it)));
+            self.refusals = refusals;
         }
         Ok(())
+    }
+
+    /// For a run on a snapshot that is older than these.
+    pub fn take_as_found(&mut self, refusals: Refusals) {
+        (self.earlier, self.refusals) = (Earlier::Nothing, refusals);
     }
 
     /// Refuses a statement that the request's record lacks, unless it may run all the same.

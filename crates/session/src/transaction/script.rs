@@ -7,6 +7,7 @@ use daybook_projection::{Attempts, CommitError, Finish, Script, Transaction};
 use daybook_value::{Result, SqlError};
 use daybook_write::{FollowUp, commit_error};
 
+use super::following::Reached;
 use super::run::Attempt;
 use super::{Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
@@ -31,9 +32,9 @@ impl Script for Work {
     }
 
     async fn replay(&mut self, txn: Transaction) -> Result<()> {
+        let today = txn.snapshot().clone();
         self.run = Some(self.next_run(txn)?);
-        self.failure = None;
-        self.perform_steps().await.inspect_err(|_| self.run = None)
+        self.perform_on_footing(today).await.inspect_err(|_| self.run = None)
     }
 
     async fn replay_briefly(&mut self, txn: Transaction) -> Result<bool> {
@@ -68,6 +69,9 @@ impl Script for Work {
     }
 
     async fn finish(&mut self) -> Result<Finish> {
+        if self.repeat().is_some() && Box::pin(self.resume()).await? {
+            return Ok(Finish::RunAgain);
+        }
         if let Some(repeat) = self.run.as_ref().and_then(Attempt::repeat) {
             match repeat.commit() {
                 None => {
@@ -129,7 +133,8 @@ impl Work {
         Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))
     }
 
-    async fn perform_steps(&mut self) -> Result<()> {
+    pub(super) async fn perform_steps(&mut self) -> Result<Reached> {
+        self.failure = None;
         self.current().is_again = true;
         for place in 0..self.steps.len() {
             if place % STEPS_PER_YIELD == STEPS_PER_YIELD - 1 {
@@ -141,8 +146,10 @@ impl Work {
             if place < self.seen {
                 self.caller.unsent.forget_since(mark);
             }
-            if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty()) {
-                result = self.or_refused(&self.steps[place].order.clone(), place, result);
+            if self.run.as_ref().is_some_and(|run| !run.refusals.standing.is_empty())
+                && !self.follow(&self.steps[place].order.clone(), place, &mut result)
+            {
+                return Ok(Reached::OtherAnswer);
             }
             let step = &mut self.steps[place];
             let is_same = match (&step.result, &result) {
@@ -151,7 +158,7 @@ impl Work {
                 (before, now) => before.as_ref().err() == now.as_ref().err(),
             };
             if place < self.seen && !is_same {
-                return Err(commit_error(CommitError::Changed));
+                return Ok(Reached::Change);
             }
             step.result = result;
             if place >= self.seen && step.result.is_err() {
@@ -164,7 +171,7 @@ impl Work {
         }
         self.current().is_again = false;
         self.note_catalog();
-        Ok(())
+        Ok(Reached::End)
     }
 
     async fn perform_again(&mut self, place: usize) -> Result<Effect> {

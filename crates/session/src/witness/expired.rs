@@ -10,6 +10,7 @@ use daybook_value::{Result, SqlError, SqlState};
 
 use crate::permit::{Beyond, Needs};
 use crate::plans::Source;
+use crate::request::Relied;
 
 pub(super) struct Expired<'a> {
     /// The position that the statement read.
@@ -20,6 +21,26 @@ pub(super) struct Expired<'a> {
 }
 
 impl Expired<'_> {
+    /// Whether the role may read these, by way of views that are as they were. It needs no names.
+    pub fn allows_all(&self, relations: Option<&[Relied]>) -> Result<bool> {
+        let (Some(relations), today) = (relations, self.today) else { return Ok(false) };
+        for &Relied { id, through } in relations {
+            let (id, through) = (Space(id), through.map(Space));
+            let is_table = today.relation_by_id(id).is_some_and(|it| it.as_view().is_none());
+            for view in through.into_iter().chain((!is_table).then_some(id)) {
+                let is_there = today.relation_by_id(view).is_some();
+                if !is_there || !self.is_unchanged(RecordOf::Definition(view))? {
+                    return Ok(false);
+                }
+            }
+            let reader = through.map_or(self.role, |view| today.reader(view));
+            if !today.allows(reader, id, Privileges::SELECT) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Why the role may not be given the statement's result, if it may not.
     pub fn denial(&self, source: &Source, is_of_own_schema: bool) -> Result<Option<SqlError>> {
         let today = self.today;

@@ -22,7 +22,8 @@ impl Job {
     pub fn witness_repeat(&self, repeat: &Repeat, mut answer: Result<Effect>) -> Result<Effect> {
         let Action::Planned(source) = self.call.action() else { return answer };
         let past = answer.as_ref().ok().and_then(|effect| effect.outcome.at);
-        let at = past.map_or(repeat.position.previous(), |past| past.position);
+        let read_at = repeat.record.read_at.unwrap_or(repeat.position.previous());
+        let at = past.map_or(read_at, |past| past.position);
         let shows_rows = answer.as_ref().is_ok_and(Effect::shows_rows);
         if let Some(effect) = answer.as_mut().ok().filter(|_| shows_rows) {
             // In case a cursor keeps the rows.
@@ -33,7 +34,7 @@ impl Job {
         let error = answer.as_ref().err();
         // The record of such a refusal does not say that it got as far as the rows.
         let quotes_value = match error.filter(|it| !may_quote_rows(it.code.as_str())) {
-            Some(error) if source.is_shared && may_be_of_value(error) => {
+            Some(error) if may_be_of_value(error) => {
                 !self.is_of_binding(source, at, error)?
             }
             _ => false,
@@ -76,12 +77,15 @@ impl Job {
     fn denial(&self, source: &Source, at: Position, repeat: &Repeat) -> Result<Option<SqlError>> {
         let (catalogs, latest) =
             (&self.shared().catalogs, self.shared().projection.view().latest());
-        let (today, role, entry) = (catalogs.of(&latest)?, self.caller.role, repeat.position);
+        let (today, role, entry) = (catalogs.of(&latest)?, self.caller.role, repeat.true_at());
         if today.version() < entry || today.is_superuser(role) {
             return Ok(None);
         }
         let Some(then) = self.catalog_at(entry)? else {
             let expired = Expired { at, today: &today, latest: &latest, role };
+            if expired.allows_all(repeat.relations())? {
+                return Ok(None);
+            }
             return expired.denial(source, changes_schema(repeat));
         };
         let first = self.catalog_at(at)?.and_then(|catalog| source.plan(&catalog).ok());

@@ -73,6 +73,14 @@ impl Unsent {
 impl Caller {
     /// Call before results are released. If it fails, so must their statement.
     pub async fn wait_to_release(&self) -> Result<()> {
+        self.wait_for_unreleased(true).await
+    }
+
+    pub async fn wait_to_release_uncanceled(&self) -> Result<()> {
+        self.wait_for_unreleased(false).await
+    }
+
+    async fn wait_for_unreleased(&self, heeds_cancel: bool) -> Result<()> {
         let ticket = self.unsent.unreleased.load(Relaxed);
         if ticket == 0 {
             return Ok(());
@@ -81,7 +89,8 @@ impl Caller {
             let mut safe = pin!(self.wait_until_safe(Ticket(ticket), Outlive::Disk));
             match timeout(CANCEL_GRACE, &mut safe).await {
                 Ok(safe) => safe,
-                Err(_) => self.unless_canceled(safe).await,
+                Err(_) if heeds_cancel => self.unless_canceled(safe).await,
+                Err(_) => safe.await,
             }
         })
         .await?;
