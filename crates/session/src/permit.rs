@@ -91,7 +91,8 @@ impl Needs {
 
     /// The same for a request's record. `None` if they do not account for all that it may show.
     pub(crate) fn to_record(&self) -> Option<Vec<Relied>> {
-        let relied = |used: &RelationUse| Relied { id: used.id.0, through: used.through.map(|it| it.0) };
+        let relied =
+            |used: &RelationUse| Relied { id: used.id.0, through: used.through.map(|it| it.0) };
         let is_whole = self.beyond == Beyond::Nothing && !self.is_of_own_schema;
         is_whole.then(|| self.bound.relations.iter().map(relied).collect())
     }

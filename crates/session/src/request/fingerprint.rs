@@ -96,7 +96,10 @@ impl Fingerprint {
     /// Stands for what a statement gave.
     pub fn of_result(job: &Job, effect: &Effect) -> Self {
         let mut hash = Hasher::new(job.shared());
-        hash.part(&postcard::to_extend(&StoredEffect::new(effect), Vec::new()).expect("a result always encodes"));
+        hash.part(
+            &postcard::to_extend(&StoredEffect::new(effect), Vec::new())
+                .expect("a result always encodes"),
+        );
         hash.finish()
     }
 

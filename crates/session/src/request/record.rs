@@ -164,7 +164,15 @@ impl Recorded {
         version: u8,
     ) -> Self {
         let statement = Identity { fingerprint, as_given: None, argument_types: Vec::new() };
-        Self { statement, shape: None, part, result, wording: Wording::default(), relations: None, version }
+        Self {
+            statement,
+            shape: None,
+            part,
+            result,
+            wording: Wording::default(),
+            relations: None,
+            version,
+        }
     }
 
     /// Whether the job is this statement, sent again.
@@ -218,18 +226,27 @@ impl Record {
         }
         let mut effects = steps.iter().flat_map(|step| &step.result);
         let may_build = effects.any(|it| matches!(it.command(), "CREATE INDEX" | "ALTER TABLE"));
-        Self { steps, error, has_follow_up, builds: (!may_build).then(Vec::new), read_at: None, is_ambiguous }
+        Self {
+            steps,
+            error,
+            has_follow_up,
+            builds: (!may_build).then(Vec::new),
+            read_at: None,
+            is_ambiguous,
+        }
     }
 }
 
 impl Stored {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(self, self.additions()), vec![VERSION]).expect("a record always encodes")
+        postcard::to_extend(&(self, self.additions()), vec![VERSION])
+            .expect("a record always encodes")
     }
 
     fn additions(&self) -> Additions {
         match self {
-            Self::Record(Record { read_at, steps, .. }) | Self::LeftOff(Record { read_at, steps, .. }) => {
+            Self::Record(Record { read_at, steps, .. })
+            | Self::LeftOff(Record { read_at, steps, .. }) => {
                 let relations = steps.iter().map(|step| step.relations.clone()).collect();
                 Additions { read_at: *read_at, relations, answers: Vec::new() }
             }
@@ -254,7 +271,9 @@ impl Stored {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let decoded = match bytes.split_first().ok_or(DecodeError::Truncated)? {
-            (&VERSION, rest) => postcard::from_bytes(rest).map(|(stored, more)| Self::with(stored, more)),
+            (&VERSION, rest) => {
+                postcard::from_bytes(rest).map(|(stored, more)| Self::with(stored, more))
+            }
             (3, rest) => postcard::from_bytes(rest),
             (&version @ (1 | 2), rest) => postcard::from_bytes(rest)
                 .map(|earlier| Self::Record(Record::from_earlier(earlier, version))),

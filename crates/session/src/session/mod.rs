@@ -5,6 +5,7 @@
 //! the code around it, call [`Session::abort`] before anything else.
 
 mod abort;
+mod batches;
 mod bind;
 mod browse;
 mod commands;
@@ -110,7 +111,7 @@ pub struct Session {
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
     retry: retry::Retry,
-    repeated_batch: Option<requests::RepeatedBatch>,
+    batches: batches::Batches,
 }
 
 impl Session {
@@ -144,7 +145,7 @@ impl Session {
             has_queried: false,
             is_in_script: false,
             retry: Default::default(),
-            repeated_batch: None,
+            batches: Default::default(),
         }
     }
 
@@ -234,6 +235,7 @@ impl Session {
         if !call.is_query() || call.locks_rows() {
             self.caller().check_role_now()?;
         }
+        self.batches.note(&call);
         if self.may_be_retry(&call) {
             Box::pin(self.refuse_retry(&call)).await?;
         }
@@ -437,6 +439,7 @@ impl Session {
         end_scopes(&mut self.scopes);
         self.work = None;
         self.retry.forget_first();
+        self.batches.end_transaction();
         if std::mem::take(&mut self.has_tried_to_write) {
             self.scopes.clear_label();
         }

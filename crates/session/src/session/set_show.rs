@@ -26,7 +26,9 @@ impl Session {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.baseline),
         })?;
-        self.repeated_batch.take_if(|_| name.eq_ignore_ascii_case(REQUEST_ID));
+        if name.eq_ignore_ascii_case(REQUEST_ID) {
+            self.batches.forget();
+        }
         Ok(Outcome::of(tag))
     }
 
@@ -76,7 +78,7 @@ impl Session {
             settings.clone_from(&self.baseline);
             Ok(())
         })?;
-        self.repeated_batch = None;
+        self.batches.forget();
         Ok(Outcome::of(tag))
     }
 

@@ -86,7 +86,8 @@ impl Work {
         if error.code != SqlState::IN_FAILED_SQL_TRANSACTION {
             self.has_gone_on = !is_at_fault;
         }
-        if std::mem::take(&mut self.is_committing) && error.code == SqlState::SERIALIZATION_FAILURE {
+        if std::mem::take(&mut self.is_committing) && error.code == SqlState::SERIALIZATION_FAILURE
+        {
             self.take_refusals_back().await;
         }
         self.refused.take_if(|it| it.step >= self.seen);
@@ -105,7 +106,7 @@ impl Work {
         if let Some(place) = self.failure.take() {
             assert_eq!((place, place + 1), (self.seen, self.steps.len()), "results are held");
             self.attempts.rely_on_locks();
-            (self.seen, self.logged) = (self.seen + 1, None);
+            self.seen += 1;
         }
     }
 

@@ -107,9 +107,8 @@ impl Work {
         self.run.as_ref()?.repeat()
     }
 
-    /// Its statement, if it has only one.
-    pub fn lone_call(&self) -> Option<&Call> {
-        if let [only] = &self.steps[..] { Some(&only.order.job.call) } else { None }
+    pub fn calls(&self) -> impl Iterator<Item = &Call> {
+        self.steps.iter().map(|step| &step.order.job.call)
     }
 }
 

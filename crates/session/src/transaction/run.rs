@@ -442,7 +442,8 @@ impl Attempt {
         if let Earlier::NotLookedUp = self.earlier {
             let key = request::key(job.caller.role, &job.settings.request_id);
             let lifetime = job.shared().options.request_id_lifetime;
-            let (repeat, refusals) = request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?;
+            let (repeat, refusals) =
+                request::look_up((&self.txn, self.txn.snapshot()), &key, lifetime)?;
             self.earlier = repeat.map_or(Earlier::Nothing, |it| Earlier::Repeat(Box::new(it)));
             self.refusals = refusals;
         }

@@ -34,9 +34,7 @@ impl Job {
         let error = answer.as_ref().err();
         // The record of such a refusal does not say that it got as far as the rows.
         let quotes_value = match error.filter(|it| !may_quote_rows(it.code.as_str())) {
-            Some(error) if may_be_of_value(error) => {
-                !self.is_of_binding(source, at, error)?
-            }
+            Some(error) if may_be_of_value(error) => !self.is_of_binding(source, at, error)?,
             _ => false,
         };
         if (shows_rows || quotes_value || error.is_some_and(|it| may_quote_rows(it.code.as_str())))

@@ -27,6 +27,7 @@ mod snapshots;
 mod stalled_disk;
 mod stories;
 mod tokens;
+mod tries;
 mod views;
 
 use std::time::Duration;

@@ -202,7 +202,10 @@ async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
         (2, None, ADD, true),
         (2, Some(LOOKUP), ADD, true),
         (200, None, OTHER, true),
-        (2, None, OTHER, true),
+        (2, None, "DELETE FROM held WHERE k = 2 RETURNING k", true),
+        (2, Some("SET daybook.reason = 'other'"), ADD, true),
+        (2, None, OTHER, false),
+        (2, Some("BEGIN"), ADD, false),
         (200, Some("SELECT 1"), ADD, true),
         (200, Some("BEGIN"), ADD, true),
         (200, Some("SET daybook.reason = 'other'"), ADD, true),
@@ -224,6 +227,25 @@ async fn nothing_that_a_batch_may_hold_lets_its_rest_through() {
         session.query(between.unwrap_or_default()).await.unwrap();
         let answer = ask(&mut session, &format!("?{next}")).await;
         assert_eq!(answer == ["error 55000"], is_refused, "{statements} {between:?} {answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn commands_count_toward_the_length_of_a_batch() {
+    const OTHER: &str = "?DELETE FROM held WHERE k = 2";
+    for (commands, answer) in [(1, "DELETE 0"), (254, "error 55000")] {
+        let (cluster, mut session) = start().await;
+        for _ in 0..2 {
+            session = cluster.session(1, "admin").await;
+            let sets = vec!["SET daybook.reason = 'why'"; commands];
+            for sql in [&["SET daybook.request_id = 'r'", ADD], &sets[..], &[ADD]].concat() {
+                let statement = session.prepare(sql, &[], Freshness::Local).await.unwrap();
+                session.execute(Call::new(statement, Vec::new()), Then::More).await.unwrap();
+            }
+            session.sync().await.unwrap();
+            assert_eq!(session.take_released().len(), 2);
+        }
+        assert_eq!(ask(&mut session, OTHER).await, [answer]);
     }
 }
 

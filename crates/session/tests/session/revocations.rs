@@ -265,6 +265,10 @@ async fn a_repeat_past_the_horizon_is_withheld_only_for_what_it_may_have_read() 
     for (source, change, is_given) in [
         ("rx", "CREATE TABLE new (k INT); DROP TABLE pay; CREATE ROLE other".into(), true),
         ("rx", "ALTER TABLE rx ADD n INT; ALTER TABLE pay ADD n INT".into(), true),
+        ("rx", "ALTER TABLE rx ADD n INT; DROP TABLE pay".into(), true),
+        ("rx", "DROP VIEW shown; ALTER TABLE rx RENAME TO old; DROP TABLE pay".into(), true),
+        ("shown", "ALTER TABLE rx ADD n INT; DROP TABLE pay".into(), true),
+        ("shown", "REVOKE ALL ON shown FROM readers; DROP TABLE pay".into(), false),
         ("shown", "REVOKE ALL ON rx FROM readers".into(), true),
         ("rx", "REVOKE ALL ON rx FROM readers".into(), false),
         ("rx", format!("REVOKE ALL ON rx FROM readers; {swap}"), false),

@@ -139,6 +139,41 @@ async fn a_strict_read_that_cannot_be_recorded_fails_and_keeps_its_connection() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_answer_says_that_the_id_of_a_failed_request_is_free() {
+    let (cluster, mut admin) = start(&SimDisk::new(0)).await;
+    let role = "CREATE ROLE ann LOGIN SUPERUSER; ALTER ROLE ann SET daybook.read_log = strict";
+    admin.script(role).answer().await;
+    let login =
+        async || cluster.engine.begin_login("ann", None).await.unwrap().accept(&[]).unwrap();
+    let request = |id, limit| {
+        format!(
+            "SET daybook.wait_limit = '{limit}'; SET daybook.request_id = '{id}';
+             SELECT k FROM t WHERE k = 'a'; INSERT INTO t VALUES ('a')"
+        )
+    };
+    let late = login().await.query(&request("late", "1s")).await.unwrap_err();
+
+    let (mut ann, mut failure) = (login().await, None);
+    for call in ann.parse_script(&request("canceled", "1min")).await.unwrap() {
+        failure = ann.execute(call, Then::More).await.err();
+    }
+    ann.interrupter().cancel();
+    let engine = cluster.engine.clone();
+    tokio::spawn(async move {
+        // Long enough for a cancel to have ended the wait, if it could.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        engine.housekeep().await
+    });
+    assert_eq!(ann.abort(failure.unwrap()).await.code.as_str(), "23505");
+
+    // On a busy machine, the first may have run out of time before it had an outcome.
+    let is_free = "SELECT daybook.request_succeeded('late') IS NULL";
+    let is_free = ann.query_with(is_free, &[]).await.unwrap().table.unwrap();
+    let is_free: String = is_free.text_rows().flatten().flatten().collect();
+    assert!(late.code.as_str() == "40003" || is_free == "t", "{late}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_error_that_ends_a_connection_is_recorded() {
     let disk = SimDisk::new(0);
     let (cluster, mut reader) = start(&disk).await;

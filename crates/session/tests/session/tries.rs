@@ -1,0 +1,343 @@
+//! Random programs, each tried many times under one request id while the data changes.
+//!
+//! Tries handle errors or give up, roll back, are canceled, lose their connection, and stall before
+//! their commit. Whatever they do:
+//!
+//! 1. The writes of one try are saved, once, if any try is told so, and none otherwise.
+//! 2. A request that a try has given up for an error is never saved.
+//! 3. What `request_succeeded` has said stays so.
+//! 4. A try's answers are all true of one state. Those of the one that commits are true then.
+//! 5. Once nothing changes, the program ends with a commit or an error of its own.
+
+use daybook_session::{Session, Then};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{Cluster, say};
+
+const SLOTS: usize = 3;
+const TABLES: &str = "CREATE TABLE slot (k INT PRIMARY KEY, taken INT);
+    INSERT INTO slot VALUES (0, 0), (1, 0), (2, 0);
+    CREATE TABLE clock (k INT PRIMARY KEY, n INT); INSERT INTO clock VALUES (1, 0);
+    CREATE TABLE saved (id SERIAL PRIMARY KEY, request TEXT, step INT)";
+
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
+    is_taken: [bool; SLOTS],
+    clock: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Op {
+    Clock {
+        locks: bool,
+    },
+    /// Fails if its slot is taken. The last reading of the clock may move it to another slot.
+    Claim {
+        slot: usize,
+        follows_clock: bool,
+        kind: Claim,
+        on_error: OnError,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Claim {
+    Query,
+    Insert,
+    InsertWithSerial,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum OnError {
+    GoOn,
+    FailWithoutSavepoint,
+    Fail,
+    ReturnAndFail,
+    LookAndFail { locks: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Seen {
+    Clock(usize),
+    Slot(usize, bool),
+}
+
+impl Seen {
+    fn holds_in(self, state: &State) -> bool {
+        match self {
+            Self::Clock(clock) => state.clock == clock,
+            Self::Slot(slot, is_taken) => state.is_taken[slot] == is_taken,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Committed,
+    Failed,
+    /// By `40001`, or by a mishap.
+    Cut,
+}
+
+struct Try {
+    session: Session,
+    seen: Vec<Seen>,
+    written: Vec<String>,
+    has_lock: bool,
+}
+
+struct Request<'a> {
+    cluster: &'a Cluster,
+    other: &'a mut Session,
+    rng: ChaCha8Rng,
+    id: String,
+    program: Vec<Op>,
+    /// An earlier try's state is out of reach after that, so its errors are mixed with today's.
+    changes_schema: bool,
+    is_quiet: bool,
+    states: Vec<State>,
+    stalled: Vec<Try>,
+    committed: Option<(Vec<Seen>, Vec<String>)>,
+    has_failed: bool,
+    said: Option<String>,
+    story: Vec<String>,
+}
+
+fn program(rng: &mut ChaCha8Rng, may_follow_clock: bool) -> Vec<Op> {
+    let may_lock = rng.random_bool(0.4);
+    let op = |rng: &mut ChaCha8Rng| {
+        let locks = may_lock && rng.random();
+        let failing = [
+            OnError::FailWithoutSavepoint,
+            OnError::Fail,
+            OnError::ReturnAndFail,
+            OnError::LookAndFail { locks },
+        ];
+        let claim = Op::Claim {
+            slot: rng.random_range(0..SLOTS),
+            follows_clock: may_follow_clock && rng.random(),
+            kind: [Claim::Query, Claim::Insert, Claim::InsertWithSerial][rng.random_range(0..3)],
+            on_error: failing.get(rng.random_range(0..8)).copied().unwrap_or(OnError::GoOn),
+        };
+        if rng.random_bool(0.3) { Op::Clock { locks } } else { claim }
+    };
+    (0..rng.random_range(1..6)).map(|_| op(rng)).collect()
+}
+
+impl Request<'_> {
+    #[track_caller]
+    fn check(&self, holds: bool, invariant: &str) {
+        assert!(holds, "{}: {invariant}\n{:?}\n{}", self.id, self.program, self.story.join("\n"));
+    }
+
+    fn happens(&mut self, chance: f64) -> bool {
+        !self.is_quiet && self.rng.random_bool(chance)
+    }
+
+    async fn change(&mut self, is_clock_locked: bool) {
+        let mut state = *self.states.last().unwrap();
+        let sql = match self.rng.random_range(0..=SLOTS + 1) {
+            slot @ ..SLOTS => {
+                state.is_taken[slot] ^= true;
+                format!("UPDATE slot SET taken = 1 - taken WHERE k = {slot}")
+            }
+            SLOTS if self.changes_schema => {
+                "CREATE TABLE passing (k INT); GRANT ALL ON slot TO PUBLIC; DROP TABLE passing"
+                    .into()
+            }
+            _ if is_clock_locked => return,
+            _ => {
+                state.clock += 1;
+                "UPDATE clock SET n = n + 1".into()
+            }
+        };
+        self.other.query(&sql).await.unwrap();
+        self.states.push(state);
+        self.story.push(format!("        {sql}"));
+    }
+
+    /// The answer's last line, unless that is `40001`.
+    async fn send(&mut self, it: &mut Try, sql: &str) -> Result<String, End> {
+        if self.happens(0.12) {
+            self.change(it.has_lock).await;
+        }
+        let answer = say(&mut it.session, sql).await.pop().unwrap();
+        self.story.push(format!("{}> {sql}: {answer}", it.session.cancel_key().session % 1000));
+        let is_known = !answer.starts_with("error") || ["22012", "40001"].contains(&&answer[6..]);
+        self.check(is_known, "an error that is not the program's");
+        if answer == "error 40001" { Err(End::Cut) } else { Ok(answer) }
+    }
+
+    async fn read_clock(&mut self, it: &mut Try, locks: bool) -> Result<usize, End> {
+        let sql = format!("SELECT n FROM clock{}", if locks { " FOR UPDATE" } else { "" });
+        let clock = self.send(it, &sql).await?[2..].parse().unwrap();
+        it.has_lock |= locks;
+        it.seen.push(Seen::Clock(clock));
+        Ok(clock)
+    }
+
+    async fn mishap(&mut self, it: &mut Try) -> Result<(), End> {
+        if self.happens(0.03) {
+            let call = it.session.parse_script("SELECT n FROM clock").await.unwrap().remove(0);
+            it.session.interrupter().cancel();
+            let error = it.session.execute(call, Then::More).await.err().unwrap();
+            self.story.push(format!("canceled: {}", it.session.abort(error).await.code));
+            return Err(End::Cut);
+        }
+        if self.happens(0.15) { Err(End::Cut) } else { Ok(()) }
+    }
+
+    /// Runs the program up to its commit.
+    async fn run(&mut self, it: &mut Try) -> Result<(), End> {
+        let (id, mut clock) = (self.id.clone(), 0);
+        self.send(it, &format!("BEGIN; SET LOCAL daybook.request_id = '{id}'")).await?;
+        for (step, op) in self.program.clone().into_iter().enumerate() {
+            let Op::Claim { slot, follows_clock, kind, on_error } = op else {
+                clock = self.read_clock(it, matches!(op, Op::Clock { locks: true })).await?;
+                continue;
+            };
+            let slot = (slot + clock * usize::from(follows_clock)) % SLOTS;
+            let query = format!("SELECT '{id}', {step} / (1 - taken) FROM slot WHERE k = {slot}");
+            let insert = format!("INSERT INTO saved (request, step) {query}");
+            let sql = match kind {
+                Claim::Query => query,
+                Claim::Insert => insert,
+                Claim::InsertWithSerial => insert + " RETURNING id",
+            };
+            if on_error != OnError::FailWithoutSavepoint {
+                self.send(it, "SAVEPOINT s").await?;
+            }
+            let is_taken = self.send(it, &sql).await? == "error 22012";
+            it.seen.push(Seen::Slot(slot, is_taken));
+            self.has_failed |= is_taken && on_error != OnError::GoOn;
+            if !is_taken {
+                it.written.extend((kind != Claim::Query).then(|| format!("| {step}")));
+                if on_error != OnError::FailWithoutSavepoint {
+                    self.send(it, "RELEASE s").await?;
+                }
+            } else if matches!(on_error, OnError::Fail | OnError::FailWithoutSavepoint) {
+                return Err(End::Failed);
+            } else {
+                self.send(it, "ROLLBACK TO s; RELEASE s").await?;
+                if let OnError::LookAndFail { locks } = on_error {
+                    self.read_clock(it, locks).await?;
+                }
+                if on_error != OnError::GoOn {
+                    return Err(End::Failed);
+                }
+            }
+            self.mishap(it).await?;
+        }
+        self.send(it, &format!("INSERT INTO saved (request, step) VALUES ('{id}', 9)")).await?;
+        it.written.push("| 9".into());
+        self.mishap(it).await
+    }
+
+    async fn commit(&mut self, mut it: Try) -> End {
+        let end = self.send(&mut it, "COMMIT").await.map_or(End::Cut, |_| End::Committed);
+        if end == End::Committed && self.committed.is_none() {
+            let state = self.states.last().unwrap();
+            self.check(
+                it.seen.iter().all(|it| it.holds_in(state)),
+                "4: it committed on a falsehood",
+            );
+            self.committed = Some((it.seen.clone(), it.written.clone()));
+        }
+        let is_repeat = self.committed == Some((it.seen, it.written));
+        self.check(end != End::Committed || is_repeat, "1: two different tries were told so");
+        end
+    }
+
+    async fn attempt(&mut self) -> End {
+        let session = self.cluster.session(self.rng.random_range(0..2), "admin").await;
+        let mut it = Try { session, seen: Vec::new(), written: Vec::new(), has_lock: false };
+        let ran = self.run(&mut it).await;
+        let fits = |state| it.seen.iter().all(|seen| seen.holds_in(state));
+        self.check(self.changes_schema || self.states.iter().any(fits), "4: no state gives these");
+        match ran {
+            Ok(()) if !it.has_lock && self.happens(0.4) => self.stalled.push(it),
+            Ok(()) => return self.commit(it).await,
+            Err(_) if self.happens(0.4) => self.story.push("connection lost".into()),
+            Err(_) => _ = self.send(&mut it, "ROLLBACK").await,
+        }
+        ran.err().unwrap_or(End::Cut)
+    }
+
+    async fn check_outcome(&mut self) {
+        let id = &self.id;
+        let rows = format!("SELECT step FROM saved WHERE request = '{id}' ORDER BY step");
+        let succeeded = format!("SELECT daybook.request_succeeded('{id}')");
+        let (rows, said) =
+            (say(self.other, &rows).await, say(self.other, &succeeded).await.remove(0));
+        let written = self.committed.as_ref().map_or(&[][..], |(_, written)| written);
+        self.check(rows == written, "1: other rows are saved than a try was told");
+        self.check(!self.has_failed || rows.is_empty(), "2: it has failed, and is saved");
+        self.check((said == "| t") == self.committed.is_some(), "3: it is wrong about success");
+        self.check(self.said.as_ref().is_none_or(|it| *it == said), "3: the outcome has changed");
+        self.said = Some(said).filter(|it| it != "| NULL");
+    }
+
+    async fn live(&mut self) {
+        for _ in 0..8 {
+            while self.happens(0.55) {
+                self.change(false).await;
+            }
+            match self.happens(0.25).then(|| self.stalled.pop()).flatten() {
+                Some(stalled) => self.commit(stalled).await,
+                None => self.attempt().await,
+            };
+            self.check_outcome().await;
+        }
+        self.is_quiet = true;
+        // Three are enough, unless a busy machine costs some their locks.
+        let mut tries = 0;
+        while self.attempt().await == End::Cut {
+            tries += 1;
+            self.check(tries < 30, "5: it never ends");
+        }
+        while let Some(stalled) = self.stalled.pop() {
+            self.commit(stalled).await;
+        }
+        self.check_outcome().await;
+    }
+}
+
+/// `TRIES_SEEDS` asks for more.
+#[tokio::test]
+async fn a_request_id_keeps_its_invariants() {
+    let seeds = std::env::var("TRIES_SEEDS").map_or(300, |it| it.parse().unwrap());
+    let cluster = &Cluster::start();
+    let other = &mut cluster.session(0, "admin").await;
+    other.query(TABLES).await.unwrap();
+    let (mut committed, mut failed) = (0, 0);
+    for seed in 0..seeds {
+        other
+            .query("UPDATE slot SET taken = 0; UPDATE clock SET n = 0; DELETE FROM saved")
+            .await
+            .unwrap();
+        let (mut rng, changes_schema) = (ChaCha8Rng::seed_from_u64(seed), seed % 4 == 3);
+        let mut request = Request {
+            cluster,
+            other,
+            program: program(&mut rng, !changes_schema),
+            rng,
+            id: format!("seed {seed}"),
+            changes_schema,
+            is_quiet: false,
+            states: vec![State::default()],
+            stalled: Vec::new(),
+            committed: None,
+            has_failed: false,
+            said: None,
+            story: Vec::new(),
+        };
+        for _ in 0..3 {
+            request.change(false).await;
+        }
+        request.live().await;
+        committed += u64::from(request.committed.is_some());
+        failed += u64::from(request.has_failed);
+    }
+    assert!(committed > seeds / 10 && failed > seeds / 10, "{committed} and {failed} of {seeds}");
+}
