@@ -12,5 +12,4 @@ If not, a name can have meant only a relation that was redefined since. The repe
 **Test.** `access/repeat_denied_by_horizon`, and `a_repeat_past_the_horizon_is_withheld_only_for_what_it_may_have_read` in `crates/session/tests/session/revocations.rs`.
 
 **What is left.** Past the horizon, a repeat is still withheld with no privilege lost if it reads the log, the feed or a receipt, if its transaction altered or dropped something or made a view, or if its text no longer binds.
-So it is if its own tables changed, and also a view changed, something was dropped, or a table was made that the role cannot read. `access/repeat_denied_after_migration` shows that, and is open.
-Storing the relations' ids with the request would be exact. That is a new stored format, and there was no time to test one.
+So it is if its own tables changed, and also a view changed, something was dropped, or a table was made that the role cannot read. [A later fix](W23-repeat-denied-after-migration.md) stores the ids of the relations, which mends most of that.

@@ -4,12 +4,15 @@
 
 **How it showed.** A try skipped a duplicate in a savepoint, and was rolled back for another reason. Every true retry got `22023` at its commit.
 
-**Cause.** `give_up` looked past `ROLLBACK TO` and `RELEASE`, and stored the handled error as the request's end.
+**Cause.** `give_up` looked past `ROLLBACK TO` and `RELEASE`, and stored the handled error as the request's end. A client that gives up because of the error sends the very same messages.
 
-**It is open.** A fix wrote the record only if no `ROLLBACK TO` had come. It is undone, since a request that had failed could then commit (`W70-failed-request-commits.md`).
+**What failed.** A fix wrote no record if `ROLLBACK TO` had come, and a request that had failed could then commit (`W70-failed-request-commits.md`).
 
-**Why it stays.** A client that handles the error and then rolls back sends the same messages as one that gives up because of it: `ROLLBACK TO`, `RELEASE`, `ROLLBACK`. For the second, P14 and P15
-ask for a recorded outcome that stands. Letting a later try that goes on replace that record would commit under an id for which `request_succeeded` has said false.
-The refusal writes nothing. Once `request_succeeded` gives false, the work can be sent under a new id.
+**Fix.** The two clients differ in their next try: one stops at the error again, and the other goes on. So the record is stored, but as `LeftOff`, among the refusals. Later tries are answered from it,
+and other statements get `22023`, as P14 and P15 ask. One that has had its last answer and sends more then really runs, with the refusals still standing. A `ROLLBACK` with no `ROLLBACK TO` ends the request, as before.
 
-**Test.** The regression `rollback_burns_id` shows it.
+**Test.** `crates/session/tests/session/tries.rs` (its fifth invariant), the story `off` in `refusals.txt`, and the regression `rollback_burns_id`.
+The stories `ended` and `left` asserted the outcome after `ROLLBACK TO`. `ended` now has a bare `ROLLBACK`, and `left` expects NULL.
+
+**Cost.** `request_succeeded` is NULL for such a request, where it was false, and its entry does not bear the id. That holds for every error through psqlODBC's own savepoints. It cannot be false, since the request may yet commit.
+Going on takes one more commit, and one `40001` if the record has a drawn value.
