@@ -345,3 +345,31 @@ async fn a_record_of_version_2_never_vouches_for_what_it_undid() {
     }
     assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
 }
+
+/// What version 3 stored for [`HANDLED`]: its refusal, and then its record.
+const VERSION_3: [&[u8]; 2] = [
+    b"\x03\x01\0)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\x0023505:duplicate key value violates unique \
+    constraint \"held_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x04held\0\x01\theld_pkey\0",
+    b"\x03\0\x02)\xe1\xc2\xb4\x83=\xafd&\xe7\x05<\0\0\0\x01\x0123505:duplicate key value violates \
+    unique constraint \"held_pkey\"\x01\x1bKey (k)=(1) already exists.\0\0\x01\x04held\0\x01\t\
+    held_pkey\0\0\0\x951q9\xcb\x8eX%\xdaY:\xf6\0\0\x01v\x86\xee3\x8c,`\xf6d\xd2\xc2\xc8\0\0\x01\x06\
+    UPDATE\x01\x01\x01\x01\x01v\x17\x01\0\0\x01\x08\0\0\0\x04\0\0\0\x01\0\0\0\0\x01\0",
+];
+const HANDLED: &[&str] = &["SAVEPOINT s", "INSERT INTO held VALUES (1)", "ROLLBACK TO s", ADD];
+
+#[tokio::test]
+async fn what_version_3_stored_still_stands() {
+    let (cluster, mut admin) = start().await;
+    admin.query("DELETE FROM held").await.unwrap();
+    let key = [&spaces::REQUESTS.prefix()[..], &1u32.to_be_bytes(), b"r"].concat();
+    let keys = [[&key[..], &[0; 5]].concat(), key];
+    for ((key, value), end) in keys.into_iter().zip(VERSION_3).zip(["error 40001", "COMMIT"]) {
+        let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
+        let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+        txn.put(key, value).unwrap();
+        attempts.finish(&txn, Label::default()).await.unwrap();
+        let answers = attempt(&cluster, HANDLED).await;
+        assert_eq!(answers[1..5].concat(), ["error 23505", "ROLLBACK", "| 1", end]);
+        assert_eq!(say(&mut admin, "SELECT * FROM t").await, ["| 1 | 0"]);
+    }
+}
