@@ -9,8 +9,8 @@
 **Tried, and undone.** A name counted only if the text had it, which [showed a masked column](S8-star-view-shows-old-column.md). A refusal is better than a leak.
 A sure fix must compare the columns that the bound queries read. One part stays: a table that only one definition records, as a system function's argument, does not count.
 
-**Fix.** A view now stores the cells that its bound query reads of each source, those of `*`, `USING` and alias lists too. Where both definitions have that, only those count.
+**Fix.** Definitions are now compared by [what their queries were bound to](S8-same-text-opens-past.md).
 
 **Tests.** `session/tests/stories/view_secrets.txt`, and the scripts `replayed_view_closes_past` and `star_view_shows_old_column`.
 
-**Cost.** One more optional field in a stored view. Against a definition that an earlier release stored, every name still counts.
+**Left.** Against a definition that an earlier release stored, every name still counts.

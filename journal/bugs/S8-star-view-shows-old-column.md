@@ -10,4 +10,4 @@
 
 **Test.** The script `star_view_shows_old_column`.
 
-**Cost.** The needless refusal was back, until views came to store the columns that they read.
+**Cost.** The needless refusal was back, until views came to store what they were bound to.

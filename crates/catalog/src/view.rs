@@ -29,6 +29,13 @@ pub struct View {
     pub renamed: BTreeMap<String, String>,
     /// Whether earlier positions have another query under the same id.
     pub was_replaced: bool,
+    /// Digests of what its names were bound to: one for its rows, then one for each column. Empty if
+    /// 0.4.0 or an earlier release stored its query.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lineage: Vec<u64>,
+    /// The same of its last definition that stored none, as bound when that was replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_lineage: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,9 +54,6 @@ pub struct Source {
     /// How many columns a view had, once it has gained more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub width: Option<usize>,
-    /// The cells that the view's query reads. Not known for one that an earlier release stored.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub used: Option<BTreeSet<u16>>,
 }
 
 impl View {
@@ -57,26 +61,30 @@ impl View {
         if self.is_early() { "UTC" } else { &self.zone }
     }
 
-    /// The same text can mean other columns. A name that only one of the two knows is not in it.
+    /// The same text can mean other columns. Without both lineages, any name that both know counts.
     pub(crate) fn has_query_of(&self, other: &Self) -> bool {
         let is_other =
             |it: &Source| other.sources.iter().any(|o| o.name == it.name && o.id != it.id);
         if self.sql != other.sql || self.sources.iter().any(is_other) {
             return false;
         }
-        let knows_uses = self.sources.iter().chain(&other.sources).all(|it| it.used.is_some());
-        let (own, theirs) = (self.meanings(other, knows_uses), other.meanings(self, knows_uses));
+        let agree = |one: &[u64], other: &[u64]| one.iter().zip(other).all(|(a, b)| a == b);
+        if !(self.lineage.is_empty() || other.lineage.is_empty()) {
+            return agree(&self.lineage, &other.lineage);
+        }
+        if ![self, other].iter().all(|it| agree(&it.lineage, &it.earlier_lineage)) {
+            return false;
+        }
+        let (own, theirs) = (self.meanings(other), other.meanings(self));
         own.iter().all(|(name, own)| theirs.get(name).is_none_or(|theirs| own == theirs))
     }
 
     /// What each column's name stood for. A source that `other` lacks is only named to a system function.
-    fn meanings(&self, other: &Self, only_used: bool) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
+    fn meanings(&self, other: &Self) -> BTreeMap<&str, BTreeSet<(Space, u16)>> {
         let mut meanings = BTreeMap::<_, BTreeSet<_>>::new();
         for source in self.sources.iter().filter(|it| other.sources.iter().any(|o| o.id == it.id)) {
             for (cell, name) in &source.columns {
-                let counts = !only_used || source.used.as_ref().is_some_and(|it| it.contains(cell));
-                let columns = meanings.entry(name.as_str()).or_default();
-                columns.extend(counts.then_some((source.id, *cell)));
+                meanings.entry(name.as_str()).or_default().insert((source.id, *cell));
             }
         }
         meanings
@@ -104,7 +112,6 @@ impl Source {
             name: relation.name().to_owned(),
             columns: columns.iter().map(|column| (column.cell, column.name.clone())).collect(),
             width: None,
-            used: None,
         }
     }
 

@@ -23,6 +23,7 @@ mod expr;
 mod horizon;
 mod host;
 pub mod limits;
+mod lineage;
 mod parse;
 mod plan;
 mod statement;

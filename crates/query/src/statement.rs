@@ -58,6 +58,11 @@ impl Plan {
         Ok(Self { columns, query, names, is_volatile, direct, constants, outputs_in_place })
     }
 
+    /// Digests of what the query's names stand for: one for its rows, then one for each column.
+    pub fn lineage(&self) -> Vec<u64> {
+        crate::lineage::digests(&self.query)
+    }
+
     pub fn columns(&self) -> &[OutputColumn] {
         &self.columns
     }

@@ -34,7 +34,8 @@ impl<'a> Coverage<'a> {
     /// For a feed of the entries after `after`, up to `last`. `None` if there is nothing to check.
     pub fn new(system: &'a System<'a>, after: Position, last: Position) -> Result<Option<Self>> {
         let view = system.snapshot.view();
-        if after >= last || after >= view.schema_changed() {
+        // A transaction's snapshot may be older than the grants that it reads by.
+        if after >= last || after >= view.schema_changed().max(system.today.version()) {
             return Ok(None);
         }
         let start = view.at(after)?;

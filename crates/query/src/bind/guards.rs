@@ -89,8 +89,16 @@ impl Guards<'_> {
 
     /// Conditions that must all hold.
     fn guard_all(&self, mut conditions: Vec<&mut Expr>) {
+        conditions.iter_mut().for_each(|condition| self.guard_operands(condition));
         if self.scans.is_empty() {
             return;
+        }
+        for condition in &mut conditions {
+            if let Expr::Not(inner) = condition
+                && let Expr::Compare { op, left, right } = &**inner
+            {
+                **condition = Expr::compare(op.negated(), (**left).clone(), (**right).clone());
+            }
         }
         let mut ended = BTreeSet::new();
         for condition in &mut conditions {
@@ -101,6 +109,20 @@ impl Guards<'_> {
             self.guard(condition, &|op, term| {
                 is_start(op) && ended.contains(&term.slots.first) && !term.is_of_end()
             });
+        }
+    }
+
+    /// For `value IN (SELECT _position FROM history(...))`.
+    fn guard_operands(&self, condition: &mut Expr) {
+        let Expr::Subquery { query, operands } = condition else { return };
+        if query.kind == SubqueryKind::Any(Comparison::Eq) && query.has_stamps {
+            let mut within = Self { scans: Vec::new(), computed: Vec::new(), ..*self };
+            within.gather(&query.node);
+            for (value, stamp) in operands.iter_mut().zip(&query.outputs) {
+                if let Some(floor) = within.floor(stamp, Comparison::Eq, value) {
+                    floor.put_under(value);
+                }
+            }
         }
     }
 
@@ -120,6 +142,14 @@ impl Guards<'_> {
                 };
                 let first = wants(floor.op, &floor.term).then_some(floor.term.slots.first);
                 return first.inspect(|_| floor.put_under(value));
+            }
+            Expr::Same(left, right) => {
+                let mut equal = Expr::compare(Comparison::Eq, (**left).clone(), (**right).clone());
+                let first = self.guard(&mut equal, wants);
+                if let Expr::Compare { left, right, .. } = equal {
+                    *condition = Expr::Same(left, right);
+                }
+                return first;
             }
             Expr::Subquery { query, operands } if !query.free.is_empty() => match query.kind {
                 SubqueryKind::Exists => {

@@ -1,6 +1,7 @@
 //! Finding the steps that pick each record's latest version, which is retained however old it is.
 
-use crate::tree::{Node, Scan, SortKey, WindowFunction};
+use crate::expr::slots_of;
+use crate::tree::{Node, Scan, WindowFunction};
 use crate::{Comparison, Expr, Slot};
 
 /// A test with no slots, which holds if nothing but latest versions get past `node` and the
@@ -13,10 +14,13 @@ pub(super) fn picks_latest<'e>(
     match node {
         Node::Sort { input, keys, distinct_on: Some(first) } => {
             let partition = keys.iter().take(*first).map(|key| &key.expr);
-            is_latest_first(input, partition, keys.get(*first)?).then(|| Expr::constant(true))
+            let order = keys.get(*first)?;
+            (order.descending && is_by_record(input, partition, &order.expr))
+                .then(|| Expr::constant(true))
         }
         Node::Window { input, window }
-            if is_latest_first(input, window.partition.iter(), window.order.first()?) =>
+            if let Some(order) = window.order.first().filter(|key| key.descending)
+                && is_by_record(input, window.partition.iter(), &order.expr) =>
         {
             let ranks = window
                 .calls
@@ -30,18 +34,22 @@ pub(super) fn picks_latest<'e>(
     }
 }
 
-/// A partition by a column that can change has a last version that is no record's last.
-fn is_latest_first<'e>(
+/// Whether the greatest `stamp` of each partition is of a record's last version. It need not be if
+/// the partition is by a column that can change.
+pub(super) fn is_by_record<'e>(
     input: &Node,
-    partition: impl Iterator<Item = &'e Expr> + Clone,
-    order: &SortKey,
+    partition: impl Iterator<Item = &'e Expr>,
+    stamp: &Expr,
 ) -> bool {
-    let slot = order.expr.as_slot().filter(|_| order.descending);
+    let read = slots_of(partition);
     input.nodes().any(|node| {
         let Node::Scan(Scan { table, slots, .. }) = node else { return false };
-        let mut places = partition.clone().flat_map(Expr::slots).filter_map(|it| slots.place(it));
-        [slots.position(), slots.time()].map(Some).contains(&slot)
-            && table.primary_key().is_none_or(|(.., key)| places.all(|it| key.contains(&it)))
+        let is_of_key = |slot: Slot| match slots.place(slot) {
+            Some(place) => table.primary_key().is_none_or(|(.., key)| key.contains(&place)),
+            None => slot == slots.key(),
+        };
+        [slots.position(), slots.time()].map(Some).contains(&stamp.as_slot())
+            && slots.all().filter(|slot| read.contains(slot)).all(is_of_key)
     })
 }
 

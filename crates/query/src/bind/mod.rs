@@ -24,6 +24,7 @@ mod scope;
 mod select;
 mod spans;
 mod subquery;
+mod summaries;
 mod table;
 mod window;
 

@@ -1,7 +1,11 @@
 //! Telling each scan of `history()` what span the statement asks of it. See [`crate::horizon`].
 
+use std::sync::Arc;
+
 use super::latest::picks_latest;
+use super::summaries::{also, asked_of_input};
 use super::{Binder, guards};
+use crate::expr::SubqueryKind;
 use crate::horizon::stamp_slots;
 use crate::tree::{Generator, JoinKind, Node, Scan, Source, Versions};
 use crate::{Comparison, Expr, Slot, Slots, Test};
@@ -20,6 +24,7 @@ impl Binder<'_> {
         }
         make_inner(node, &Slots::new());
         pass_down(node, vec![Vec::new()], SHARED_DEPTH);
+        pass_into_subqueries(node);
         // The log has every entry, so a join with it asks for none, unless it names a request.
         let mut plain = &node.filled() - &stamp_slots(node);
         for log in logs(node).filter(|log| !asks_for_one(node, log.request_id)) {
@@ -175,7 +180,6 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
     }
     let pairs = stamp_pairs(node);
     let within = if pairs[0].is_empty() { Vec::new() } else { passed(node) };
-    let filters = filters_of(node);
     crate::with_stack(|| match node {
         Node::Scan(scan) => {
             let stamps = scan.slots.stamps().into();
@@ -219,7 +223,7 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
             pass_down(input, asked, shares)
         }
         other => {
-            asked.extend(filters.map(|any| vec![any]));
+            asked.push(asked_of_input(other, &asked));
             asked.push(Vec::new());
             other
                 .inputs_mut()
@@ -229,18 +233,30 @@ fn pass_down(node: &mut Node, mut asked: Vec<Vec<Expr>>, shares: usize) {
     });
 }
 
-/// What the `FILTER`s of a group or a window ask, between them.
-fn filters_of(node: &Node) -> Option<Expr> {
-    let (filters, shows_all): (Vec<_>, _) = match node {
-        // Any row makes its group appear.
-        Node::Group { grouping, .. } => {
-            (grouping.calls.iter().map(|it| &it.1.filter).collect(), !grouping.keys.is_empty())
+/// A comparison with a subquery's one aggregate is a condition on that subquery's one row.
+fn pass_into_subqueries(node: &mut Node) {
+    if let Node::Join(join) = node {
+        let on = join.members.iter_mut().flat_map(|member| &mut member.on);
+        for condition in on.chain(&mut join.filter) {
+            let Expr::Compare { op, left, right } = condition else { continue };
+            let (op, query, value) = match (&mut **left, &mut **right) {
+                (Expr::Subquery { query, .. }, value) => (*op, query, value),
+                (value, Expr::Subquery { query, .. }) => (op.flipped(), query, value),
+                _ => continue,
+            };
+            let is_total =
+                |it: &Node| matches!(it, Node::Group { grouping, .. } if grouping.keys.is_empty());
+            if query.kind == SubqueryKind::Scalar
+                && query.has_stamps
+                && value.slots().is_empty()
+                && query.node.nodes().any(is_total)
+            {
+                let asked = also(Expr::compare(op, query.outputs[0].clone(), value.clone()));
+                pass_down(&mut Arc::make_mut(query).node, vec![vec![asked]], SHARED_DEPTH);
+            }
         }
-        Node::Window { window, .. } => (window.calls.iter().map(|it| &it.1.filter).collect(), true),
-        _ => return None,
-    };
-    let all = filters.into_iter().chain(shows_all.then_some(&None));
-    Some(Expr::Or(all.map(|it| it.clone().unwrap_or(Expr::constant(true))).collect()))
+    }
+    node.inputs_mut().into_iter().for_each(|it| crate::with_stack(|| pass_into_subqueries(it)));
 }
 
 fn scans_in(node: &Node) -> &[Scan] {

@@ -72,6 +72,8 @@ impl Database {
                         sources,
                         renamed: Default::default(),
                         was_replaced: false,
+                        lineage: Vec::new(),
+                        earlier_lineage: Vec::new(),
                     });
                 }
                 ast::Statement::Insert(insert) => {

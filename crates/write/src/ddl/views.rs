@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Relation, Source, View, ViewColumn};
 use daybook_format::Space;
-use daybook_query::{ColumnUse, identifier, is_catalog_name, parse_query};
-use daybook_value::{Reading, Result, SqlError, SqlState};
+use daybook_query::{Binder, identifier, is_catalog_name, parse_query};
+use daybook_value::{Reading, Result, SqlError, SqlState, quote_identifier};
 use sqlparser::ast;
 
 use super::{Editor, already_exists, stored_text};
@@ -50,7 +50,7 @@ impl Editor<'_, '_> {
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
         let reading = same.map_or(Reading::LATEST, |old| old.reading);
-        let (mut columns, read, used) = self.bind_view(query, reading)?;
+        let (mut columns, read) = self.bind_view(query, reading)?;
         rename_columns(&mut columns, renames)?;
         let was_replaced = replaced.is_some();
         if was_replaced {
@@ -62,12 +62,16 @@ impl Editor<'_, '_> {
             None => self.new_relation(&name)?,
         };
         let old = replaced.as_ref().and_then(Relation::as_view);
+        let earlier_lineage = match old {
+            // One that no longer binds agrees with nothing.
+            Some(old) if old.lineage.is_empty() => self.lineage(&name).unwrap_or_else(|_| vec![0]),
+            _ => old.map(|old| old.earlier_lineage.clone()).unwrap_or_default(),
+        };
         if let Some(old) = old.filter(|old| old.columns.len() < columns.len()) {
             self.hide_new_columns(old);
         }
         let sources = read.iter().filter_map(|&id| self.catalog.relation_by_id(id)).map(Source::of);
-        let cells = |id| used.iter().filter(|it| it.table == id).map(|it| it.cell).collect();
-        let sources = Vec::from_iter(sources.map(|it| Source { used: Some(cells(it.id)), ..it }));
+        let sources: Vec<_> = sources.collect();
         // Within the view, the bare name would mean the source.
         if let Some(source) =
             sources.iter().find(|it| is_catalog_name(self.run.extensions, &it.name))
@@ -76,7 +80,7 @@ impl Editor<'_, '_> {
                 .with_hint("A system catalog has that name. Rename the relation."));
         }
         self.catalog.access_mut(id).reads_as = None;
-        self.catalog.put_relation(View {
+        let mut view = View {
             id,
             name,
             sql,
@@ -86,24 +90,34 @@ impl Editor<'_, '_> {
             sources,
             renamed: Default::default(),
             was_replaced,
-        });
+            lineage: Vec::new(),
+            earlier_lineage,
+        };
+        self.catalog.put_relation(view.clone());
+        view.lineage = self.lineage(&view.name)?;
+        self.catalog.put_relation(view);
         Ok(())
     }
 
-    /// A query's columns, and the relations and columns that it names itself.
+    /// Of a stored view, as a reader would bind it.
+    fn lineage(&self, name: &str) -> Result<Vec<u64>> {
+        let query = parse_query(&format!("SELECT * FROM public.{}", quote_identifier(name)))?;
+        Ok(Binder::new(&self.catalog, self.run.extensions, Vec::new()).query(&query)?.lineage())
+    }
+
+    /// A query's columns, and the relations that it names itself.
     fn bind_view(
         &self,
         query: &ast::Query,
         reading: Reading,
-    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>, Vec<ColumnUse>)> {
+    ) -> Result<(Vec<ViewColumn>, BTreeSet<Space>)> {
         let mut binder = self.definition_binder().with_reading(reading);
         let plan = binder.query(query)?;
         let bound = binder.finish()?;
         refuse_if(!bound.parameters.is_empty(), "a parameter in a view")?;
         let columns = plan.columns().iter().map(|c| ViewColumn { name: c.name.clone(), ty: c.ty });
         let named = bound.relations.iter().filter(|used| used.through.is_none());
-        let used = bound.columns.iter().filter(|used| used.through.is_none()).copied().collect();
-        Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect(), used))
+        Ok((columns.collect(), named.map(|used| used.id).chain(bound.named_tables).collect()))
     }
 
     fn check_replacement(

@@ -1,0 +1,79 @@
+//! What a question about a group, a window or a recursion asks of the rows beneath it.
+//!
+//! But for a `FILTER`, such a condition drops no row there, so it can only add a refusal.
+
+use super::latest::is_by_record;
+use super::spans::inline_within_bounds;
+use crate::tree::{Grouping, Node};
+use crate::{Expr, Slot};
+
+/// `above` are the conditions on the node's own rows.
+pub(super) fn asked_of_input(node: &Node, above: &[Vec<Expr>]) -> Vec<Expr> {
+    let through = |assignments: &[(Slot, Expr)]| {
+        let mut all = Expr::And(above.concat());
+        let is_read = all.reads_any(&assignments.iter().map(|it| it.0).collect());
+        inline_within_bounds(&mut all, assignments);
+        is_read.then(|| also(all))
+    };
+    match node {
+        Node::Group { input, grouping } => {
+            let calls = || grouping.calls.iter().map(|it| &it.1);
+            // Any row makes its group appear.
+            let filters = any_of(calls().map(|it| &it.filter), !grouping.keys.is_empty());
+            let args = calls().flat_map(|call| tests_in(&call.args, &call.filter));
+            [filters].into_iter().chain(args).chain(through(&extremes(input, grouping))).collect()
+        }
+        Node::Window { window, .. } => {
+            let calls = || window.calls.iter().map(|it| &it.1);
+            let args = calls().flat_map(|call| tests_in(&call.args, &call.filter));
+            [any_of(calls().map(|it| &it.filter), true)].into_iter().chain(args).collect()
+        }
+        Node::Recursive { slots, seed, round, .. } => {
+            let each = [seed, round]
+                .map(|it| Vec::from_iter(slots.iter().copied().zip(it.outputs.clone())));
+            each.iter().filter_map(|assignments| through(assignments)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Allows every row, and still has the span that `condition` names.
+pub(super) fn also(condition: Expr) -> Expr {
+    Expr::Or(vec![condition, Expr::constant(true)])
+}
+
+fn any_of<'e>(filters: impl Iterator<Item = &'e Option<Expr>>, shows_all: bool) -> Expr {
+    let all = filters.chain(shows_all.then_some(&None));
+    Expr::Or(all.map(|it| it.clone().unwrap_or(Expr::constant(true))).collect())
+}
+
+/// The outermost conditions in a call's arguments, as in `sum(CASE WHEN ... THEN 1 END)`.
+fn tests_in(args: &[Expr], filter: &Option<Expr>) -> Vec<Expr> {
+    use Expr::{And, Compare, In, Not, Or, Quantified, Same};
+    let (mut pending, mut found) = (Vec::from_iter(args), Vec::new());
+    while let Some(term) = pending.pop() {
+        match term {
+            And(_) | Or(_) | Not(_) | Compare { .. } | Same(..) | In { .. } | Quantified { .. } => {
+                found.push(also(And(filter.iter().chain([term]).cloned().collect())))
+            }
+            other => pending.extend(other.children()),
+        }
+    }
+    found
+}
+
+/// The results that are one row's value, other than that of a record's last version.
+fn extremes(input: &Node, grouping: &Grouping) -> Vec<(Slot, Expr)> {
+    let keys = Vec::from_iter(grouping.keys.iter().copied().map(Expr::Slot));
+    let each = grouping.calls.iter().filter_map(|(slot, call)| {
+        let value = call.args.first().filter(|it| it.is_cheap())?;
+        let mut stamp = value;
+        while let Expr::Cast { input, .. } = stamp {
+            stamp = input;
+        }
+        let is_latest = || call.filter.is_none() && is_by_record(input, keys.iter(), stamp);
+        let counts = call.function.name == "min" || call.function.name == "max" && !is_latest();
+        counts.then(|| (*slot, value.clone()))
+    });
+    each.collect()
+}
