@@ -12,6 +12,4 @@
 
 **Cost.** The leader is asked to vouch for each part.
 
-**Other ways, and what is left.** A projection still unpacks a whole parcel at once, and drops entries when its store is overfull. That was not measured.
-
-**Still open for projections.** The `mending` tester, a model, later measured it: 2,177 MiB when 3 GB behind, and 5,143 MiB when 6 GB behind. The script is `projection_catch_up_memory`. No fix was tried.
+**Projections** had the same bug, [fixed later](H8-projection-catch-up-memory.md).

@@ -150,17 +150,32 @@ impl Projection {
         }
     }
 
-    /// Turns a piece of a fetch into the inputs that it completes, and returns any other input as
-    /// it is. A driver may call it beside [`Projection::handle`], which otherwise does this too.
+    /// Takes a piece of a fetch, or returns any other input as it is. Then come the inputs of
+    /// [`Projection::unpack_more`]. A driver may call it beside [`Projection::handle`], which
+    /// otherwise does this too.
     pub fn unpack(&self, input: Input, effects: &mut Vec<Effect>) -> Vec<Input> {
-        let Input::FromLog(from, FromLog::Piece(piece)) = input else { return vec![input] };
+        let Input::FromLog(from, FromLog::Piece(piece)) = input else {
+            return [input].into_iter().chain(self.unpack_more()).collect();
+        };
         let (now, mut catch_up) = (self.0.host.now(), self.0.catch_up.lock());
-        let (attempt, blocks) = catch_up.take(now, from, piece);
+        catch_up.take(now, from, piece);
         catch_up.advance(now, effects);
         drop(catch_up);
-        let input =
-            |block: &Block| Some(Input::Fetched { from, attempt, stretch: block.unpack()? });
-        blocks.iter().map(input).collect::<Option<_>>().unwrap_or_else(|| {
+        self.unpack_more()
+    }
+
+    /// Whether fetched entries wait for the store to take earlier ones.
+    pub fn has_packed(&self) -> bool {
+        self.0.catch_up.lock().has_packed()
+    }
+
+    /// As many of those as there is now room for.
+    pub fn unpack_more(&self) -> Vec<Input> {
+        let (attempt, blocks) = self.0.catch_up.lock().release();
+        let input = |&(from, ref block): &(LogId, Block)| {
+            block.unpack().map(|stretch| Input::Fetched { from, attempt, stretch }).ok_or(from)
+        };
+        blocks.iter().map(input).collect::<Result<_, _>>().unwrap_or_else(|from| {
             self.0.catch_up.lock().reject(attempt, from);
             Vec::new()
         })

@@ -16,6 +16,7 @@ mod driver;
 mod error;
 mod feed;
 mod message;
+mod packed;
 mod peers;
 mod shared;
 mod source;

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::time::Duration;
 
 use bytes::Bytes;
 use daybook_cluster::{Event, Network, Peer};
@@ -21,6 +23,8 @@ const LONG_STRETCH_BYTES: usize = 24 << 10;
 const LONG_MESSAGE_BYTES: usize = LONG_STRETCH_BYTES / 2;
 /// The feed's window bounds their bytes.
 const QUEUED_INPUTS: usize = 4096;
+/// How often to look whether the store has room for fetched entries that wait.
+const ROOM_INTERVAL: Duration = Duration::from_millis(2);
 
 enum Work {
     Decoded(Input),
@@ -29,7 +33,7 @@ enum Work {
 
 pub(super) struct Applier {
     /// The fetch's budget bounds them.
-    pieces: mpsc::UnboundedSender<(LogId, Bytes)>,
+    pieces: Sender<(LogId, Bytes)>,
     inputs: mpsc::Sender<Work>,
     unfinished: Arc<AtomicUsize>,
 }
@@ -99,15 +103,21 @@ fn start_unpacking(
     network: &Network,
     inputs: &mpsc::Sender<Work>,
     unfinished: &Arc<AtomicUsize>,
-) -> mpsc::UnboundedSender<(LogId, Bytes)> {
-    let (pieces, mut queue) = mpsc::unbounded_channel::<(LogId, Bytes)>();
+) -> Sender<(LogId, Bytes)> {
+    let (pieces, queue) = channel::<(LogId, Bytes)>();
     let (projection, network) = (projection.clone(), network.clone());
     let (inputs, unfinished) = (inputs.clone(), unfinished.clone());
     spawn_worker("fetch", Priority::Normal, move || {
         let mut effects = Vec::new();
-        while let Some((from, message)) = queue.blocking_recv() {
-            let Some(piece) = super::from_log(from, &message) else { continue };
-            for input in projection.unpack(piece, &mut effects) {
+        loop {
+            let pause = if projection.has_packed() { ROOM_INTERVAL } else { Duration::MAX };
+            let piece = match queue.recv_timeout(pause) {
+                Ok((from, message)) => super::from_log(from, &message),
+                Err(RecvTimeoutError::Timeout) => None,
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let unpacked = piece.map(|piece| projection.unpack(piece, &mut effects));
+            for input in unpacked.unwrap_or_else(|| projection.unpack_more()) {
                 unfinished.fetch_add(1, SeqCst);
                 _ = inputs.blocking_send(Work::Decoded(input));
             }

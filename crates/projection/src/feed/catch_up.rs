@@ -8,6 +8,7 @@ use daybook_format::protocol::ToLog;
 use daybook_format::pull::{Piece, WantedEntries};
 use daybook_format::{LogId, Position, Time};
 
+use crate::packed::Packed;
 use crate::{Config, Effect};
 
 /// Parcels that may be waiting to be applied.
@@ -21,6 +22,7 @@ pub(crate) struct CatchUp {
     applied: Position,
     /// Where each parcel that waits to be applied ends.
     unapplied: VecDeque<Position>,
+    packed: Packed,
     is_store_full: bool,
 }
 
@@ -48,12 +50,18 @@ impl CatchUp {
             attempt,
             applied,
             unapplied,
+            packed: Packed::default(),
             is_store_full,
         }
     }
 
     /// The end of what has been applied, or is about to be.
     pub fn fetched(&self) -> Position {
+        self.packed.start().unwrap_or(self.taken())
+    }
+
+    /// The same, with what waits to be unpacked.
+    fn taken(&self) -> Position {
         self.unapplied.back().copied().unwrap_or(self.applied)
     }
 
@@ -64,6 +72,10 @@ impl CatchUp {
     pub fn aim(&mut self, goal: Option<Goal>) {
         if goal.is_none() && self.goal.is_some() {
             self.fetch.finish();
+            if let Some(end) = self.packed.start() {
+                self.packed.forget_waiting();
+                self.unapplied.iter_mut().for_each(|parcel| *parcel = end.min(*parcel));
+            }
         }
         self.goal = goal;
     }
@@ -82,6 +94,7 @@ impl CatchUp {
     pub fn start_over(&mut self) {
         self.attempt += 1;
         self.unapplied.clear();
+        self.packed = Packed::default();
     }
 
     /// Some entries from `source` could not be applied.
@@ -92,22 +105,31 @@ impl CatchUp {
         }
     }
 
-    /// Returns the attempt, and the blocks that this piece completes. They must be applied in
-    /// order, or rejected.
-    pub fn take(&mut self, now: Time, from: LogId, piece: Piece) -> (u64, Vec<Block>) {
-        let mut all = Vec::new();
+    pub fn take(&mut self, now: Time, from: LogId, piece: Piece) {
         for found in self.fetch.take(now, from, piece) {
             if let Found::Blocks(blocks) = found {
                 self.unapplied.extend(blocks.last().map(|block| block.after.position));
-                all.extend(blocks);
+                self.packed.add(from, blocks);
             }
         }
-        (self.attempt, all)
+    }
+
+    /// Returns the attempt, and the blocks that there is room for. They must be applied in order,
+    /// or rejected.
+    pub fn release(&mut self) -> (u64, Vec<(LogId, Block)>) {
+        if !self.is_store_full {
+            self.packed.note_stored(self.applied);
+        }
+        (self.attempt, self.packed.release())
+    }
+
+    pub fn has_packed(&self) -> bool {
+        self.packed.start().is_some()
     }
 
     pub fn advance(&mut self, now: Time, effects: &mut Vec<Effect>) {
         if let Some(Goal { last, write_rate, sources }) = &self.goal {
-            let wanted = WantedEntries { after: self.fetched(), last: *last, hash: None };
+            let wanted = WantedEntries { after: self.taken(), last: *last, hash: None };
             let least_rate = EntryFetch::outrunning(*write_rate);
             let has_room = self.unapplied.len() < MAX_UNAPPLIED && !self.is_store_full;
             self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room });
