@@ -1,7 +1,11 @@
 //! The program's allocator.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
 use daybook_memory::Counting;
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
@@ -10,6 +14,8 @@ static ALLOCATOR: Counting<MiMalloc> = Counting(MiMalloc);
 /// `mi_option_purge_delay` in `mimalloc.h`. The bindings have no name for it.
 const PURGE_DELAY: mi_option_t = 15;
 const KEEP_FREED_MS: std::ffi::c_long = 30_000;
+/// In this time, many threads together can touch about a hundred megabytes.
+const WATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Keeps freed memory for reuse, where mimalloc would give it back after a second.
 ///
@@ -18,6 +24,32 @@ const KEEP_FREED_MS: std::ffi::c_long = 30_000;
 pub fn keep_freed_memory() {
     // SAFETY: it only stores a number, and the caller has started no other thread yet.
     unsafe { mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
+}
+
+/// Gives back what has been freed whenever the process is larger than `bytes`. Large buffers seldom
+/// fit where others were, so what is kept could otherwise be most of the process.
+pub fn keep_freed_memory_within(bytes: usize) -> std::io::Result<()> {
+    // It stays open, since clients may later take every descriptor. Only Linux has it.
+    let Ok(figures) = File::open("/proc/self/statm") else { return Ok(()) };
+    let watch = move || {
+        loop {
+            if resident_bytes(&figures).is_some_and(|resident| resident > bytes) {
+                // SAFETY: any thread may call it at any time.
+                unsafe { mi_collect(true) }
+            }
+            std::thread::sleep(WATCH_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Without the pages of files.
+fn resident_bytes(figures: &File) -> Option<usize> {
+    let mut line = [0; 128];
+    let length = figures.read_at(&mut line, 0).ok()?;
+    let mut pages = str::from_utf8(&line[..length]).ok()?.split(' ').map(str::parse::<usize>);
+    let (resident, shared) = (pages.nth(1)?.ok()?, pages.next()?.ok()?);
+    Some(resident.saturating_sub(shared) * rustix::param::page_size())
 }
 
 /// Never gives memory back. A virtual machine stalls while it returns pages to its host, and the

@@ -4,10 +4,11 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use daybook_cluster::{Address, Peer};
+use daybook_cluster::{Address, Config, Peer};
 use daybook_node::{Options, marker};
 use tracing_subscriber::filter::LevelFilter;
 
+use crate::allocator;
 use crate::common::ConfigArg;
 
 /// Run one node in the foreground
@@ -68,6 +69,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         LogFormat::Json => lines.json().flatten_event(true).init(),
     }
     let home = args.config.home()?;
+    // The node itself reports a configuration that cannot be read.
+    if let (Peer::Projection(_), Ok(Config { settings, .. })) = (args.name, home.config()) {
+        let mib = settings.store_memory_mib + settings.query_memory_mib / 4 * 3;
+        allocator::keep_freed_memory_within(mib << 20)?;
+    }
     Ok(daybook_node::run(&Options {
         name: args.name,
         data: args.data.unwrap_or_else(|| home.data_folder(args.name)),
