@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_format::{Position, key};
 use daybook_lock::RwLock;
@@ -11,10 +13,12 @@ use daybook_value::Result;
 use crate::Catalog;
 use crate::record::{Scope, relations_range};
 
-/// Each has its own map of roles, and few but today's are wanted.
+/// Few but today's are wanted.
 const WHOLE_CAPACITY: usize = 16;
 /// These share all that they have in common.
 const DEFINITIONS_CAPACITY: usize = 8192;
+/// A catalog goes once this much has been decoded after it, since it may hold what that replaced.
+const MAX_AGE_BYTES: u64 = 128 << 20;
 
 /// One for each process. It must only ever see readers of one cluster.
 #[derive(Debug, Default)]
@@ -22,6 +26,7 @@ pub struct CatalogCache {
     whole: RwLock<Versions>,
     definitions: RwLock<Versions>,
     timeline: RwLock<Timeline>,
+    decoded_bytes: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -84,10 +89,12 @@ impl CatalogCache {
             return Ok(Arc::clone(cached));
         }
         let near = versions.read().near(version, snapshot);
-        let catalog = match near {
+        let mut catalog = match near {
             Some((at, near)) => near.moved(at, snapshot, version)?,
             None => Catalog::load(snapshot, version, scope)?,
         };
+        let bytes = catalog.decoded_bytes;
+        catalog.age_bytes = self.decoded_bytes.fetch_add(bytes, Relaxed) + bytes;
         Ok(versions.write().insert(catalog, capacity))
     }
 }
@@ -114,8 +121,9 @@ impl Versions {
             return Arc::clone(first);
         }
         let newest = self.by_version.keys().next_back().copied();
-        if self.order.len() >= capacity
-            && let Some(place) = self.order.iter().position(|&old| Some(old) != newest)
+        let is_aged = |old: &Catalog| old.age_bytes + MAX_AGE_BYTES < catalog.age_bytes;
+        while let Some(place) = self.order.iter().position(|&old| Some(old) != newest)
+            && (self.order.len() >= capacity || is_aged(&self.by_version[&self.order[place]]))
             && let Some(old) = self.order.remove(place)
         {
             self.by_version.remove(&old);

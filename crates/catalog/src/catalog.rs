@@ -11,6 +11,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
 use crate::record::Scope;
+use crate::size::Sizes;
 use crate::{Access, ForeignKey, Index, Role, RoleId, Sequence, Table, View, spaces};
 
 /// Something in the schema `public` that has an owner.
@@ -74,10 +75,13 @@ impl From<Sequence> for Relation {
 }
 
 /// How many numbers have been given out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Issued {
     spaces: u32,
     roles: u32,
+    /// See [`Catalog::count_late_space`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    late_spaces: BTreeMap<RoleId, usize>,
 }
 
 /// Shared behind an `Arc`, and so immutable. DDL edits a clone, and writes
@@ -88,16 +92,20 @@ pub struct Catalog {
     pub(crate) issued: Issued,
     pub(crate) scope: Scope,
     definitions_id: u64,
-    /// Persistent, like the names, since the past may need thousands of versions at once.
+    pub(crate) sizes: Sizes,
+    /// The length of the records that were decoded to make it.
+    pub(crate) decoded_bytes: u64,
+    pub(crate) age_bytes: u64,
+    /// Persistent, like the other maps, since the past may need thousands of versions at once.
     pub(crate) relations: RedBlackTreeMapSync<Space, Relation>,
-    pub(crate) access: BTreeMap<Space, Arc<Access>>,
-    pub(crate) roles: BTreeMap<RoleId, Arc<Role>>,
+    pub(crate) access: RedBlackTreeMapSync<Space, Arc<Access>>,
+    pub(crate) roles: RedBlackTreeMapSync<RoleId, Arc<Role>>,
     /// In a catalog from [`Catalog::seen_by`], the relations as they really are.
     undisguised: BTreeMap<Space, Relation>,
     /// Invariant: exactly the names in `relations`, or in a view's catalog, of its sources.
     relation_names: RedBlackTreeMapSync<String, Space>,
     /// Invariant: exactly the names in `roles`.
-    role_names: BTreeMap<String, RoleId>,
+    role_names: RedBlackTreeMapSync<String, RoleId>,
 }
 
 fn new_definitions_id() -> u64 {
@@ -238,6 +246,13 @@ impl Catalog {
         Space(spaces::FIRST_USER.0 + self.issued.spaces - 1)
     }
 
+    /// Counts a space that `role` has taken since they became scarce, and returns its total.
+    pub fn count_late_space(&mut self, role: RoleId) -> usize {
+        let count = self.issued.late_spaces.entry(role).or_default();
+        *count += 1;
+        *count
+    }
+
     pub fn new_role_id(&mut self) -> RoleId {
         self.issued.roles += 1;
         RoleId(self.issued.roles)
@@ -273,18 +288,22 @@ impl Catalog {
     /// A relation that had no owner yet is the administrator's.
     pub fn access_mut(&mut self, relation: Space) -> &mut Access {
         let fresh = || Arc::new(Access::owned_by(RoleId::ADMINISTRATOR));
-        Arc::make_mut(self.access.entry(relation).or_insert_with(fresh))
+        if !self.access.contains_key(&relation) {
+            self.access.insert_mut(relation, fresh());
+        }
+        Arc::make_mut(self.access.get_mut(&relation).expect("it has a record"))
     }
 
     /// Adds a role, or replaces the one with its id and name.
     pub fn put_role(&mut self, role: Role) {
-        self.role_names.insert(role.name.clone(), role.id);
-        self.roles.insert(role.id, Arc::new(role));
+        self.role_names.insert_mut(role.name.clone(), role.id);
+        self.roles.insert_mut(role.id, Arc::new(role));
     }
 
     pub fn remove_role(&mut self, id: RoleId) {
-        if let Some(old) = self.roles.remove(&id) {
-            self.role_names.remove(&old.name);
+        if let Some(old) = self.roles.get(&id).cloned() {
+            self.roles.remove_mut(&id);
+            self.role_names.remove_mut(&old.name);
         }
     }
 }

@@ -18,6 +18,7 @@ mod rows;
 mod saslprep;
 mod secret;
 mod sequence;
+mod size;
 pub mod spaces;
 mod table;
 mod upgrade;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use daybook_format::{DecodeError, KeyRange, Position, Space, key};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::SqlError;
+use rpds::RedBlackTreeMapSync;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,10 +17,10 @@ use crate::{Catalog, Relation, RoleId, spaces};
 
 pub const CATALOG_VERSION: u8 = 1;
 
-const ACCESS: u8 = b'a';
+pub(crate) const ACCESS: u8 = b'a';
 const ISSUED: u8 = b'i';
-const ROLE: u8 = b'r';
-const RELATION: u8 = b't';
+pub(crate) const ROLE: u8 = b'r';
+pub(crate) const RELATION: u8 = b't';
 
 /// A key to write, or to delete if it has no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,7 +81,7 @@ pub(crate) fn role_in(write: &daybook_format::Write<'_>) -> Option<crate::Role> 
     is_role.then(|| decode(write.value).ok())?
 }
 
-fn kind_and_id(key: &[u8]) -> Result<(u8, u32), DecodeError> {
+pub(crate) fn kind_and_id(key: &[u8]) -> Result<(u8, u32), DecodeError> {
     match *key {
         [_, _, _, _, kind, a, b, c, d] => Ok((kind, u32::from_be_bytes([a, b, c, d]))),
         _ => Err(DecodeError::Invalid("catalog key")),
@@ -112,7 +113,7 @@ impl Catalog {
         let (early, late) = (from.min(to.position()), from.max(to.position()));
         let mut changed = to.view().latest().diff(&self.scope.range(), early, late)?;
         let (mut catalog, mut keys) = (self.clone(), Vec::new());
-        catalog.version = version;
+        (catalog.version, catalog.decoded_bytes) = (version, 0);
         // All go before any comes, since two may have swapped names.
         while let Some(record) = changed.next()? {
             catalog.forget(record.key)?;
@@ -129,8 +130,9 @@ impl Catalog {
     /// Removes a key's record. Returns the relation that it is about, if any.
     pub(crate) fn forget(&mut self, key: &[u8]) -> Result<Option<Space>, DecodeError> {
         let (kind, id) = kind_and_id(key)?;
+        self.sizes.set((kind, id), 0);
         match kind {
-            ACCESS => drop(self.access.remove(&Space(id))),
+            ACCESS => drop(self.access.remove_mut(&Space(id))),
             ROLE => self.remove_role(RoleId(id)),
             RELATION => drop(self.take_relation(Space(id))),
             _ => self.issued = Default::default(),
@@ -140,8 +142,12 @@ impl Catalog {
 
     pub(crate) fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let (kind, id) = kind_and_id(key)?;
+        self.decoded_bytes += value.len() as u64;
+        if self.is_whole() {
+            self.sizes.set((kind, id), value.len());
+        }
         match kind {
-            ACCESS => drop(self.access.insert(Space(id), Arc::new(decode(value)?))),
+            ACCESS => self.access.insert_mut(Space(id), Arc::new(decode(value)?)),
             ISSUED => self.issued = decode(value)?,
             ROLE => self.put_role(decode(value)?),
             RELATION => self.put_relation(decode::<Relation>(value)?),
@@ -155,19 +161,13 @@ impl Catalog {
     pub fn changes_since(&self, old: &Self) -> Vec<Change> {
         let schema = Change { key: key::SCHEMA.to_vec(), value: Some(vec![CATALOG_VERSION]) };
         let mut changes = vec![schema];
-        changes.extend(differences(
-            ACCESS,
-            old.access.iter(),
-            self.access.iter(),
-            |id| id.0,
-            is_same,
-        ));
+        changes.extend(differences(ACCESS, &old.access, &self.access, |id| id.0, is_same));
         if self.issued != old.issued {
             changes.push(change(ISSUED, 0, Some(&self.issued)));
         }
-        changes.extend(differences(ROLE, old.roles.iter(), self.roles.iter(), |id| id.0, is_same));
+        changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0, is_same));
         let is_same = |old: &Relation, new: &Relation| std::ptr::eq(old, new) || old == new;
-        let (before, after) = (old.relations.iter(), self.relations.iter());
+        let (before, after) = (&old.relations, &self.relations);
         changes.extend(differences(RELATION, before, after, |id| id.0, is_same));
         if changes.len() == 1 {
             changes.clear();
@@ -181,16 +181,19 @@ fn is_same<V: PartialEq>(old: &Arc<V>, new: &Arc<V>) -> bool {
     Arc::ptr_eq(old, new) || old == new
 }
 
-/// Both sides are in order of id.
-fn differences<'a, K: 'a, V: Serialize + 'a>(
+fn differences<K: Ord, V: Serialize>(
     kind: u8,
-    old: impl Iterator<Item = (&'a K, &'a V)>,
-    new: impl Iterator<Item = (&'a K, &'a V)>,
+    old: &RedBlackTreeMapSync<K, V>,
+    new: &RedBlackTreeMapSync<K, V>,
     number: fn(&K) -> u32,
     is_same: fn(&V, &V) -> bool,
 ) -> Vec<Change> {
-    let (mut old, mut changes) = (old.map(|(id, was)| (number(id), was)).peekable(), Vec::new());
-    for (id, record) in new.map(|(id, record)| (number(id), record)) {
+    if old.ptr_eq(new) {
+        return Vec::new();
+    }
+    let (mut old, mut changes) =
+        (old.iter().map(|(id, was)| (number(id), was)).peekable(), Vec::new());
+    for (id, record) in new.iter().map(|(id, record)| (number(id), record)) {
         while let Some((gone, _)) = old.next_if(|(earlier, _)| *earlier < id) {
             changes.push(change::<V>(kind, gone, None));
         }

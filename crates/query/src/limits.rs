@@ -76,6 +76,8 @@ pub struct Limits {
     pub cores: usize,
     /// A running statement keeps the files that it reads from being deleted, so it must end.
     pub time: Duration,
+    /// For the stored records of all definitions, roles and grants.
+    pub catalog_bytes: usize,
 }
 
 impl Limits {
@@ -109,6 +111,7 @@ impl Default for Limits {
             process_memory_bytes: 2 << 30,
             cores: *MACHINE_CORES,
             time: Duration::from_secs(15 * 60),
+            catalog_bytes: 512 << 20,
         }
     }
 }

@@ -26,7 +26,11 @@ pub(crate) fn abandoned(index: Space) -> Vec<u8> {
 }
 
 /// Returns whether the two differ.
-pub(crate) fn write_catalog(txn: &mut Transaction, old: &Catalog, new: &Catalog) -> Result<bool> {
+pub(crate) fn write_catalog(
+    txn: &mut Transaction,
+    old: &Catalog,
+    new: &mut Catalog,
+) -> Result<bool> {
     for table in old.tables() {
         for index in table.indexes.iter().filter(|index| !index.valid) {
             if new.table_by_id(table.id).and_then(|table| table.index(index.space)).is_none() {
@@ -35,6 +39,7 @@ pub(crate) fn write_catalog(txn: &mut Transaction, old: &Catalog, new: &Catalog)
         }
     }
     let changes = new.changes_since(old);
+    new.measure(&changes);
     changes
         .into_iter()
         .try_fold(false, |_, change| set(txn, change.key, change.value).map(|_| true))

@@ -165,8 +165,8 @@ impl Writer {
     /// Writes [`Catalog::mended`], in the transaction that upgrades an older release's log.
     pub fn mend_catalog(&self, txn: &mut Transaction, replay: &Replay) -> Result<()> {
         let old = self.catalogs.of(txn.snapshot())?;
-        let mended = old.mended(txn.snapshot(), &self.catalogs, replay)?;
-        keys::write_catalog(txn, &old, &mended).map(drop)
+        let mut mended = old.mended(txn.snapshot(), &self.catalogs, replay)?;
+        keys::write_catalog(txn, &old, &mut mended).map(drop)
     }
 
     /// Moves the horizon if the retention period has passed over more history. Call it about once

@@ -238,7 +238,7 @@ impl Build {
         });
         let mut catalog = Catalog::clone(&before);
         catalog.put_relation(table);
-        keys::write_catalog(txn, &before, &catalog).map(drop)
+        keys::write_catalog(txn, &before, &mut catalog).map(drop)
     }
 
     fn find(self, catalog: &Catalog) -> Result<(&Table, &Index)> {

@@ -20,6 +20,7 @@ mod indexes;
 mod past_entries;
 mod retype;
 mod roles;
+mod room;
 mod sequences;
 mod truncate;
 mod validate;
@@ -103,7 +104,8 @@ fn with_editor(
 ) -> Result<Outcome> {
     let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
     edit(&mut editor)?;
-    let has_changed = keys::write_catalog(editor.run.txn, before, &editor.catalog)?;
+    let has_changed = keys::write_catalog(editor.run.txn, before, &mut editor.catalog)?;
+    editor.check_size()?;
     let catalog = has_changed.then(|| editor.catalog.uncommitted().into());
     Ok(Outcome { catalog, ..editor.outcome })
 }
@@ -221,12 +223,6 @@ impl Editor<'_, '_> {
         let id = self.new_space()?;
         self.catalog.access_mut(id).owner = self.run.role;
         Ok(id)
-    }
-
-    fn new_space(&mut self) -> Result<Space> {
-        let space = self.catalog.new_space();
-        let parts = "tables, views, indexes and sequence restarts in its whole life";
-        limits::check(space.0 as usize, limits::MAX_SPACE, "a cluster", parts).map(|()| space)
     }
 
     fn definition_binder(&self) -> Binder<'_> {

@@ -136,6 +136,27 @@ fn no_space_is_given_out_whose_oid_would_wrap() {
 }
 
 #[test]
+fn one_role_cannot_take_the_last_spaces() {
+    let cluster = Cluster::with("CREATE ROLE ann");
+    cluster.ok("CREATE ROLE bob");
+    cluster.ok("GRANT CREATE ON SCHEMA public TO ann, bob");
+    let old = CatalogCache::default().of(&cluster.latest()).unwrap();
+    let (mut worn, ann) = (Catalog::clone(&old), old.role_named("ann").unwrap().id);
+    while worn.new_space().0 < 1 << 23 {}
+    while worn.count_late_space(ann) < (1 << 20) - 1 {}
+    let mut open = cluster.begin();
+    for Change { key, value } in worn.changes_since(&old) {
+        open.txn.put(key, value.unwrap()).unwrap();
+    }
+    open.try_commit().unwrap();
+    let run = |role, sql| cluster.nodes[0].run(role, sql).map(drop).map_err(|error| error.code);
+    assert_eq!(run("ann", "CREATE TABLE last (a INT)"), Ok(()));
+    assert_eq!(run("ann", "CREATE TABLE more (a INT)"), Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    assert_eq!(run("bob", "CREATE TABLE more (a INT)"), Ok(()));
+    assert_eq!(run("ann", "DROP TABLE last"), Ok(()));
+}
+
+#[test]
 fn later_drops_are_swept_too_and_each_key_once() {
     let cluster = Cluster::with("CALL daybook.advance_horizon(1)");
     let names = ["a", "b", "c", "d"];
