@@ -9,13 +9,14 @@ mod nested;
 mod read_clause;
 mod respell;
 mod shape;
+mod tokens;
 
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use carried::Carried;
 pub use read_clause::{ReadClause, ReadPoint};
@@ -26,9 +27,6 @@ const DIALECT: PostgreSqlDialect = PostgreSqlDialect {};
 
 /// Above anything that `shape` passes, since the parser may report it as a syntax error.
 const MAX_RECURSION: usize = 3 * MAX_NESTING + MAX_CHAIN;
-
-/// The parser cannot be stopped halfway, so this much is booked before it starts.
-const TOKEN_BYTES: usize = 2 * size_of::<TokenWithSpan>();
 
 /// About what a token adds to the tree. The shortest list has room for four items.
 fn tree_bytes(token: &TokenWithSpan) -> usize {
@@ -64,10 +62,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
             sql.len()
         )));
     }
-    let _room = daybook_memory::book(shape::count_tokens(sql)? * TOKEN_BYTES)?;
-    let tokens = Tokenizer::new(&DIALECT, sql)
-        .tokenize_with_location()
-        .map_err(|error| SqlError::syntax(format!("syntax error: {error}")))?;
+    let tokens = tokens::within_limits(sql)?;
     let mut statements = Vec::new();
     let mut current = Vec::new();
     for token in tokens {

@@ -5,25 +5,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::too_deep;
-use crate::limits::{MAX_CHAIN, MAX_NESTING, MAX_TOKENS};
-
-/// A token takes about a hundred bytes and its tree several hundred, so they are counted before
-/// they are made. The count is rough: a word or a quoted string is one, as is any other byte.
-pub(super) fn count_tokens(sql: &str) -> Result<usize> {
-    let (mut count, mut in_word, mut in_string) = (0, false, false);
-    for byte in sql.bytes() {
-        let is_word = byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
-        count += usize::from(!(in_string || is_word && in_word));
-        in_string ^= byte == b'\'';
-        in_word = is_word;
-    }
-    if count > MAX_TOKENS {
-        return Err(SqlError::limit(format!(
-            "the statement has more than {MAX_TOKENS} words, signs and spaces; split it or use COPY"
-        )));
-    }
-    Ok(count)
-}
+use crate::limits::{MAX_CHAIN, MAX_NESTING};
 
 /// What is inside one pair of brackets, or between CASE and END.
 #[derive(Default)]

@@ -19,6 +19,7 @@ use crate::{Result, SqlError, Value};
 /// How many compiled patterns each thread keeps.
 const CACHED_PATTERNS: usize = 16;
 const MAX_PATTERN_BYTES: usize = 64 << 10;
+const MAX_SEARCH_BYTES: usize = 256 << 20;
 
 /// `FIRST`, here and below, says that patterns are under [`crate::Reading::First`].
 pub(super) fn register<const FIRST: bool>(r: &mut Scalars) {
@@ -173,10 +174,16 @@ fn compile(translation: &Translation, kind: MatchKind) -> Result<Regex> {
     let (mut builder, options) =
         (Regex::builder(), syntax::Config::new().dot_matches_new_line(true));
     builder.syntax(options).configure(Regex::config().match_kind(kind));
-    builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
+    let regex = builder.build(&translation.syntax).map_err(|error| match error.syntax_error() {
         Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
         None => invalid("it is too complex"),
-    })
+    })?;
+    // A search keeps the place of every group for every state, and allocates that at once.
+    if regex.captures_len() * regex.memory_usage() > MAX_SEARCH_BYTES {
+        return Err(SqlError::limit("the pattern has too many groups for its size")
+            .with_hint("Write (?:...) for a group whose text is not needed."));
+    }
+    Ok(regex)
 }
 
 fn is_match<const FIRST: bool>(text: &str, pattern: &str, flags: Option<&str>) -> Result<bool> {
