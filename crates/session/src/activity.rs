@@ -54,4 +54,4 @@ impl Activity {
     }
 }
 
-const MAX_KEPT_BYTES: usize = 1 << 20;
+const MAX_KEPT_BYTES: usize = 32 << 10;

@@ -21,6 +21,7 @@ use crate::activity::Activity;
 use crate::holdings::SessionHoldings;
 use crate::lockout::Admission;
 use crate::permit::Standing;
+use crate::pins::Pins;
 use crate::witness::Unsent;
 use crate::{Engine, errors};
 
@@ -47,6 +48,7 @@ pub(crate) struct Caller {
     /// What the current statement may still wait.
     pub waits: WaitBudget,
     pub holdings: SessionHoldings,
+    pub pins: Pins,
     /// Set by a cancel request, and cleared by an error or once the session has been idle.
     pub is_canceled: AtomicBool,
     canceled: Notify,
@@ -198,6 +200,7 @@ impl Engine {
                     key: CancelKey { session, secret: rand::random() },
                     waits: WaitBudget::default(),
                     holdings: SessionHoldings::default(),
+                    pins: Pins::default(),
                     is_canceled: AtomicBool::new(false),
                     canceled: Notify::new(),
                     is_terminated: AtomicBool::new(false),

@@ -20,7 +20,6 @@ use crate::holdings::Holdings;
 use crate::plans::Sources;
 use crate::settings::Settings;
 use crate::threads::Threads;
-use crate::transaction::Budget;
 use crate::turnstile::Turnstiles;
 use crate::{CancelKey, Stats};
 
@@ -37,7 +36,17 @@ pub struct Options {
     pub transaction_memory_bytes: usize,
     /// What all sessions' cursors, portals and unread rows may take together.
     pub cursor_memory_bytes: usize,
-    /// An open transaction keeps old files from being deleted, so it may not idle for ever.
+    /// The same for the texts of their prepared statements and scripts, and their settings.
+    pub statement_memory_bytes: usize,
+    /// The same for long messages, from their first byte until they have been answered.
+    pub message_memory_bytes: usize,
+    /// What is kept of small trees and plans. Large ones have as much again.
+    pub plan_memory_bytes: usize,
+    /// How much of the store's flushed tails open cursors and transactions may keep alive.
+    pub pinned_memory_bytes: u64,
+    /// The same for its old files, beyond twice the store's size.
+    pub pinned_disk_bytes: u64,
+    /// An open transaction holds locks and memory, so it may not idle for ever.
     pub max_idle_in_transaction: Duration,
     /// How long a request id is remembered, by the log's clock.
     pub request_id_lifetime: Duration,
@@ -66,6 +75,11 @@ impl Default for Options {
             limits: Limits::default(),
             transaction_memory_bytes: 2 << 30,
             cursor_memory_bytes: 1 << 30,
+            statement_memory_bytes: 1 << 30,
+            message_memory_bytes: 1 << 30,
+            plan_memory_bytes: 128 << 20,
+            pinned_memory_bytes: 2 << 30,
+            pinned_disk_bytes: 4 << 30,
             max_idle_in_transaction: Duration::from_secs(3600),
             request_id_lifetime: Duration::from_secs(30 * 86_400),
             receipt_key: None,
@@ -97,7 +111,6 @@ pub(crate) struct Shared {
     pub turnstiles: Turnstiles,
     pub threads: Threads,
     pub holdings: Holdings,
-    pub transaction_memory: Budget,
     pub counts: Counts,
     pub read_log: ReadLog,
     /// Whether the last short read's commit point was the position that it had begun at.
@@ -122,12 +135,11 @@ impl Engine {
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
             catalogs: CatalogCache::default(),
-            sources: Sources::new(options.limits),
+            sources: Sources::new(options.limits, options.plan_memory_bytes),
             callers: Callers::default(),
             turnstiles: Turnstiles::default(),
             threads: Threads::new(options.max_long_statements),
-            holdings: Holdings::default(),
-            transaction_memory: Budget::new(options.transaction_memory_bytes),
+            holdings: Holdings::new(&options),
             counts: Counts::default(),
             read_log: ReadLog::new(options.name.clone(), folder, options.read_log_bytes),
             projection,

@@ -1,61 +1,114 @@
-//! The memory that sessions hold between their statements, in cursors, portals and unsent rows.
+//! The memory that sessions hold outside a running statement.
 //!
-//! A session, a role and the projection each have a limit, so whoever holds much is refused first.
+//! Each kind has a [`Pool`], so whoever holds much is refused first. A little of each is assured to
+//! every session, so that small work goes on while its own role is at a limit.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use daybook_catalog::RoleId;
-use daybook_lock::Mutex;
-use daybook_value::{Result, SqlError};
-use foldhash::HashMap;
+use daybook_value::Result;
+use tokio::time::{Instant, sleep};
 
 use crate::caller::Caller;
+use crate::pool::{Pool, Share};
+use crate::{Options, Session};
 
 /// Enough to stream one result. It is never refused, and counts for no one else.
-const ASSURED_BYTES: usize = 2 << 20;
+const ASSURED_ROW_BYTES: usize = 2 << 20;
+/// The same for a transaction, a message, a script, and a session's statements and settings.
+pub(crate) const ASSURED_BYTES: usize = 256 << 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Invariant: each figure is the sum of the pooled [`Claim`]s that it covers.
-#[derive(Default)]
-pub(crate) struct Holdings(Mutex<(usize, HashMap<RoleId, usize>)>);
+pub(crate) struct Holdings {
+    cursors: Pool,
+    pub statements: Pool,
+    messages: Pool,
+    transactions: Pool,
+}
+
+impl Holdings {
+    pub fn new(options: &Options) -> Self {
+        let later = "Try later, or on another projection.";
+        Self {
+            cursors: Pool::new(
+                "cursors, portals and unread rows",
+                "Close some, or read them first.",
+                options.cursor_memory_bytes,
+            ),
+            statements: Pool::new(
+                "prepared statements, scripts and settings",
+                "Deallocate some, or send shorter ones.",
+                options.statement_memory_bytes,
+            ),
+            messages: Pool::new("long messages", later, options.message_memory_bytes),
+            transactions: Pool::new("open transactions", later, options.transaction_memory_bytes),
+        }
+    }
+}
+
+impl Caller {
+    /// Grows `share` to cover a transaction that holds `bytes`, or refuses and changes nothing.
+    pub fn cover_transaction(&self, share: &mut Share, bytes: usize) -> Result<()> {
+        let pool = &self.engine.0.holdings.transactions;
+        pool.cover(share, self.role, bytes.saturating_sub(ASSURED_BYTES))
+    }
+}
+
+impl Session {
+    /// Makes `share` cover a message of `bytes` before it is read. Others are soon done with
+    /// theirs, so it waits for room, up to the wait limit.
+    pub async fn make_room(&self, share: &mut Share, bytes: usize) -> Result<()> {
+        if bytes <= ASSURED_BYTES {
+            *share = Share::default();
+            return Ok(());
+        }
+        let (caller, end) = (self.caller(), Instant::now() + self.settings().wait_limit);
+        let pool = &caller.engine.0.holdings.messages;
+        while pool.cover(share, caller.role, bytes).is_err() {
+            // Two that waited with what they had before could each be in the other's way.
+            *share = Share::default();
+            if Instant::now() >= end {
+                return pool.cover(share, caller.role, bytes);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        pool.set(share, caller.role, bytes);
+        Ok(())
+    }
+
+    /// Counts output until its client has taken it. That is too late to refuse it, so it counts
+    /// against both of the pools that allow a role more such results.
+    pub fn hold_output(&self, bytes: usize) -> [Share; 2] {
+        let (caller, bytes) = (self.caller(), bytes.saturating_sub(ASSURED_ROW_BYTES));
+        let Holdings { cursors, transactions, .. } = &caller.engine.0.holdings;
+        [cursors, transactions].map(|pool| pool.take(caller.role, bytes))
+    }
+}
 
 /// The sum of one session's [`Claim`]s.
 #[derive(Default)]
 pub(crate) struct SessionHoldings(AtomicUsize);
 
-/// Counts until it is dropped.
+/// The memory of a cursor, a portal or unread rows. It counts until it is dropped.
 pub struct Claim {
     caller: Arc<Caller>,
     bytes: usize,
-    is_pooled: bool,
+    share: Share,
 }
 
 impl Claim {
     /// A limit refuses once it has been reached, so one large row always fits.
     pub(crate) fn new(caller: &Arc<Caller>, bytes: usize) -> Result<Self> {
         let held = caller.holdings.0.fetch_add(bytes, Relaxed);
-        let mut claim = Self { caller: Arc::clone(caller), bytes, is_pooled: false };
-        if held + bytes <= ASSURED_BYTES {
-            return Ok(claim);
+        let mut claim = Self { caller: Arc::clone(caller), bytes, share: Share::default() };
+        if held + bytes > ASSURED_ROW_BYTES {
+            let pool = &caller.engine.0.holdings.cursors;
+            pool.check_session(held)?;
+            pool.check(caller.role)?;
+            pool.set(&mut claim.share, caller.role, bytes);
         }
-        let (all, by_role) = &mut *caller.engine.0.holdings.0.lock();
-        let (limit, of_role) =
-            (caller.engine.0.options.cursor_memory_bytes, by_role.entry(caller.role).or_default());
-        for (holder, held, limit) in [
-            ("a session's", held, limit / 4),
-            ("a role's", *of_role, limit / 4 * 3),
-            ("a projection's", *all, limit),
-        ] {
-            if held >= limit {
-                let message = format!(
-                    "{holder} cursors, portals and unread rows may take {} MiB",
-                    limit >> 20
-                );
-                return Err(SqlError::limit(message).with_hint("Close some, or read them first."));
-            }
-        }
-        (*all, *of_role, claim.is_pooled) = (*all + bytes, *of_role + bytes, true);
         Ok(claim)
     }
 }
@@ -63,10 +116,5 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.caller.holdings.0.fetch_sub(self.bytes, Relaxed);
-        if self.is_pooled {
-            let (all, by_role) = &mut *self.caller.engine.0.holdings.0.lock();
-            *all -= self.bytes;
-            *by_role.entry(self.caller.role).or_default() -= self.bytes;
-        }
     }
 }

@@ -56,7 +56,8 @@ impl Engine {
             }
         };
         let read_log = self.0.read_log.deliver(&self.0.projection, &self.0.catalogs);
-        tokio::join!(read_log, retention, leftovers, sweeps, self.end_locked_out_sessions());
+        let (lockouts, pins) = (self.end_locked_out_sessions(), self.limit_pins());
+        tokio::join!(read_log, retention, leftovers, sweeps, lockouts, pins);
     }
 
     async fn delete_leftovers(&self) -> Result<()> {

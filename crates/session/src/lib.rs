@@ -9,6 +9,7 @@
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
 //! - `fate` keeps what became of a commit until its client has been told. Every error consults it.
+//! - `holdings` bounds what sessions keep, `derived` their trees and plans, and `pins` their snapshots.
 //! - `host` gives a statement the system tables, and the functions that ask about the session.
 //! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
 //!
@@ -20,6 +21,7 @@ mod budget;
 mod caller;
 mod copy;
 mod counts;
+mod derived;
 mod description;
 mod engine;
 mod errors;
@@ -34,7 +36,9 @@ mod outcome;
 mod pass;
 mod past_insert;
 mod permit;
+mod pins;
 mod plans;
+mod pool;
 mod position;
 mod request;
 mod script;
@@ -65,6 +69,7 @@ pub use holdings::Claim;
 pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
 pub use pass::Pass;
+pub use pool::Share;
 pub use position::TrueAt;
 pub use script::{has_copy, lacks_commit};
 pub use session::{Freshness, Moment, Session, Then, TransactionStatus};

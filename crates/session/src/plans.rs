@@ -1,36 +1,36 @@
 //! Parsed statements and their plans, shared by every session.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_lock::RwLock;
+use daybook_lock::Mutex;
 use daybook_memory::Account;
-use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ast};
+use daybook_query::{Binder, Bound, Limits, OutputColumn, Parsed, ReadClause, ast};
 use daybook_value::{Result, SqlError, Type};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::derived::{Derived, Keeper};
 use crate::host::WatchedNames;
 use crate::permit::Needs;
+use crate::pool::Share;
 use crate::{Column, Layout, Outcome, Rows, Tag, syntax};
 
-/// About what a byte of SQL takes once it is a tree and a plan.
-const MEMORY_PER_SQL_BYTE: usize = 150;
-const CACHE_BYTES: u64 = 128 << 20;
-/// Catalog versions that one statement keeps a plan for. Auditors read several at once.
-const PLANS_PER_SOURCE: usize = 16;
+/// For the statements' texts. Their trees and plans are the [`Keeper`]'s.
+const CACHE_BYTES: u64 = 32 << 20;
+/// A longer statement seldom comes again.
+const MAX_CACHED_SQL_BYTES: usize = 256 << 10;
 /// Longer statements are not parsed or planned on a thread that serves other sessions.
 pub const LONG_SQL_BYTES: usize = 8 << 10;
 
-/// One statement's text and tree.
+/// One statement's text, and what is always known of it.
 pub struct Source {
     pub sql: Box<str>,
-    pub parsed: Parsed,
+    pub at: Option<ReadClause>,
     pub outline: syntax::Outline,
     pub is_write: bool,
+    is_insert: bool,
     /// It is a query with `FOR UPDATE`.
     pub locks_rows: bool,
     pub is_shared: bool,
@@ -38,27 +38,10 @@ pub struct Source {
     pub has_parameter_as_key: bool,
     declared: Vec<Option<Type>>,
     limits: Limits,
-    /// Oldest first.
-    plans: RwLock<Vec<(Arc<Planned>, Surplus)>>,
-}
-
-/// What a kept plan takes beyond what its text suggests, as when it expands views.
-struct Surplus(usize);
-
-static SURPLUS_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-impl Surplus {
-    /// `None` if all the plans' surpluses would be more than the cache itself.
-    fn take(bytes: usize) -> Option<Self> {
-        let grown = |all: usize| Some(all + bytes).filter(|&all| all as u64 <= CACHE_BYTES);
-        SURPLUS_BYTES.fetch_update(Relaxed, Relaxed, grown).ok().map(|_| Self(bytes))
-    }
-}
-
-impl Drop for Surplus {
-    fn drop(&mut self) {
-        SURPLUS_BYTES.fetch_sub(self.0, Relaxed);
-    }
+    derived: Arc<Derived>,
+    keeper: Arc<Keeper>,
+    /// Held by the sessions that have given it a name.
+    share: Mutex<Weak<Share>>,
 }
 
 /// A statement bound against one catalog. It depends on no role or setting.
@@ -120,26 +103,30 @@ struct ByMemory;
 
 impl Weighter<Key, Arc<Source>> for ByMemory {
     fn weight(&self, _: &Key, source: &Arc<Source>) -> u64 {
-        source.memory_bytes() as u64
+        (source.sql.len() + source.memory_bytes()) as u64
     }
 }
 
-pub struct Sources(Cache<Key, Arc<Source>, ByMemory>, Limits);
+pub struct Sources(Cache<Key, Arc<Source>, ByMemory>, Limits, Arc<Keeper>);
 
 impl Sources {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, plan_bytes: usize) -> Self {
         // Few shards, because a statement that is larger than a shard is not kept.
         let mut options = quick_cache::OptionsBuilder::new();
         options.shards(4).estimated_items_capacity(4096).weight_capacity(CACHE_BYTES);
         let options = options.build().expect("the cache's options are complete");
-        Self(Cache::with_options(options, ByMemory, Default::default(), Default::default()), limits)
+        let cache = Cache::with_options(options, ByMemory, Default::default(), Default::default());
+        Self(cache, limits, Arc::new(Keeper::new(plan_bytes)))
     }
 
     /// `sql` is one statement. `Unknown` in `declared` leaves a type to be inferred.
     pub fn get(&self, sql: &str, declared: &[Type]) -> Result<Arc<Source>> {
-        let parse = |is_shared| Source::parse(sql, declared, is_shared, self.1).map(Arc::new);
+        let parse = |is_shared| Source::parse(sql, declared, is_shared, self).map(Arc::new);
         if !syntax::is_shareable(sql) {
             return parse(false);
+        }
+        if sql.len() > MAX_CACHED_SQL_BYTES {
+            return parse(true);
         }
         let key = (sql.into(), declared.to_vec());
         if let Some(source) = self.0.get(&key) {
@@ -150,35 +137,55 @@ impl Sources {
 }
 
 impl Source {
-    fn parse(sql: &str, declared: &[Type], is_shared: bool, limits: Limits) -> Result<Self> {
-        let [parsed] = limits
-            .account()
-            .charge(|| daybook_query::parse(sql))?
-            .try_into()
-            .map_err(|_| SqlError::syntax("expected one statement"))?;
+    fn parse(sql: &str, declared: &[Type], is_shared: bool, sources: &Sources) -> Result<Self> {
+        let Sources(_, limits, keeper) = sources;
+        let (Parsed { statement, at }, tree_bytes) = parse_one(sql, *limits)?;
         let mut declared = declared.iter().map(|&ty| (ty != Type::Unknown).then_some(ty)).collect();
-        if let Some(clause) = &parsed.at {
+        if let Some(clause) = &at {
             clause.declare(&mut declared);
         }
-        let is_write = daybook_write::is_write(&parsed.statement);
-        let locks_rows =
-            matches!(&parsed.statement, ast::Statement::Query(query) if !query.locks.is_empty());
-        Ok(Self {
-            locks_rows,
+        let source = Self {
+            locks_rows: matches!(&statement, ast::Statement::Query(it) if !it.locks.is_empty()),
             sql: sql.into(),
-            has_parameter_as_key: syntax::has_parameter_as_key(&parsed.statement),
-            parsed,
+            has_parameter_as_key: syntax::has_parameter_as_key(&statement),
+            at,
             outline: syntax::Outline::of(sql),
-            is_write,
+            is_write: daybook_write::is_write(&statement),
+            is_insert: daybook_write::is_insert(&statement),
             is_shared,
             declared,
-            limits,
-            plans: RwLock::default(),
-        })
+            limits: *limits,
+            derived: Arc::default(),
+            keeper: Arc::clone(keeper),
+            share: Mutex::default(),
+        };
+        keeper.keep_tree(&source.derived, Arc::new(statement), tree_bytes);
+        Ok(source)
     }
 
+    /// Without its tree and its plans.
     pub fn memory_bytes(&self) -> usize {
-        self.sql.len() * MEMORY_PER_SQL_BYTE + 4096
+        let parts = self.sql.len() + self.outline.memory_bytes() + size_of_val(&self.declared[..]);
+        size_of::<Self>() + size_of::<Derived>() + parts
+    }
+
+    /// The one share that covers it, which `take` makes if nobody holds one.
+    pub fn share(&self, take: impl FnOnce(usize) -> Share) -> Arc<Share> {
+        let mut known = self.share.lock();
+        let share = known.upgrade().unwrap_or_else(|| Arc::new(take(self.memory_bytes())));
+        *known = Arc::downgrade(&share);
+        share
+    }
+
+    /// It is parsed again if it has been evicted.
+    fn tree(&self) -> Result<Arc<ast::Statement>> {
+        if let Some(tree) = self.derived.tree() {
+            return Ok(tree);
+        }
+        let (parsed, bytes) = parse_one(&self.sql, self.limits)?;
+        let tree = Arc::new(parsed.statement);
+        self.keeper.keep_tree(&self.derived, Arc::clone(&tree), bytes);
+        Ok(tree)
     }
 
     /// The parameters' types, as far as they are known without a catalog.
@@ -193,12 +200,10 @@ impl Source {
     }
 
     fn cached_plan(&self, catalog: &Catalog) -> Option<Arc<Planned>> {
-        let (plans, definitions_id) = (self.plans.read(), catalog.definitions_id());
-        let fits = |plan: &&Arc<Planned>| {
-            plan.definitions_id == definitions_id
+        self.derived.plan(|plan| {
+            plan.definitions_id == catalog.definitions_id()
                 && plan.whole_version.is_none_or(|version| version == catalog.version())
-        };
-        plans.iter().rev().map(|(plan, _)| plan).find(fits).cloned()
+        })
     }
 
     /// It may take long.
@@ -220,32 +225,32 @@ impl Source {
     }
 
     fn new_plan(&self, catalog: &Arc<Catalog>, account: &Account) -> Result<Arc<Planned>> {
-        let planned = Arc::new(account.charge(|| self.bind(catalog, None))?);
-        if catalog.version() != Position::UNCOMMITTED
-            && let Some(surplus) =
-                Surplus::take(account.bytes().saturating_sub(self.memory_bytes()))
-        {
-            let mut plans = self.plans.write();
-            if plans.len() >= PLANS_PER_SOURCE {
-                plans.remove(0);
-            }
-            plans.push((Arc::clone(&planned), surplus));
+        let tree = self.tree()?;
+        let planned = Arc::new(account.charge(|| self.bind(&tree, catalog, None))?);
+        if catalog.version() != Position::UNCOMMITTED {
+            self.keeper.keep_plan(&self.derived, &planned, (account.bytes(), catalog));
         }
         Ok(planned)
     }
 
     /// Whether `AS OF` in its text would be about a query inside a write.
     pub fn is_insert_with_clause(&self) -> bool {
-        self.parsed.at.is_some() && daybook_write::is_insert(&self.parsed.statement)
+        self.at.is_some() && self.is_insert
     }
 
     /// The plan of such an insert. It is not kept, and may take long.
     pub fn plan_from_past(&self, catalog: &Arc<Catalog>, past: &Catalog) -> Result<Arc<Planned>> {
-        self.limits.account().charge(|| self.bind(catalog, Some(past))).map(Arc::new)
+        let tree = self.tree()?;
+        self.limits.account().charge(|| self.bind(&tree, catalog, Some(past))).map(Arc::new)
     }
 
-    fn bind(&self, catalog: &Arc<Catalog>, past: Option<&Catalog>) -> Result<Planned> {
-        let (statement, declared) = (&self.parsed.statement, self.declared.clone());
+    fn bind(
+        &self,
+        statement: &ast::Statement,
+        catalog: &Arc<Catalog>,
+        past: Option<&Catalog>,
+    ) -> Result<Planned> {
+        let declared = self.declared.clone();
         let (plan, parameters, columns): (_, Vec<Type>, Option<Arc<[Column]>>);
         let names = WatchedNames::default();
         let needs;
@@ -273,7 +278,7 @@ impl Source {
             Plan::Read(read) => &read.bound,
             Plan::Write(write) => write.bound(),
         };
-        self.parsed.at.as_ref().map_or(Ok(()), |clause| clause.check_mentions(bound))?;
+        self.at.as_ref().map_or(Ok(()), |clause| clause.check_mentions(bound))?;
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
         let uses_names = bound.uses_names
@@ -293,6 +298,16 @@ impl Source {
             columns,
         })
     }
+}
+
+/// One statement, and the memory that its tree takes.
+fn parse_one(sql: &str, limits: Limits) -> Result<(Parsed, usize)> {
+    let account = limits.account();
+    let [parsed] = account
+        .charge(|| daybook_query::parse(sql))?
+        .try_into()
+        .map_err(|_| SqlError::syntax("expected one statement"))?;
+    Ok((parsed, account.bytes().max(sql.len())))
 }
 
 pub fn to_columns(outputs: &[OutputColumn]) -> Arc<[Column]> {

@@ -29,6 +29,8 @@ pub(crate) struct Prepared {
     /// The version of the catalog that gave `parameters`, if that may have been out of date.
     pub unconfirmed: Option<Position>,
     pub told: Mutex<Told>,
+    /// The memory of its action, if that is a command.
+    pub command_bytes: usize,
 }
 
 /// The descriptions of a statement, or of any of its portals, that the client has been sent.
@@ -48,7 +50,15 @@ impl Prepared {
         description: Result<Option<Arc<[Column]>>>,
     ) -> Self {
         let (freshness, told) = (Freshness::Local, Mutex::default());
-        Self { action, parameters, description, freshness, unconfirmed: None, told }
+        Self {
+            action,
+            parameters,
+            description,
+            freshness,
+            unconfirmed: None,
+            told,
+            command_bytes: 0,
+        }
     }
 }
 
@@ -69,6 +79,15 @@ impl Statement {
         description: Result<Option<Arc<[Column]>>>,
     ) -> Self {
         Self(Arc::new(Prepared::new(action, parameters, description)))
+    }
+
+    pub(crate) fn of_command(
+        (command, command_bytes): (Command, usize),
+        parameters: Vec<Type>,
+        columns: Option<Arc<[Column]>>,
+    ) -> Self {
+        let prepared = Prepared::new(Action::Command(command), parameters, Ok(columns));
+        Self(Arc::new(Prepared { command_bytes, ..prepared }))
     }
 
     pub fn parameters(&self) -> &[Type] {
@@ -129,12 +148,17 @@ impl Statement {
         })
     }
 
-    /// An estimate, counting what it shares with other sessions.
+    /// What it takes besides [`Statement::memory_bytes`].
+    pub(crate) fn own_bytes(&self) -> usize {
+        size_of::<Prepared>() + size_of_val(self.parameters())
+    }
+
+    /// Of its text or data, which it may share with other sessions.
     pub(crate) fn memory_bytes(&self) -> usize {
         match &self.0.action {
             Action::Planned(source) => source.memory_bytes(),
             Action::Load { data, .. } => data.len(),
-            Action::Command(_) => 0,
+            Action::Command(_) => self.0.command_bytes,
         }
     }
 }

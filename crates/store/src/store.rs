@@ -138,7 +138,7 @@ impl Shared {
         let mut current = self.current.lock();
         let mut segments = current.parts.segments.clone();
         segments.retain(|segment| segment.first > layout.head.tip.position);
-        let parts = Parts { layout, segments };
+        let parts = Parts::new(layout, segments);
         let old = std::mem::replace(&mut current.parts, Arc::new(parts));
         // Freeing segments takes time, so readers should not wait for it.
         drop(current);
@@ -182,7 +182,7 @@ impl Shared {
         if let Some((its_flusher, its_applier, View { head, parts })) = &mut later {
             std::mem::swap(&mut *flusher, its_flusher);
             std::mem::swap(&mut *applier, its_applier);
-            let parts = Arc::new(Parts { layout, segments: parts.segments.clone() });
+            let parts = Arc::new(Parts::new(layout, parts.segments.clone()));
             view = View { head: *head, parts };
         }
         let _old = std::mem::replace(&mut *self.current.lock(), view);
@@ -191,7 +191,7 @@ impl Shared {
 }
 
 fn view_of(layout: Arc<Layout>) -> View {
-    View { head: layout.head, parts: Arc::new(Parts { layout, segments: Vec::new() }) }
+    View { head: layout.head, parts: Arc::new(Parts::new(layout, Vec::new())) }
 }
 
 /// Cloning shares the store.
@@ -254,7 +254,7 @@ impl Store {
         let mut current = self.0.current.lock();
         if let Some(segment) = opened {
             let segments = current.parts.segments.iter().cloned().chain([segment]).collect();
-            current.parts = Arc::new(Parts { layout: current.parts.layout.clone(), segments });
+            current.parts = Arc::new(Parts::new(current.parts.layout.clone(), segments));
         }
         current.head = head;
         Ok(())

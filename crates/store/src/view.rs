@@ -21,6 +21,21 @@ pub struct Parts {
     /// Always that of the manifest on disk when these parts were made.
     pub layout: Arc<Layout>,
     pub segments: Vec<Arc<Segment>>,
+    /// Set if they stand for parts that were let go when the horizon had come to here.
+    pub expired_at: Option<Position>,
+}
+
+impl Parts {
+    pub fn new(layout: Arc<Layout>, segments: Vec<Arc<Segment>>) -> Self {
+        Self { layout, segments, expired_at: None }
+    }
+
+    /// Every read passes here.
+    #[inline]
+    fn check(&self, requested: Position) -> Result<()> {
+        self.expired_at
+            .map_or(Ok(()), |horizon| Err(StoreError::BeforeHorizon { requested, horizon }))
+    }
 }
 
 /// Nothing that a view can read is changed or removed while it, or a cursor from it, lives.
@@ -43,6 +58,16 @@ impl View {
 
     pub fn horizon(&self) -> Position {
         self.head.horizon
+    }
+
+    /// The horizon that had passed it, if it is the view of a [`Snapshot::expired`].
+    pub fn expired_at(&self) -> Option<Position> {
+        self.parts.expired_at
+    }
+
+    /// Whether the two hold the same tail and files.
+    pub fn shares_parts(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.parts, &other.parts)
     }
 
     /// The time of the last entry.
@@ -234,6 +259,7 @@ impl View {
     ) -> Result<Option<Version>> {
         let (sought @ Sought { leads: [lead, _], hash, .. }, at) =
             (Sought::key(key), window.through);
+        self.parts.check(at)?;
         let in_window = |version: Version| (version.position > window.after).then_some(version);
         self.segments(window).for_each(|segment| segment.prefetch_bucket(hash));
         for segment in self.segments(window).rev() {
@@ -254,6 +280,7 @@ impl View {
     }
 
     fn run_sources(&self, range: &KeyRange, window: Window) -> Result<Vec<Box<dyn Source>>> {
+        self.parts.check(window.through)?;
         let mut sources: Vec<Box<dyn Source>> = Vec::new();
         let mut open = |run: &Arc<Run>| {
             let start = range.start.as_slice().max(&run.meta.from);
@@ -297,6 +324,7 @@ impl View {
         position: Position,
         read: impl FnOnce(&[StampRef<'_>]) -> T,
     ) -> Result<T> {
+        self.parts.check(position)?;
         if let Some(segment) = self.parts.segments.iter().rfind(|segment| segment.first <= position)
         {
             return Ok(read(&[segment.stamp(position)]));

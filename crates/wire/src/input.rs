@@ -15,7 +15,7 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A tag, then a length that counts itself.
 const HEADER_BYTES: usize = 5;
 const IDLE_CAPACITY_BYTES: usize = 4096;
-/// A buffer that grew past this is given back once it is empty.
+/// A buffer that grew past this is given back once it is mostly empty.
 const KEPT_CAPACITY_BYTES: usize = 256 << 10;
 
 /// A count of the bytes that the connection had received before some point.
@@ -67,6 +67,12 @@ impl Input {
         self.buffer.get(self.ahead().last().map_or(self.next, |frame| frame.body.end)).copied()
     }
 
+    /// The length that it announces, or 0 until that has come.
+    pub fn unfinished_bytes(&self) -> usize {
+        let start = self.ahead().last().map_or(self.next, |frame| frame.body.end);
+        self.header(start).map_or(0, |(_, length)| length)
+    }
+
     pub fn fields(&self, frame: &Frame) -> Fields<'_> {
         Fields::new(&self.buffer[frame.body.clone()])
     }
@@ -95,8 +101,9 @@ impl Input {
         self.buffer.drain(..done);
         self.next -= done;
         self.dropped += done as u64;
-        if self.buffer.is_empty() && self.buffer.capacity() > KEPT_CAPACITY_BYTES {
-            self.buffer.shrink_to(IDLE_CAPACITY_BYTES);
+        let capacity = self.buffer.capacity();
+        if capacity > KEPT_CAPACITY_BYTES && self.buffer.len() < capacity / 4 {
+            self.buffer.shrink_to(IDLE_CAPACITY_BYTES.max(2 * self.buffer.len()));
         }
         // Grows with what arrives, never with what a header announces.
         self.buffer.reserve(IDLE_CAPACITY_BYTES / 2);

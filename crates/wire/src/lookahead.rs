@@ -12,6 +12,8 @@ use crate::input::{Input, Offset};
 
 /// A client that wants an answer sends Flush or Sync. One that sends nothing is served after this.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// These messages hold only a name. Room must be made before a long one is read.
+const LONGEST_BYTES: usize = 64 << 10;
 
 pub fn is_undecided(input: &Input) -> bool {
     let mut whole = input.ahead().map(|frame| frame.tag);
@@ -33,7 +35,8 @@ pub async fn read_on(
     stream: &mut (impl AsyncRead + Unpin),
     keep: Option<Offset>,
 ) {
-    let reading = async { while is_undecided(input) && input.fill(stream, keep).await.is_ok() {} };
+    let may_read = |input: &Input| is_undecided(input) && input.unfinished_bytes() <= LONGEST_BYTES;
+    let reading = async { while may_read(input) && input.fill(stream, keep).await.is_ok() {} };
     tokio::time::timeout(PATIENCE, reading).await.unwrap_or_default();
 }
 

@@ -54,7 +54,7 @@ impl Server {
         let attendance = &self.0.attendance;
         // Boxed so that the login's state is freed, not carried for the life of the connection.
         let admitted = Box::pin(self.0.door.admit(socket, attendance.dismissal())).await;
-        let (stream, input, session) = admitted?;
+        let (stream, input, mut session) = admitted?;
         session.rest();
         let attendee = Arc::new(Attendee::new(attendance.clone()));
         Some(Box::new(Client {

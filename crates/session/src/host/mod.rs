@@ -110,7 +110,7 @@ impl Extensions for WatchedNames {
 /// Whether a query is such as drivers send unasked: of `pg_catalog` alone, and naming no position.
 pub fn is_drivers_query(source: &Source, plan: &ReadPlan) -> bool {
     let (bound, is_catalogs) = (&plan.bound, |id| id >= FIRST_ID || id < TABLES.len() as u32);
-    source.parsed.at.is_none()
+    source.at.is_none()
         && bound.relations.is_empty()
         && !bound.virtual_tables.is_empty()
         && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))

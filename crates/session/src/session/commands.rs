@@ -62,7 +62,7 @@ impl Session {
         self.release().await?;
         Ok(Reply::Done(match command {
             Command::Prepare { name, types, sql } => {
-                self.check_new_statement(name)?;
+                self.check_new_statement(name, sql.len())?;
                 let statement = self.prepare(sql, types, Freshness::Local).await?;
                 self.replace_statement(name, Some(statement));
                 Outcome::of("PREPARE")

@@ -15,11 +15,13 @@ use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statem
 
 const MAX_CURSORS: usize = 100;
 const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
+const UNCOUNTED_TEXT_BYTES: usize = 4096;
 
 pub(super) struct Cursor {
     pub rows: RowStream,
     number: u64,
     life: Life,
+    _claim: Option<Claim>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,10 +43,13 @@ impl Session {
         Ok(self.next_portal - 1)
     }
 
-    /// Counts the arguments of a portal, unless they are small. Keep the claim as long as the call.
-    pub fn claim_arguments(&self, call: &Call) -> Result<Option<Claim>> {
-        let bytes = call.arguments.given().1.iter().map(Value::heap_bytes).sum();
-        (bytes > UNCOUNTED_ARGUMENT_BYTES).then(|| Claim::new(self.caller(), bytes)).transpose()
+    /// Counts what a portal or a cursor keeps besides rows, unless that is small. It may outlive
+    /// its statement and its settings. Keep the claim as long as the call.
+    pub fn claim_portal(&self, name: &str, call: &Call) -> Result<Option<Claim>> {
+        let arguments: usize = call.arguments.given().1.iter().map(Value::heap_bytes).sum();
+        let rest = name.len() + call.statement.memory_bytes() + self.settings().custom_bytes();
+        let is_counted = arguments > UNCOUNTED_ARGUMENT_BYTES || rest > UNCOUNTED_TEXT_BYTES;
+        is_counted.then(|| Claim::new(self.caller(), arguments + rest)).transpose()
     }
 
     /// Counts rows that the client has left for later.
@@ -99,7 +104,8 @@ impl Session {
         }
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
-        self.cursors.insert(name.into(), Cursor { rows, number, life });
+        let _claim = self.claim_portal(name, call)?;
+        self.cursors.insert(name.into(), Cursor { rows, number, life, _claim });
         Ok(Outcome::of("DECLARE CURSOR"))
     }
 

@@ -13,6 +13,7 @@ mod copy_in;
 mod cursors;
 mod early;
 mod label;
+mod named;
 mod prepare;
 mod read;
 mod requests;
@@ -20,6 +21,7 @@ mod retry;
 mod savepoints;
 mod set_show;
 mod simple;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +31,7 @@ use daybook_projection::LastWrite;
 use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
 use daybook_store::Reader;
-use daybook_value::{Context, Result, SqlError, SqlState, Text, Timestamp};
+use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
@@ -46,7 +48,7 @@ use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
-use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, Statement, TrueAt};
+use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, TrueAt};
 
 /// What the client has asked for after a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,9 +99,7 @@ pub struct Session {
     positions: Positions,
     /// The last write, until the next transaction takes it.
     last_write: Option<LastWrite>,
-    statements: HashMap<Text, Statement>,
-    /// Invariant: the sum of the memory of `statements`.
-    statement_bytes: usize,
+    statements: named::Named,
     cursors: HashMap<String, Cursor>,
     /// Cursors and portals are numbered in the order of opening.
     next_portal: u64,
@@ -110,6 +110,7 @@ pub struct Session {
     has_queried: bool,
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
+    next_review: tokio::time::Instant,
     retry: retry::Retry,
     batches: batches::Batches,
 }
@@ -136,14 +137,14 @@ impl Session {
             reported: None,
             positions: Positions::default(),
             last_write: None,
-            statements: HashMap::default(),
-            statement_bytes: 0,
+            statements: Default::default(),
             cursors: HashMap::default(),
             next_portal: 0,
             jobs: 0,
             closed_from: None,
             has_queried: false,
             is_in_script: false,
+            next_review: tokio::time::Instant::now(),
             retry: Default::default(),
             batches: Default::default(),
         }
@@ -181,7 +182,8 @@ impl Session {
     }
 
     /// Call when the client is told that it may send its next request.
-    pub fn rest(&self) {
+    pub fn rest(&mut self) {
+        self.release_unused_memory();
         self.note_told(Replaces::Request);
         self.caller().activity.lock().rest(self.status, &self.scopes.current);
     }

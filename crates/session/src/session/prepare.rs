@@ -9,16 +9,16 @@ use daybook_value::{Result, SqlError, SqlState, Type, Value};
 use super::{Session, TransactionStatus};
 use crate::engine::Shared;
 use crate::errors::is_transient;
+use crate::holdings::ASSURED_BYTES;
 use crate::job::Pace;
 use crate::plans::{LONG_SQL_BYTES, Plan, Planned, Source};
+use crate::pool::Share;
 use crate::statement::{Action, Prepared};
 use crate::syntax::{self, Command, Operand, SettingUse};
 use crate::transaction::Question;
 use crate::witness::Refused;
 use crate::{Call, Column, Expected, Statement};
 
-const MAX_PREPARED_STATEMENTS: usize = 10_000;
-const MAX_PREPARED_BYTES: usize = 1 << 30;
 /// In one script.
 const MAX_STATEMENTS: usize = 100_000;
 
@@ -59,7 +59,7 @@ impl Session {
                 "cannot insert multiple commands into a prepared statement",
             ));
         };
-        if let Some(command) = Command::parse(sql)? {
+        if let Some((command, bytes)) = command_in(self.shared(), sql)? {
             let (mut parameters, columns) =
                 (command_parameters(&command, declared), self.columns_of(&command)?);
             if let Command::Declare { sql, .. } = &command
@@ -71,7 +71,7 @@ impl Session {
                 };
                 parameters = self.with_text(sql, count).await?;
             }
-            return Ok(Statement::new(Action::Command(command), parameters, Ok(columns)));
+            return Ok(Statement::of_command((command, bytes), parameters, columns));
         }
         self.resume()?;
         self.has_queried = true;
@@ -87,7 +87,7 @@ impl Session {
         freshness: Freshness,
     ) -> Result<Prepared> {
         // A statement that names its position may have to work while the log is away.
-        let names_position = source.parsed.at.is_some() || self.settings().as_of.is_some();
+        let names_position = source.at.is_some() || self.settings().as_of.is_some();
         let is_local = freshness == Freshness::Local || names_position || !source.is_shared;
         let older = self.snapshot_catalog().filter(|_| !source.is_write && !names_position);
         let mut planned = match &older {
@@ -200,7 +200,7 @@ impl Session {
         fits_today: bool,
         freshness: Freshness,
     ) -> Option<Result<Arc<Planned>>> {
-        let point = match &source.parsed.at {
+        let point = match &source.at {
             Some(clause) => clause.resolve(&[], &self.context()).ok(),
             None => self.settings().as_of.map(ReadPoint::AsOf),
         };
@@ -273,7 +273,7 @@ impl Session {
         let is_past = |it: &ReadClause| {
             !matches!(it.resolve(&arguments, &context), Ok(ReadPoint::AtLeast(_)))
         };
-        self.settings().as_of.is_some() || source.parsed.at.as_ref().is_some_and(is_past)
+        self.settings().as_of.is_some() || source.at.as_ref().is_some_and(is_past)
     }
 
     /// Takes today's answer to a question about the schema. An error inside a transaction is one
@@ -309,16 +309,25 @@ impl Session {
 
     /// Reads a whole script before any of it runs. Names in it are looked up only as it runs.
     pub async fn parse_script(&mut self, script: &str) -> Result<Vec<Call>> {
-        self.with_text(script, |shared, script| {
+        let role = self.caller().role;
+        let parsed = self.with_text(script, move |shared, script| {
             if syntax::split(script).nth(MAX_STATEMENTS).is_some() {
                 let message = format!("a script may have at most {MAX_STATEMENTS} statements");
                 return Err(SqlError::limit(message));
             }
-            syntax::split(script).map(|sql| unprepared(shared, sql)).collect()
-        })
-        .await
-        .inspect(|calls: &Vec<Call>| self.is_in_script = calls.len() > 1)
-        .inspect_err(|_| self.at_fault = Some(Refused::text(script)))
+            let (mut calls, mut share, mut bytes) = (Vec::new(), Share::default(), 0);
+            for sql in syntax::split(script) {
+                let call = calls.push_mut(unprepared(shared, sql)?);
+                bytes += size_of::<Call>() + call.statement.own_bytes() + call.memory_bytes();
+                let counted = bytes.saturating_sub(ASSURED_BYTES).next_multiple_of(ASSURED_BYTES);
+                shared.holdings.statements.cover(&mut share, role, counted)?;
+            }
+            Ok((calls, share))
+        });
+        let parsed = parsed.await.inspect_err(|_| self.at_fault = Some(Refused::text(script)));
+        let (calls, share) = parsed?;
+        (self.is_in_script, self.statements.script) = (calls.len() > 1, share);
+        Ok(calls)
     }
 
     /// The columns that a call would give now.
@@ -355,69 +364,31 @@ impl Session {
         };
         Ok(planned.expect("a patient job always plans").columns.clone())
     }
-
-    pub fn statement(&self, name: &str) -> Result<Statement> {
-        self.statements.get(name).cloned().ok_or_else(|| {
-            let message = format!("prepared statement \"{name}\" does not exist");
-            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
-        })
-    }
-
-    /// Checks that a name is free, and that there is room for it.
-    pub fn check_new_statement(&self, name: &str) -> Result<()> {
-        if self.statements.contains_key(name) {
-            let message = format!("prepared statement \"{name}\" already exists");
-            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
-        }
-        let is_full = self.statements.len() >= MAX_PREPARED_STATEMENTS
-            || self.statement_bytes >= MAX_PREPARED_BYTES;
-        if is_full && !name.is_empty() {
-            let message = format!(
-                "a session may keep {MAX_PREPARED_STATEMENTS} prepared statements, in {} MiB",
-                MAX_PREPARED_BYTES >> 20
-            );
-            return Err(SqlError::limit(message));
-        }
-        Ok(())
-    }
-
-    /// Gives a name its statement, or none, and returns the one that it had.
-    pub fn replace_statement(
-        &mut self,
-        name: &str,
-        statement: Option<Statement>,
-    ) -> Option<Statement> {
-        self.statement_bytes += statement.as_ref().map_or(0, Statement::memory_bytes);
-        let before = match statement {
-            Some(statement) => self.statements.insert(name.into(), statement),
-            None => self.statements.remove(name),
-        };
-        self.statement_bytes -= before.as_ref().map_or(0, Statement::memory_bytes);
-        before
-    }
-
-    pub(super) fn forget_named_statements(&mut self) {
-        self.statements.retain(|name, _| name.is_empty());
-        self.statement_bytes = self.statements.values().map(Statement::memory_bytes).sum();
-    }
 }
 
 /// A call of one statement that has no parameters of its own.
 pub(super) fn unprepared(shared: &Shared, sql: &str) -> Result<Call> {
+    if let Some(command) = command_in(shared, sql)? {
+        let command = Statement::of_command(command, Vec::new(), None);
+        return Ok(Call::new(command, Vec::new()));
+    }
+    let (source, types, arguments) =
+        match syntax::lift(sql).and_then(|lifted| Some((shareable(shared, &lifted)?, lifted))) {
+            Some((source, lifted)) => (source, lifted.types, lifted.arguments),
+            None => (shared.sources.get(sql, &[])?, Vec::new(), Vec::new()),
+        };
+    Ok(Call::new(Statement::new(Action::Planned(source), types, Ok(None)), arguments))
+}
+
+/// The command that this is, if any, and the memory that it takes.
+fn command_in(shared: &Shared, sql: &str) -> Result<Option<(Command, usize)>> {
     if sql.len() > daybook_query::limits::MAX_STATEMENT_BYTES {
         // The parser words the refusal.
         daybook_query::tokenize(sql)?;
     }
-    let (action, types, arguments) = match Command::parse(sql)? {
-        Some(command) => (Action::Command(command), Vec::new(), Vec::new()),
-        None => {
-            match syntax::lift(sql).and_then(|lifted| Some((shareable(shared, &lifted)?, lifted))) {
-                Some((source, lifted)) => (Action::Planned(source), lifted.types, lifted.arguments),
-                None => (Action::Planned(shared.sources.get(sql, &[])?), Vec::new(), Vec::new()),
-            }
-        }
-    };
-    Ok(Call::new(Statement::new(action, types, Ok(None)), arguments))
+    let account = shared.options.limits.account();
+    let command = account.charge(|| Command::parse(sql))?;
+    Ok(command.map(|command| (command, account.bytes().max(sql.len()))))
 }
 
 /// A long query gains little from a shared plan, so it keeps its literals.

@@ -64,7 +64,7 @@ impl Session {
     /// The position that a call asks for, by its own clause or else by the settings.
     pub(super) fn read_point(&mut self, call: &Call) -> Result<Option<ReadPoint>> {
         let clause = match call.action() {
-            Action::Planned(source) => source.parsed.at.as_ref(),
+            Action::Planned(source) => source.at.as_ref(),
             _ => None,
         };
         let settings = self.settings_of(call);
@@ -184,11 +184,13 @@ impl Session {
         let copy = query.job.call.copy.as_deref().filter(|_| plan.explain.is_none());
         let packer = copy.map(|copy| CopyEncoder::new(copy.clone(), layout.clone())).transpose()?;
         let job = query.job.clone();
+        let pin = job.caller.pins.add(query.snapshot.view());
         let source = stream::Source {
             is_repeatable: plan.is_repeatable(),
             is_packed: packer.is_some(),
             digest: None,
             query: Box::new(move |is_resumed, sink| {
+                let _held_with_the_snapshot = &pin;
                 query.run(Pace::Patient, (packer.as_ref(), is_resumed), sink).map(drop)
             }),
         };

@@ -22,6 +22,7 @@ impl Session {
             self.set_mode(Some(value.map_or(Ok(default), boolean)?), true)?;
             return Ok(Outcome::of(tag));
         }
+        self.make_room_for_setting(name, value.unwrap_or_default())?;
         self.scopes.change(is_local, |settings| match value {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.baseline),

@@ -1,6 +1,7 @@
 //! A session's settings, and how transactions undo changes to them.
 
 mod known;
+mod size;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ pub struct Settings {
     texts: Arc<Vec<Text>>,
     /// The application's own, whose names have a dot.
     custom: Arc<BTreeMap<String, Text>>,
+    /// Invariant: the sum of the sizes of those.
+    custom_bytes: usize,
     pub zone: TimeZone,
     pub request_id: Text,
     pub reason: Text,
@@ -47,6 +50,7 @@ impl Default for Settings {
         let mut settings = Self {
             texts: Arc::new(KNOWN.iter().map(|known| Text::new_static(known.default)).collect()),
             custom: Arc::default(),
+            custom_bytes: 0,
             zone: TimeZone::default(),
             request_id: Text::default(),
             reason: Text::default(),
@@ -148,6 +152,7 @@ impl Settings {
             let message = format!("a session may have {MAX_CUSTOM_SETTINGS} settings of its own");
             return Err(SqlError::limit(message));
         }
+        self.custom_bytes = self.custom_bytes_with(&name, value);
         Arc::make_mut(&mut self.custom).insert(name, value.into());
         Ok(())
     }

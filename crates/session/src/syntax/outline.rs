@@ -33,6 +33,10 @@ impl Outline {
         Self { bytes, holes }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.holes.capacity() * size_of::<(usize, usize)>()
+    }
+
     /// Gives `emit` the bytes in parts, with each argument in its places.
     pub fn fill(&self, types: &[Type], arguments: &[Value], mut emit: impl FnMut(&[u8])) {
         let (mut values, mut ends) = (Vec::with_capacity(256), vec![0]);

@@ -2,10 +2,10 @@
 
 mod abort;
 mod binding;
-mod budget;
 mod commit;
 mod deferred;
 mod following;
+mod idle;
 mod recheck;
 mod recording;
 mod refusal;
@@ -23,8 +23,6 @@ use daybook_value::{Result, SqlError, SqlState, Text};
 use daybook_write::{Drawn, read_error};
 
 pub use self::binding::Binding;
-pub use self::budget::Budget;
-use self::budget::Share;
 use self::recording::Asides;
 use self::refusal::{Logged, Refused};
 use self::run::Attempt;
@@ -36,6 +34,8 @@ use crate::caller::Caller;
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::{Job, Pace};
+use crate::pins::Pin;
+use crate::pool::Share;
 use crate::position::Basis;
 use crate::request::{Fingerprint, Repeat};
 use crate::settings::{Scopes, Settings};
@@ -125,6 +125,7 @@ pub struct Work {
     fate: Fate,
     transcript_bytes: usize,
     share: Share,
+    pins: Vec<Arc<Pin>>,
 }
 
 /// What is left to the session once a statement has been added.
@@ -178,6 +179,7 @@ impl Work {
             fate: Fate::Unwritten,
             transcript_bytes: 0,
             share: Share::default(),
+            pins: Vec::new(),
         }
     }
 
@@ -247,11 +249,17 @@ impl Work {
             self.floor = floor;
         }
         self.token = self.token.max(floor);
-        self.charge(size_of::<Step>() + job.call.memory_bytes())?;
+        let earlier = self.steps.last().map_or(&self.settings, |step| &step.order.job.settings);
+        let settings_bytes = job.settings.bytes_beside(earlier);
+        self.charge(size_of::<Step>() + job.call.memory_bytes() + settings_bytes)?;
         order.fingerprint = (!self.request_id.is_empty()).then(|| Fingerprint::of(job));
         // A record cannot speak for what follows the commit, so no constraint may be checked then.
         order.is_alone &= order.fingerprint.is_none();
         self.reclaim();
+        // Even a command looks for its request's record.
+        if let Some(horizon) = self.expired_at().filter(|_| order.fingerprint.is_some()) {
+            Box::pin(self.leave_expired_snapshot(horizon)).await?;
+        }
         if self.steps.is_empty() && !self.attempts.is_fresh() {
             let txn = self.begin(false).await?;
             self.run = Some(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
@@ -396,7 +404,7 @@ impl Work {
         self.transcript_bytes += bytes;
         if self.transcript_bytes <= MAX_TRANSCRIPT_BYTES {
             let held_bytes = self.held_bytes();
-            return self.caller.engine.0.transaction_memory.cover(&mut self.share, held_bytes);
+            return self.caller.cover_transaction(&mut self.share, held_bytes);
         }
         let limit = MAX_TRANSCRIPT_BYTES >> 20;
         let message = format!("a transaction's statements and results may take {limit} MiB");
@@ -561,7 +569,6 @@ impl Work {
 
 impl Drop for Work {
     fn drop(&mut self) {
-        self.caller.engine.0.transaction_memory.release(std::mem::take(&mut self.share));
         if self.held_bytes() > LARGE_BYTES
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {

@@ -44,12 +44,13 @@ impl Work {
             CopyEncoder::new(copy.clone(), job.layout(&planned))?;
         }
         let claim = Claim::new(&job.caller, self.current().txn.held_bytes())?;
+        let pin = job.caller.pins.add(self.current().txn.snapshot().view());
         let run = Arc::new(self.run.take().expect("a run has begun"));
         let (position, layout) = (run.position(), job.layout(&planned));
         let (lent, moved) = (Arc::clone(&run), job.clone());
         let source = Source {
             query: Box::new(move |is_resumed, sink| {
-                let _held_with_the_run = &claim;
+                let _held_with_the_run = (&claim, &pin);
                 lent.stream(&moved, is_resumed, sink)
             }),
             is_repeatable: plan.is_repeatable(),

@@ -58,3 +58,5 @@ SELECT (WITH c0 AS (SELECT {'#'::text|20| || } || n AS s), {c# AS (SELECT a.s FR
 SELECT 1 IN ({(SELECT 1)|150000|,});
 -- a write
 INSERT INTO pair SELECT {left(max(BIG || n + #), 1)|400| || }, 1 FROM generate_series(1, 2) n;
+-- a pattern with many groups
+SELECT regexp_match(repeat('a', 100), '{(a?)|6000|}');

@@ -133,4 +133,29 @@ async fn greedy_statements_are_refused_within_the_limit() {
         .query("SELECT n FROM generate_series(1, 200000) n ORDER BY -n OFFSET 199999")
         .await
         .unwrap();
+
+    let options = Options { plan_memory_bytes: LIMIT_BYTES / 16, ..Options::default() };
+    let engine = Engine::new(running.projection(0), [7; 32], options);
+    let login = engine.begin_login("admin", None).await.unwrap();
+    let patient = [("daybook.wait_limit".into(), "1min".into())];
+    little_outlives_a_statement(&mut login.accept(&patient).unwrap()).await;
+}
+
+async fn little_outlives_a_statement(session: &mut Session) {
+    session.query(&expand("{CREATE ROLE r#|3000|;}")).await.unwrap();
+    for (name, sql) in [
+        ("prepared statements", "{PREPARE p# AS SELECT # IN (ITEMS)|200|;}"),
+        ("the trees of a script", "{SELECT # IN (ITEMS)|200|;}"),
+        ("plans of writes", "{CREATE TABLE t# (k INT)/INSERT INTO t# VALUES (1)|400|/}"),
+    ] {
+        let sql = expand(sql).replace("ITEMS", &expand("{(SELECT 1)|200|,}"));
+        let all = async {
+            for script in sql.split('/') {
+                session.query(script).await.unwrap();
+            }
+        };
+        let bytes = growth(all).await;
+        println!("{name}: {} MiB", bytes >> 20);
+        assert!(bytes < LIMIT_BYTES, "{name} took {bytes} bytes");
+    }
 }

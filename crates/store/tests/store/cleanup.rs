@@ -35,6 +35,26 @@ fn moving_only_the_horizon_frees_the_disk_once_readers_let_go() {
 }
 
 #[test]
+fn a_renewed_snapshot_holds_no_old_file_and_answers_as_before() {
+    let (mut node, mut model) = filled(Options::tiny(), 20);
+    model.append_random(10);
+    node.apply(&model, 10);
+    let old = node.store.view().latest();
+    model.append_random(2000);
+    node.settle(&mut model);
+    let newest = node.store.view();
+    let held = newest.outdated_in([old.view(), old.view()]);
+    assert!(held.memory_bytes > 0 && held.disk_bytes > 0, "{held:?}");
+    assert_eq!(held, newest.outdated_in([old.view()]));
+    let renewed = old.renewed(&newest).unwrap();
+    assert_eq!(newest.outdated_in([renewed.view()]), Default::default());
+    assert_eq!(renewed.view().tip(), old.view().tip());
+    check_all(renewed.view(), &model).unwrap();
+    (0..200).for_each(|_| check_some(renewed.view(), &mut model).unwrap());
+    assert!(newest.latest().renewed(old.view()).is_none());
+}
+
+#[test]
 fn a_cursor_outlives_its_snapshot_and_a_cleanup() {
     let (mut node, mut model) = filled(Options::tiny(), 20);
     let (all, tip) = (KeyRange::all(), node.applied());

@@ -37,7 +37,7 @@ impl Connection {
         if name.is_empty() {
             self.replace_statement(name, None);
         }
-        self.session.check_new_statement(name)?;
+        self.session.check_new_statement(name, sql.len())?;
         let will_be_described = next_if(input, tag::DESCRIBE)
             .is_some_and(|mut next| next.target() == Ok(Target::Statement(name)));
         let freshness = if will_be_described { Freshness::Current } else { Freshness::Local };
@@ -75,7 +75,7 @@ impl Connection {
         }
         let call = self.session.bind(statement.clone(), &arguments).await?;
         self.portals.insert(Portal {
-            _arguments: self.session.claim_arguments(&call)?,
+            _arguments: self.session.claim_portal(&name, &call)?,
             number: self.session.open_portal(&name)?,
             name,
             statement,

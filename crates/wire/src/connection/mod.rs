@@ -13,7 +13,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use daybook_session::{Call, Interrupter, Replaces, Reply, Session, Then, TransactionStatus};
+use daybook_session::{
+    Call, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
+};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::AsyncWriteExt;
 
@@ -64,6 +66,8 @@ pub struct Connection {
     interrupter: Interrupter,
     out: Messages,
     held: Held,
+    /// For the message that is arriving, or that was the last to be waited for.
+    message: Share,
     portals: Portals,
     mode: Mode,
     flow: Flow,
@@ -85,6 +89,7 @@ impl Connection {
             session,
             out: Messages::default(),
             held: Held::default(),
+            message: Share::default(),
             portals: Portals::default(),
             mode: Mode::Normal,
             flow: Flow::Simple,
@@ -217,6 +222,7 @@ impl Connection {
         self.wait_for_records().await.map_err(Fault::Fatal)?;
         self.is_flush_due = false;
         self.attendee.end_wait();
+        let _unsent = self.session.hold_output(self.out.len_bytes());
         let sent = unless_terminated(&self.interrupter, self.out.send(&mut self.stream)).await;
         // A client that is not reading cannot be told why.
         sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))
@@ -229,11 +235,16 @@ impl Connection {
     }
 
     async fn receive(&mut self, input: &mut Input) -> Result<(), Fault> {
+        let bytes = input.unfinished_bytes();
+        self.session.make_room(&mut self.message, bytes).await.map_err(Fault::Fatal)?;
+        let limit = self.session.idle_limit(matches!(self.mode, Mode::CopyingIn(_)));
         let filled = input.fill(&mut self.stream, self.held.first_offset());
+        let filled = self.session.wait_for_client(filled);
         let mut filled = pin!(async {
-            Ok(unless_terminated(&self.interrupter, filled).await.ok_or_else(terminated)??)
+            let filled = unless_terminated(&self.interrupter, filled).await;
+            Ok(filled.ok_or_else(terminated)?.map_err(Fault::Fatal)??)
         });
-        let Some(limit) = self.session.idle_limit(matches!(self.mode, Mode::CopyingIn(_))) else {
+        let Some(limit) = limit else {
             return poll_fn(|task| match filled.as_mut().poll(task) {
                 Poll::Pending if self.is_ready => {
                     dismissal(&self.attendee).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))

@@ -5,7 +5,7 @@ use std::vec;
 use daybook_session::{Call, Then};
 
 use super::results::Presentation;
-use super::{Connection, Mode};
+use super::{Connection, HOLD_BYTES, Mode};
 use crate::Fault;
 use crate::backend::Signal;
 use crate::frontend::Fields;
@@ -52,6 +52,9 @@ impl Connection {
             if let Mode::CopyingIn(copying) = &mut self.mode {
                 copying.later_calls = calls;
                 return Ok(());
+            }
+            if calls.len() > 0 && self.out.len_bytes() > HOLD_BYTES {
+                self.send().await?;
             }
         }
         self.sync().await

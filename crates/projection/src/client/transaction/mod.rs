@@ -143,6 +143,15 @@ impl Transaction {
         Ok(())
     }
 
+    /// Moves its snapshot to the files and the tail of `newest`. If the horizon has passed it and it
+    /// `may_expire`, later reads are refused instead. Returns whether it has let go of its own.
+    pub fn renew(&mut self, newest: &View, may_expire: bool) -> bool {
+        let expired = || self.snapshot.expired(newest).filter(|_| may_expire);
+        let Some(snapshot) = self.snapshot.renewed(newest).or_else(expired) else { return false };
+        (self.horizon, self.snapshot) = (self.horizon.max(snapshot.horizon()), snapshot);
+        true
+    }
+
     fn check_retained(&self, requested: Position) -> Result<()> {
         if requested < self.horizon {
             return Err(StoreError::BeforeHorizon { requested, horizon: self.horizon });

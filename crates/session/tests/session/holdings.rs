@@ -1,0 +1,164 @@
+//! What sessions keep between their statements: it is evicted, or counted and refused.
+
+use daybook_query::Limits;
+use daybook_session::{Freshness, Options, Session};
+
+use crate::{Cluster, say};
+
+const REFUSED: [&str; 1] = ["error 54000"];
+
+async fn start(options: Options) -> (Cluster, Session) {
+    let cluster = Cluster::with(options);
+    let mut admin = cluster.session(0, "admin").await;
+    let schema = "CREATE TABLE t (k INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'a');
+        CREATE ROLE ann LOGIN; CREATE ROLE bob LOGIN;
+        GRANT ALL ON t TO ann, bob; GRANT CREATE ON SCHEMA public TO ann, bob";
+    admin.query(schema).await.unwrap();
+    (cluster, admin)
+}
+
+/// How many pass before one is refused.
+async fn until_refused(session: &mut Session, sql: impl Fn(usize) -> String) -> usize {
+    for number in 0..500 {
+        if let Err(error) = session.query(&sql(number)).await {
+            assert_eq!(error.code.as_str(), "54000", "{error}");
+            return number;
+        }
+    }
+    panic!("nothing was refused")
+}
+
+/// The same for statements that are prepared as a driver does it.
+async fn prepare_all(session: &mut Session, sql: impl Fn(usize) -> String) -> usize {
+    for number in 0..500 {
+        let (name, sql) = (format!("p{number}"), sql(number));
+        if let Err(error) = session.check_new_statement(&name, sql.len()) {
+            assert_eq!(error.code.as_str(), "54000", "{error}");
+            return number;
+        }
+        let statement = session.prepare(&sql, &[], Freshness::Local).await.unwrap();
+        session.replace_statement(&name, Some(statement));
+    }
+    panic!("nothing was refused")
+}
+
+#[tokio::test]
+async fn prepared_statements_have_a_total_that_no_role_can_take() {
+    let options = Options { statement_memory_bytes: 8 << 20, ..Options::default() };
+    let ((cluster, _admin), long) = (start(options).await, "x".repeat(100_000));
+    for statement in ["SELECT", "SET app.note ="] {
+        let (mut greedy, mut counts) = (Vec::new(), Vec::new());
+        for seat in 0..5 {
+            let ann = greedy.push_mut(cluster.session(0, "ann").await);
+            counts.push(prepare_all(ann, |n| format!("{statement} '{seat} {n} {long}'")).await);
+        }
+        assert!(counts[0] >= 5 && counts[4] <= 2, "{counts:?}");
+        let bob = &mut cluster.session(0, "bob").await;
+        assert!(prepare_all(bob, |n| format!("SELECT '{n} {long}'")).await >= 5);
+        let modest = &mut cluster.session(0, "ann").await;
+        assert_eq!(say(modest, "PREPARE p AS SELECT 7; EXECUTE p").await, ["PREPARE", "| 7"]);
+        let again = format!("DEALLOCATE ALL; PREPARE p AS SELECT '{long}'");
+        assert_eq!(say(&mut greedy[0], &again).await, ["DEALLOCATE ALL", "PREPARE"]);
+    }
+}
+
+#[tokio::test]
+async fn a_text_that_many_sessions_prepare_counts_once() {
+    let options = Options { statement_memory_bytes: 8 << 20, ..Options::default() };
+    let ((cluster, _admin), long) = (start(options).await, "x".repeat(20_000));
+    let mut sessions = Vec::new();
+    for _ in 0..50 {
+        let ann = sessions.push_mut(cluster.session(0, "ann").await);
+        for n in 0..20 {
+            ann.query(&format!("PREPARE p{n} AS SELECT {n}, '{long}'")).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn statements_run_after_their_trees_and_plans_have_been_evicted() {
+    let (_cluster, mut admin) = start(Options { plan_memory_bytes: 0, ..Options::default() }).await;
+    let prepare =
+        "PREPARE w AS INSERT INTO t VALUES ($1, 'b'); PREPARE r AS SELECT count(*) FROM t";
+    admin.query(prepare).await.unwrap();
+    let script = "BEGIN; EXECUTE w (2); SAVEPOINT s; EXECUTE w (3); EXECUTE r; ROLLBACK TO s;
+        ALTER TABLE t ADD COLUMN n INT; EXECUTE w (4); COMMIT";
+    assert!(say(&mut admin, script).await.contains(&"| 3".into()));
+    assert_eq!(say(&mut admin, "EXECUTE r; SELECT sum(k) FROM t").await, ["| 3", "| 7"]);
+}
+
+#[tokio::test]
+async fn scripts_and_settings_are_counted() {
+    let (statement_memory_bytes, transaction_memory_bytes) = (2 << 20, 4 << 20);
+    let options = Options { statement_memory_bytes, transaction_memory_bytes, ..<_>::default() };
+    let ((cluster, mut admin), long) = (start(options).await, "x".repeat(8000));
+    assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(20_000)).await, REFUSED);
+    assert_eq!(say(&mut admin, &"SHOW TimeZone;".repeat(1000)).await.len(), 1000);
+    let ann = &mut cluster.session(0, "ann").await;
+    assert!(until_refused(ann, |n| format!("SET app.n{n} = '{long}'")).await > 100);
+    ann.query("BEGIN").await.unwrap();
+    assert!(until_refused(ann, |_| "SET app.n0 = 1; SELECT 1".into()).await < 5);
+    // Settings that do not change cost a savepoint nothing.
+    ann.query(&format!("ROLLBACK; BEGIN; {} COMMIT", "SAVEPOINT s;".repeat(100))).await.unwrap();
+    ann.query("RESET ALL").await.unwrap();
+    assert_eq!(say(ann, &"SHOW TimeZone;".repeat(1000)).await.len(), 1000);
+}
+
+#[tokio::test]
+async fn one_roles_transactions_leave_room_for_anothers() {
+    let options = Options { transaction_memory_bytes: 8 << 20, ..Options::default() };
+    let (cluster, mut admin) = start(options).await;
+    let insert = |k| format!("INSERT INTO t VALUES ({}, repeat('x', 500000))", k + 2);
+    let ann = &mut cluster.session(0, "ann").await;
+    ann.query("BEGIN; SAVEPOINT s").await.unwrap();
+    assert!(until_refused(ann, insert).await > 3);
+    let both = format!("BEGIN; {}; {}; SELECT 1; COMMIT", insert(100), insert(101));
+    admin.query(&both).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_catalog_has_a_total_and_one_that_is_past_it_can_be_made_smaller() {
+    let with = |catalog_bytes| Options {
+        limits: Limits { catalog_bytes, ..Limits::default() },
+        ..Options::default()
+    };
+    let ((mut cluster, mut admin), long) = (start(with(1 << 20)).await, "x".repeat(50_000));
+    let table = |name: String| format!("CREATE TABLE {name} (a INT, s TEXT DEFAULT '{long}')");
+    let (ann, bob) = (&mut cluster.session(0, "ann").await, &mut cluster.session(0, "bob").await);
+    assert_eq!(until_refused(ann, |n| table(format!("ann{n}"))).await, 10);
+    bob.query(&table("bob".into())).await.unwrap();
+    let many: String = (0..20).map(|n| table(format!("at_once{n}")) + ";").collect();
+    assert_eq!(say(&mut admin, &many).await, REFUSED);
+    assert_eq!(until_refused(&mut admin, |n| table(format!("admin{n}"))).await, 9);
+
+    let smaller = with(400_000);
+    cluster.engines[1] =
+        daybook_session::Engine::new(cluster.running.projection(1), crate::KEY, smaller);
+    let admin = &mut cluster.session(1, "admin").await;
+    assert_eq!(say(admin, "CREATE TABLE small (a INT)").await, REFUSED);
+    for sql in [
+        "INSERT INTO bob VALUES (1)",
+        "TRUNCATE bob",
+        "ALTER TABLE bob DROP COLUMN a",
+        "ALTER ROLE ann NOLOGIN",
+        "ALTER ROLE bob PASSWORD 'another one'",
+        "REVOKE ALL ON t FROM ann",
+    ] {
+        admin.query(sql).await.expect(sql);
+    }
+    for n in 0..9 {
+        admin.query(&format!("DROP TABLE ann{n}, admin{n}")).await.unwrap();
+    }
+    admin.query("CREATE TABLE small (a INT)").await.unwrap();
+}
+
+#[tokio::test]
+async fn tokens_are_counted_whatever_quotes_come_before_them() {
+    let (_cluster, mut admin) = start(Options::default()).await;
+    for start in ["/* it's */", "AS \"it's\"", "|| $$it's$$", "|| E'it\\'s'"] {
+        let error = admin.query(&format!("SELECT '' {start}{}", ",".repeat(1 << 20))).await;
+        assert!(error.err().unwrap().message.contains("words, signs and spaces"), "{start}");
+    }
+    let long = format!("SELECT length($${}$$)", ", ".repeat(1 << 20));
+    assert_eq!(say(&mut admin, &long).await, ["| 2097152"]);
+}
