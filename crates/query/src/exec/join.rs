@@ -38,7 +38,9 @@ pub(super) fn open<'a>(
             let table =
                 Table::build(&super::open(&join.inner, row, env)?, inner_keys, join, row, env)?;
             let entries = table.shards.iter().flat_map(|shard| &shard.entries);
-            let sieve = Sieve::of(join, outer_keys, entries.map(|it| table.pile.record(it).key));
+            let keys = entries.map(|it| table.pile.record(it).key);
+            // A row whose key failed is paired with every outer row.
+            let sieve = Sieve::of(join, outer_keys, keys).filter(|_| table.failed.is_empty());
             Stream::new(outer.parts, move |part, row, out| {
                 let mut key = Vec::new();
                 let earlier = std::mem::replace(&mut row.sieve, sieve.clone());
