@@ -48,6 +48,9 @@ impl Session {
         let fate = self.untold.of(Replaces::Statement);
         self.note_told(Replaces::Statement);
         error = fate.qualify(error);
+        if std::mem::take(&mut self.has_committed_early) {
+            error = self.qualify(error, Replaces::Request);
+        }
         self.await_retry(&error);
         if is_in_block {
             self.status = TransactionStatus::Failed;

@@ -24,6 +24,11 @@ impl Session {
         let mut outcome = match command {
             Command::Empty => Outcome::default(),
             Command::Vacuous(tag) => Outcome::of(tag),
+            Command::Begin { .. } | Command::Rollback { .. } if self.has_committed_early => {
+                return Err(SqlError::unsupported(
+                    "BEGIN or ROLLBACK between a cursor's write and the next Sync",
+                ));
+            }
             Command::Begin { tag, is_read_only } => self.begin(tag, *is_read_only)?,
             Command::Commit { chains } => self.end_block(true, *chains).await?,
             Command::Rollback { chains } => Box::pin(self.end_block(false, *chains)).await?,

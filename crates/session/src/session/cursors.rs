@@ -10,6 +10,7 @@ use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
 use crate::errors::needs_block;
 use crate::statement::Action;
+use crate::syntax::Command;
 use crate::transaction::Work;
 use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};
 
@@ -50,6 +51,20 @@ impl Session {
         let rest = name.len() + call.statement.memory_bytes() + self.settings().custom_bytes();
         let is_counted = arguments > UNCOUNTED_ARGUMENT_BYTES || rest > UNCOUNTED_TEXT_BYTES;
         is_counted.then(|| Claim::new(self.caller(), arguments + rest)).transpose()
+    }
+
+    /// Whether the call writes, outside `BEGIN`, and would be the first part of its transaction.
+    pub fn is_lone_write(&self, call: &Call) -> bool {
+        self.status == TransactionStatus::Idle
+            && self.work.is_none()
+            && !matches!(call.action(), Action::Command(Command::CopyFrom(_)))
+            && self.names_write(&call.statement)
+    }
+
+    /// Call when such a write has committed before its request's end, so that its rows could leave.
+    /// Its portal lasts until then, and no error until then may say that nothing was written.
+    pub fn note_early_commit(&mut self) {
+        (self.has_committed_early, self.closed_from) = (true, None);
     }
 
     /// Counts rows that the client has left for later.

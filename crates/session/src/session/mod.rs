@@ -111,6 +111,8 @@ pub struct Session {
     /// The request is a script of several statements, which is a block of its own.
     is_in_script: bool,
     next_review: tokio::time::Instant,
+    /// See [`Session::note_early_commit`].
+    has_committed_early: bool,
     retry: retry::Retry,
     batches: batches::Batches,
 }
@@ -145,6 +147,7 @@ impl Session {
             has_queried: false,
             is_in_script: false,
             next_review: tokio::time::Instant::now(),
+            has_committed_early: false,
             retry: Default::default(),
             batches: Default::default(),
         }
@@ -377,7 +380,7 @@ impl Session {
             (TransactionStatus::Idle, None) => self.end_committed(),
             _ => {}
         }
-        self.is_in_script = false;
+        (self.is_in_script, self.has_committed_early) = (false, false);
         if self.work.is_none() || !self.is_last_held {
             self.renew_wait_limit();
         }

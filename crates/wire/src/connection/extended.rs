@@ -147,6 +147,10 @@ impl Connection {
         let name = fields.text()?;
         let limit = u64::try_from(fields.i32()?).ok().filter(|&limit| limit > 0);
         let (presentation, expected) = self.presentation(name).await?;
+        // A driver's cursor asks for rows in this way, and may drop an error that comes after them.
+        let is_lone_cursor = (limit.is_some() || !name.is_empty())
+            && next_if(input, tag::FLUSH).is_some()
+            && self.portals.count() == 1;
         let portal = self.portals.get(name)?;
         match &portal.state {
             State::Bound(call) if !self.session.names_query(call) => {}
@@ -157,7 +161,13 @@ impl Connection {
             State::Bound(call) => {
                 let returned_rows = call.returns_rows();
                 let then = if is_sync_next(input) { Then::Sync } else { Then::More };
+                let commits_early =
+                    is_lone_cursor && then == Then::More && self.session.is_lone_write(&call);
+                let then = if commits_early { Then::Sync } else { then };
                 let reply = self.execute_call(call.expecting(expected), then).await?;
+                if commits_early {
+                    self.session.note_early_commit();
+                }
                 if returned_rows && limit.is_some() {
                     return Box::pin(self.open_cursor(name, reply, presentation, limit, input))
                         .await;

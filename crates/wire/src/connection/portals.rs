@@ -51,6 +51,10 @@ impl Portals {
         self.0.retain(|portal| portal.number < first);
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn close(&mut self, name: &str) {
         self.0.retain(|portal| portal.name != name);
     }

@@ -138,3 +138,61 @@ async fn text_arguments_count_as_what_they_are_read_as() {
         client.script("ROLLBACK").answer().await;
     }
 }
+
+/// A client that has read two rows of a write, as pg-cursor and postgres.js do, and another.
+async fn reading_a_write(cluster: &Cluster, write: &str) -> (Client, Client) {
+    let (mut client, mut other) = (cluster.client().await, cluster.client().await);
+    let setup = "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3); \
+                 CREATE TABLE u (k INT); PREPARE w AS INSERT INTO u SELECT k FROM t RETURNING k";
+    client.script(setup).answer().await;
+    client.parse("", write).bind_portal(("p", ""), false, &[]).describe("Pp").raw(b'H', &[]);
+    assert_eq!(client.until("1 columns", 1).await, "1 columns");
+    client.execute_portal("p", 2).raw(b'H', &[]);
+    assert_eq!(client.until("suspended", 1).await, "[1], [2], suspended");
+    assert_eq!(saved(&mut other).await, "1 columns, [3], SELECT 1, ready I");
+    (client, other)
+}
+
+async fn saved(client: &mut Client) -> String {
+    client.script("SELECT count(*) FROM u").answer().await
+}
+
+const COPY_ROWS: &str = "INSERT INTO u SELECT k FROM t RETURNING k";
+
+#[tokio::test]
+async fn the_rows_of_a_cursors_write_leave_once_it_has_committed() {
+    for write in [COPY_ROWS, "EXECUTE w"] {
+        let cluster = Cluster::start().await;
+        let (mut client, mut other) = reading_a_write(&cluster, write).await;
+        other.script("UPDATE t SET k = 9 WHERE k = 1").answer().await;
+        client.execute_portal("p", 2).raw(b'H', &[]);
+        assert_eq!(client.until("INSERT", 1).await, "[3], INSERT 0 1");
+        assert_eq!(client.raw(b'C', b"Pp\0").sync().answer().await, "ready I");
+        assert_eq!(fetch(&mut client, 0).await, "error 34000, ready I");
+    }
+}
+
+#[tokio::test]
+async fn nothing_after_a_cursors_write_says_that_it_was_undone() {
+    for later in ["INSERT INTO u SELECT 1 / (k - 3) FROM t", "ROLLBACK", "BEGIN", "SELEC"] {
+        let cluster = Cluster::start().await;
+        let (mut client, mut other) = reading_a_write(&cluster, COPY_ROWS).await;
+        assert_eq!(client.run(later).sync().answer().await, "error 40003, ready I", "{later}");
+        assert_eq!(client.run("SELECT 1 / 0").sync().answer().await, "error 22012, ready I");
+        assert_eq!(saved(&mut other).await, "1 columns, [3], SELECT 1, ready I");
+    }
+}
+
+#[tokio::test]
+async fn a_flush_commits_no_block_and_no_pipeline() {
+    let cluster = Cluster::start().await;
+    let client = &mut cluster.client().await;
+    client.script("CREATE TABLE u (k INT)").answer().await;
+    for (first, limit) in [("BEGIN", 5), ("INSERT INTO u VALUES (0)", 5), ("", 0)] {
+        client.run(first).parse("", "INSERT INTO u VALUES (1), (2) RETURNING k").bind("", &[]);
+        client.execute(limit).raw(b'H', &[]).until("INSERT 0 2", 1).await;
+        assert!(client.run("SELECT 1 / 0").sync().answer().await.starts_with("error 22012"));
+        client.script("ROLLBACK").answer().await;
+        assert_eq!(saved(client).await, "1 columns, [0], SELECT 1, ready I", "{first}");
+    }
+}
