@@ -37,7 +37,11 @@ def check() -> list[str]:
             [(true,)] = a.execute(QUERY).fetchall()
         except psycopg.errors.DivisionByZero as error:
             true = error.sqlstate
-        return [] if true == shown else [f"it committed on {shown}, but just before its entry the query gives {true}"]
+        return (
+            []
+            if true == shown
+            else [f"it committed on {shown}, but just before its entry the query gives {true}"]
+        )
 
 
 run(check)
