@@ -192,6 +192,10 @@ impl Editor<'_, '_> {
             .with_hint("Drop the view, and create it again as the new owner."));
         }
         let access = self.catalog.access_mut(relation.id());
+        if old != owner {
+            // What was granted to the owner could be neither seen nor revoked.
+            access.grants.remove(&old);
+        }
         (access.owner, access.reads_as) = (owner, None);
         self.follow_up().everywhere = true;
         Ok(())
