@@ -9,10 +9,11 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 use super::prepare::unprepared;
 use super::{Session, Then, TransactionStatus};
 use crate::errors::needs_block;
+use crate::position::Basis;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::Work;
-use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag};
+use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag, TrueAt};
 
 const MAX_CURSORS: usize = 100;
 const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
@@ -23,6 +24,8 @@ pub(super) struct Cursor {
     number: u64,
     life: Life,
     _claim: Option<Claim>,
+    /// It may show writes that have no position yet.
+    awaits_position: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,12 +87,16 @@ impl Session {
 
     /// Call when the transaction has committed.
     pub(super) fn keep_held_cursors(&mut self) {
+        let landed = self.work.as_ref().and_then(Work::landed);
         self.take_position();
         let position = self.position().unwrap_or(Position::ORIGIN);
         let held = self.cursors.values_mut().filter(|cursor| cursor.life != Life::Transaction);
         for cursor in held {
             cursor.life = Life::Session;
             cursor.rows.note_commit(position);
+            if std::mem::take(&mut cursor.awaits_position) {
+                cursor.rows.at = landed.map(TrueAt::present).or(cursor.rows.at);
+            }
         }
     }
 
@@ -120,7 +127,9 @@ impl Session {
         let life = if with_hold { Life::SessionIfCommitted } else { Life::Transaction };
         self.set_aside(&mut rows)?;
         let _claim = self.claim_portal(name, call)?;
-        self.cursors.insert(name.into(), Cursor { rows, number, life, _claim });
+        let awaits_position =
+            self.has_tried_to_write && rows.at.is_none_or(|at| at.basis != Basis::Past);
+        self.cursors.insert(name.into(), Cursor { rows, number, life, _claim, awaits_position });
         Ok(Outcome::of("DECLARE CURSOR"))
     }
 

@@ -202,6 +202,11 @@ impl Work {
         self.position.take().map(|position| (TrueAt::present(position), None)).or(read)
     }
 
+    /// Where it has committed, until [`Work::take_position`].
+    pub fn landed(&self) -> Option<Position> {
+        self.position
+    }
+
     /// What a transaction that has committed leaves for its client's next.
     pub fn as_last_write(&self) -> Option<LastWrite> {
         Some(self.run.as_ref()?.txn.as_last_write(self.position?))
