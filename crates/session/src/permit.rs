@@ -14,6 +14,7 @@ use daybook_system::SystemNames;
 use daybook_value::{Result, SqlError, SqlState};
 
 use crate::caller::Caller;
+use crate::host::is_activity;
 use crate::request::Relied;
 use crate::widening::only_adds_columns;
 
@@ -24,6 +25,8 @@ pub struct Needs {
     /// Whether it may name relations that only its own transaction has.
     is_of_own_schema: bool,
     pub(crate) beyond: Beyond,
+    /// It reads `pg_stat_activity`, which shows a superuser the sessions of other roles.
+    pub(crate) shows_sessions: bool,
 }
 
 /// What a statement may show besides the relations that it names. That is checked as it runs.
@@ -45,6 +48,8 @@ pub(crate) struct Standing {
     committed: Option<Arc<Catalog>>,
     /// Whether it reads a view that had been replaced already.
     is_of_past_view: bool,
+    /// Whether it shows sessions, and its role was a superuser.
+    is_superuser: bool,
 }
 
 impl Needs {
@@ -57,13 +62,19 @@ impl Needs {
             false => Beyond::Nothing,
         };
         let is_of_own_schema = catalog.version() == Position::UNCOMMITTED;
-        Arc::new(Self { bound, is_of_own_schema, beyond })
+        let shows_sessions = bound.virtual_tables.iter().any(|&(id, _)| is_activity(id));
+        Arc::new(Self { bound, is_of_own_schema, beyond, shows_sessions })
     }
 
     /// For rows that no plan accounts for.
     pub(crate) fn unknown() -> Arc<Self> {
         let bound = Bound::default();
-        Arc::new(Self { bound, is_of_own_schema: false, beyond: Beyond::Anything })
+        Arc::new(Self {
+            bound,
+            is_of_own_schema: false,
+            beyond: Beyond::Anything,
+            shows_sessions: false,
+        })
     }
 
     pub(crate) fn is_nothing(&self) -> bool {
@@ -80,7 +91,8 @@ impl Needs {
         let allowed_by = (self.beyond != Beyond::Nothing)
             .then(|| same.filter(|_| !is_uncommitted).unwrap_or_else(|| Arc::new(today.clone())));
         let is_of_past_view = self.bound.views.iter().any(|view| today.has_replaced(view, false));
-        *kept = Standing { allowed_by, committed, is_of_past_view };
+        let is_superuser = self.shows_sessions && today.is_superuser(caller.role);
+        *kept = Standing { allowed_by, committed, is_of_past_view, is_superuser };
         Ok(())
     }
 
@@ -93,12 +105,16 @@ impl Needs {
     pub(crate) fn to_record(&self) -> Option<Vec<Relied>> {
         let relied =
             |used: &RelationUse| Relied { id: used.id.0, through: used.through.map(|it| it.0) };
-        let is_whole = self.beyond == Beyond::Nothing && !self.is_of_own_schema;
+        let is_whole =
+            self.beyond == Beyond::Nothing && !self.is_of_own_schema && !self.shows_sessions;
         is_whole.then(|| self.bound.relations.iter().map(relied).collect())
     }
 
     /// Checks what it names, which the catalog of `then` allowed.
     pub(crate) fn check(&self, (then, today): (&Catalog, &Catalog), role: RoleId) -> Result<()> {
+        if self.shows_sessions && then.is_superuser(role) && !today.is_superuser(role) {
+            return Err(lost_privilege());
+        }
         let mut bound = self.known_to(today);
         if !bound.views.iter().any(|view| then.has_replaced(view, false)) {
             follow_widening(bound.to_mut(), today);
@@ -180,14 +196,17 @@ pub(crate) fn check_nothing_lost(
         });
         let is_kept = [is, role].iter().any(|&it| today.allows(it, id, Privileges::SELECT));
         if is_narrowed || !is_kept {
-            let message = "permission denied: the role has lost a privilege since this query began";
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                .with_hint("Run the query again."));
+            return Err(lost_privilege());
         }
         let sources = view.into_iter().flat_map(|view| &view.sources);
         waiting.extend(sources.map(|source| (source.id, then.reader(id), today.reader(id))));
     }
     Ok(())
+}
+
+fn lost_privilege() -> SqlError {
+    let message = "permission denied: the role has lost a privilege since this query began";
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Run the query again.")
 }
 
 /// Goes with one result.
@@ -225,7 +244,10 @@ impl Permit {
         let today = caller.engine.0.catalogs.of(&snapshot)?;
         caller.check_role(&today)?;
         let Some(needs) = &self.needs else { return Ok(()) };
-        let Standing { allowed_by, committed, .. } = &self.standing;
+        let Standing { allowed_by, committed, is_superuser, .. } = &self.standing;
+        if needs.shows_sessions && *is_superuser && !today.is_superuser(role) {
+            return Err(lost_privilege());
+        }
         if let Some(then) = committed.as_ref().or(allowed_by.as_ref()) {
             check_nothing_lost((then, &today), role, needs.beyond)?;
         }

@@ -116,6 +116,11 @@ pub fn is_drivers_query(source: &Source, plan: &ReadPlan) -> bool {
         && bound.virtual_tables.iter().all(|&(id, _)| is_catalogs(id))
 }
 
+/// Whether a virtual table is `pg_stat_activity`.
+pub fn is_activity(id: u32) -> bool {
+    TABLES.get(id as usize).is_some_and(|table| table.name == sessions::ACTIVITY.name)
+}
+
 /// What `TABLES` and `FUNCTIONS` declare.
 struct OwnNames;
 

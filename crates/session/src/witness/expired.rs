@@ -49,10 +49,12 @@ impl Expired<'_> {
         let shows_log = needs.beyond != Beyond::Nothing;
         let reads_all = self.all().all(|id| self.allows(id))
             && (!shows_log || self.allows(spaces::LOG) && self.allows(spaces::READ_LOG));
-        if needs.is_nothing() || reads_all {
+        // Nothing says whether the role was a superuser then.
+        if !needs.shows_sessions && (needs.is_nothing() || reads_all) {
             return Ok(None);
         }
         if !shows_log
+            && !needs.shows_sessions
             && !is_of_own_schema
             && (self.names_the_same(&needs)? || self.has_lost_nothing_redefined()?)
         {

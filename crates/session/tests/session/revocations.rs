@@ -13,12 +13,13 @@ const SCHEMA: &str = "
     CREATE VIEW shown AS SELECT * FROM rx";
 
 /// How the role `r` gets to read, from what, and how that ends.
-const WAYS: [(&str, &str, &str); 10] = [
+const WAYS: [(&str, &str, &str); 11] = [
     ("GRANT SELECT ON rx TO r", "rx", "REVOKE SELECT ON rx FROM r"),
     ("GRANT SELECT ON rx TO PUBLIC", "rx", "REVOKE ALL ON rx FROM PUBLIC"),
     ("CREATE ROLE g ROLE r; GRANT SELECT ON rx TO g", "rx", "REVOKE g FROM r"),
     ("CREATE ROLE h ROLE r; GRANT SELECT ON rx TO h", "rx", "DROP ROLE h"),
     ("ALTER TABLE rx OWNER TO r", "rx", "ALTER TABLE rx OWNER TO admin"),
+    ("ALTER TABLE rx OWNER TO r; GRANT ALL ON rx TO r", "rx", "ALTER TABLE rx OWNER TO admin"),
     ("ALTER ROLE r SUPERUSER", "rx", "ALTER ROLE r NOSUPERUSER"),
     ("GRANT SELECT ON rx TO r", "rx", "ALTER ROLE r NOLOGIN; ALTER ROLE r LOGIN"),
     ("GRANT SELECT ON rx TO r", "rx", "DROP ROLE r; CREATE ROLE r LOGIN SUPERUSER"),
@@ -310,4 +311,28 @@ async fn one_wait_serves_a_whole_transaction() {
     let script = format!("CREATE ROLE r; {}", "ALTER ROLE r NOLOGIN;".repeat(100));
     let done = tokio::time::timeout(Duration::from_secs(120), admin.query(&script)).await;
     done.expect("it waits again").unwrap();
+}
+
+#[tokio::test]
+async fn the_sessions_of_others_are_shown_only_while_the_role_is_a_superuser() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let roles = "CREATE ROLE r LOGIN SUPERUSER; CREATE ROLE plain LOGIN; CREATE ROLE marked LOGIN;
+        CREATE TABLE t (k INT); GRANT ALL ON t TO r";
+    admin.query(roles).await.unwrap();
+    let _other = cluster.session(1, "marked").await;
+    let (mut reader, mut plain) =
+        (cluster.session(1, "r").await, cluster.session(1, "plain").await);
+    let query = "SELECT usename FROM pg_stat_activity";
+    let request = format!(
+        "SET daybook.request_id = 'x'; INSERT INTO t VALUES (1) RETURNING ({query} ORDER BY 1 LIMIT 1)"
+    );
+    assert!(shows(&mut reader, &request).await);
+    for session in [&mut reader, &mut plain] {
+        session.query(&format!("DECLARE c CURSOR WITH HOLD FOR {query}")).await.unwrap();
+    }
+    admin.query("ALTER ROLE r NOSUPERUSER").await.unwrap();
+    assert_eq!(say(&mut reader, "FETCH ALL c").await, ["error 42501"]);
+    assert_eq!(say(&mut reader, &request).await.last().unwrap(), "error 40003");
+    assert_eq!(say(&mut plain, "FETCH ALL c").await, ["| plain"]);
 }
