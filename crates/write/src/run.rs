@@ -38,6 +38,8 @@ pub struct Outcome {
     /// Another way to come by the only one of `rows`.
     pub late: Option<Box<LateRow>>,
     pub moved: Moved,
+    /// `ON CONFLICT` has found a stored row and left it alone, which no version will show.
+    pub has_skipped: bool,
     pub notices: Vec<String>,
     /// The ids of the tables that `TRUNCATE` has emptied.
     pub emptied: Vec<daybook_format::Space>,

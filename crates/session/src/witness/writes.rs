@@ -31,6 +31,11 @@ pub(super) fn may_be_of_value(error: &SqlError) -> bool {
         && matches!(&error.code.as_str()[..2], "42" | "54" | "XX")
 }
 
+/// One that skips all its rows has a count of none, and is recorded for that.
+fn skips_some(done: &Outcome) -> bool {
+    done.has_skipped && done.count != Some(0)
+}
+
 impl Job {
     /// Call when a write has run, in a transaction that `is_of_own_schema` or not.
     pub fn witness_write(
@@ -43,7 +48,7 @@ impl Job {
         match done {
             // The transaction can go on to read those rows under other keys.
             Ok(done) if done.moved == Moved::Others => self.witness_late(Some(at), true),
-            Ok(done) if done.moved == Moved::Own && !is_recorded => {
+            Ok(done) if (done.moved == Moved::Own || skips_some(done)) && !is_recorded => {
                 self.witness_late(Some(at), is_of_own_schema);
             }
             Ok(done) if plan.counts_stored_rows() && !is_recorded => {

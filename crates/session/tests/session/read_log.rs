@@ -320,3 +320,21 @@ async fn many_lookups_take_few_bytes_each_and_are_all_found() {
     let sql = format!("SELECT sum(length(bytes)) < {waiting} FROM daybook.log WHERE actor IS NULL");
     assert_eq!(say(&mut admin, &sql).await, ["| t"]);
 }
+
+#[tokio::test]
+async fn an_insert_that_skips_only_some_rows_is_a_read() {
+    let (cluster, mut admin, mut ann) = start(Options::default()).await;
+    cluster.deliver();
+    for (rows, action) in [
+        ("('c', 'new'), ('d', 'new')", "NOTHING"),
+        ("('a', 'one'), ('e', 'new')", "NOTHING"),
+        ("('b', 'two'), ('f', 'new')", "UPDATE SET drug = '' WHERE rx.drug = 'warfarin'"),
+        ("('c', 'all'), ('g', 'new')", "UPDATE SET drug = ''"),
+    ] {
+        let insert = format!("INSERT INTO rx VALUES {rows} ON CONFLICT (id) DO {action}");
+        ann.query(&insert).await.unwrap();
+    }
+    cluster.flush().await;
+    let said = "DISTINCT substring(statement || parameters::text FROM 'one|two|all|new')";
+    assert_eq!(of_ann(&mut admin, said, "kind = 'read' ORDER BY 1").await, ["| one", "| two"]);
+}

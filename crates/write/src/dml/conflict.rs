@@ -101,7 +101,10 @@ impl OnConflict {
                 return if self.update.is_some() { Err(twice()) } else { Ok(true) };
             }
             let Some(found) = holder(run.txn, table, &key)? else { continue };
-            let Some(update) = &self.update else { return Ok(true) };
+            let Some(update) = &self.update else {
+                staging.has_skipped = true;
+                return Ok(true);
+            };
             let (key, found) = row_behind(run, table, key, found)?;
             // An updated row has given this key up, or it would be claimed.
             if seen.updated.contains(&key) {
@@ -112,6 +115,8 @@ impl OnConflict {
                 let new = update.assignments.stage(&key, &old, (run, env), staging)?;
                 seen.claimed.extend(self.keys(&new[columns_of(update.existing)]));
                 seen.updated.insert(key);
+            } else {
+                staging.has_skipped = true;
             }
             return Ok(true);
         }

@@ -136,9 +136,9 @@ impl Dml {
             Verb::Delete(delete) => delete.stage(run, &mut staging).map(|()| "DELETE"),
         }?;
         staging.write(run)?;
-        let (late, moved) = (staging.late.take(), staging.moved);
+        let (late, moved, has_skipped) = (staging.late.take(), staging.moved, staging.has_skipped);
         let (count, rows) = staging.into_results();
-        Ok(Outcome { count: Some(count), rows, late, moved, ..Outcome::of(command) })
+        Ok(Outcome { count: Some(count), rows, late, moved, has_skipped, ..Outcome::of(command) })
     }
 }
 

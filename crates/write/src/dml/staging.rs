@@ -48,6 +48,7 @@ pub(super) struct Staging<'s> {
     returned_bytes: usize,
     pub late: Option<Box<LateRow>>,
     pub moved: Moved,
+    pub has_skipped: bool,
 }
 
 struct Staged {
@@ -87,6 +88,7 @@ impl<'s> Staging<'s> {
             returned_bytes: 0,
             late: None,
             moved: Moved::Nothing,
+            has_skipped: false,
         }
     }
 
