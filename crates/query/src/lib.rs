@@ -31,8 +31,8 @@ mod target;
 mod tree;
 
 pub use bind::{
-    Binder, Bound, ClockUse, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name,
-    is_value_word, type_from,
+    Binder, Bound, ColumnUse, Purpose, RelationUse, Typed, is_catalog_name, is_value_word,
+    type_from,
 };
 pub use env::{Context, Env};
 pub use exec::{label_values, map_in_parallel};

@@ -3,19 +3,20 @@
 use serde::{Deserialize, Serialize};
 
 /// A view, check or default is stored with the reading that it was written under, and keeps it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reading {
     /// `NULLIF` widens floats and dates, `IN` gives its constants one type only if it has nothing
     /// else, and regular expressions have the library's brackets, cases and word boundaries.
     First,
-    /// These are as in PostgreSQL.
+    /// These are as in PostgreSQL, except that `IN` takes no outer query's column for a constant.
     Second,
+    Third,
 }
 
 impl Reading {
     /// That of a new statement.
-    pub const LATEST: Self = Self::Second;
+    pub const LATEST: Self = Self::Third;
 
     /// That of a definition that was stored without one.
     pub fn first() -> Self {

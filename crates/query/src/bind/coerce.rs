@@ -7,7 +7,7 @@ use daybook_value::{
 use sqlparser::ast;
 
 use super::scope::Column;
-use super::{Binder, ClockUse, Purpose, Query, Typed};
+use super::{Binder, Purpose, Query, Typed};
 use crate::Expr;
 
 impl Typed {
@@ -109,11 +109,9 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        self.clock = self.clock.max(match expr.as_const() {
-            Some(text) if cast.dependence_for(text) == Dependence::Clock => ClockUse::Asked,
-            None if cast.dependence() == Dependence::Clock => ClockUse::Possible,
-            _ => ClockUse::Never,
-        });
+        // Text that is not yet known may say `now`.
+        let dependence = expr.as_const().map_or(cast.dependence(), |it| cast.dependence_for(it));
+        self.uses_clock |= dependence == Dependence::Clock;
         Ok(Expr::Cast { cast, input: Box::new(expr) })
     }
 
@@ -136,9 +134,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn zoned(&mut self, function: Function) -> Function {
-        if function.dependence == Dependence::Clock {
-            self.clock = ClockUse::Asked;
-        }
+        self.uses_clock |= function.dependence == Dependence::Clock;
         Function { zone: self.own_zone(function.dependence), ..function }
     }
 

@@ -1,11 +1,11 @@
 //! Comparisons: of values, of rows, and with lists and arrays.
 
-use daybook_value::{Coercion, Function, Result, SqlError, SqlState, Type, Value};
+use daybook_value::{Coercion, Function, Reading, Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast;
 
 use super::coerce::shared_type;
 use super::{Binder, Typed, unsupported};
-use crate::{Comparison, Expr, Test, identifier};
+use crate::{Comparison, Expr, Slots, Test, identifier};
 
 /// An operator's name in PostgreSQL.
 pub(super) fn symbol(op: &ast::BinaryOperator) -> Result<String> {
@@ -170,8 +170,11 @@ impl Binder<'_> {
         }
         let input = self.bind_expr(input)?;
         let mut items = list.iter().map(|item| self.bind_expr(item)).collect::<Result<Vec<_>>>()?;
-        // The items that read no column share a type.
-        let is_fixed = |item: &Typed| item.expr.slots().is_empty();
+        // The items that read no column of their own query share a type.
+        let is_mixed = items.iter().any(|item| item.ty != input.ty);
+        let is_wanted = is_mixed && self.reading() >= Reading::Third;
+        let outer = if is_wanted { self.outer_slots() } else { Slots::default() };
+        let is_fixed = |item: &Typed| item.expr.slots().is_subset(&outer);
         let fixed = items.iter().filter(|item| is_fixed(item)).map(|item| item.ty);
         let types: Vec<_> = [input.ty].into_iter().chain(fixed).collect();
         let mut parts = Vec::new();

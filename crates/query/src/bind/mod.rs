@@ -77,7 +77,7 @@ pub struct Binder<'a> {
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
-    clock: ClockUse,
+    uses_clock: bool,
     uses_names: bool,
     named_tables: BTreeSet<Space>,
     unrecorded_sources: BTreeSet<(Space, Space)>,
@@ -135,7 +135,8 @@ pub struct Bound {
     pub hides_rows: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
-    pub clock: ClockUse,
+    /// Whether it, or a view beneath it, may ask what time it is.
+    pub uses_clock: bool,
     /// Whether it converts a value to or from an object's name, such as a `regclass`.
     pub uses_names: bool,
     /// The tables whose names its own text gives to system functions, which check their own privileges.
@@ -145,16 +146,6 @@ pub struct Bound {
     pub(crate) mentions: BTreeSet<Mention>,
     /// The views whose own queries may depend on their time zone.
     zoned_views: BTreeSet<Space>,
-}
-
-/// Whether a statement, or a view beneath it, asks what time it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ClockUse {
-    #[default]
-    Never,
-    /// It reads a time from text that is not yet known, and that may say `now`.
-    Possible,
-    Asked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -259,7 +250,7 @@ impl<'a> Binder<'a> {
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
-            clock: ClockUse::Never,
+            uses_clock: false,
             uses_names: false,
             named_tables: BTreeSet::new(),
             unrecorded_sources: BTreeSet::new(),
@@ -429,7 +420,7 @@ impl<'a> Binder<'a> {
             views: self.expanded,
             hides_rows: self.hides_rows,
             virtual_tables: self.virtual_tables,
-            clock: self.clock,
+            uses_clock: self.uses_clock,
             uses_names: self.uses_names,
             named_tables: self.named_tables,
             unrecorded_sources: self.unrecorded_sources,

@@ -56,6 +56,9 @@ impl Binder<'_> {
             "ORDER BY or OFFSET after brackets that hold a LIMIT",
             "Put the clauses together, or make the inner query an item of FROM.",
         )?;
+        // Only a bare `VALUES` takes its types from the columns that it is inserted into.
+        let is_bare = with.is_none() && limit_clause.is_none() && fetch.is_none();
+        let expected = if is_bare { expected } else { &[] };
         with_stack(|| {
             let outer_ctes = self.ctes.len();
             with.iter().try_for_each(|with| self.bind_with(with))?;

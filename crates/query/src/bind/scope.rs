@@ -4,8 +4,9 @@ use daybook_value::{Result, SetFunction, SqlError, SqlState, Type};
 use sqlparser::ast;
 
 use super::{Binder, ColumnUse, Typed};
+use crate::expr::slots_of;
 use crate::tree::{AggregateCall, Window};
-use crate::{Expr, OutputColumn, Slot, TableSlots, identifier};
+use crate::{Expr, OutputColumn, Slot, Slots, TableSlots, identifier};
 
 /// Those of PostgreSQL that name a row's place or transaction.
 const SYSTEM_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -183,6 +184,16 @@ impl Level {
 impl Binder<'_> {
     pub(super) fn level(&mut self) -> &mut Level {
         self.levels.last_mut().expect("a binder always has a level")
+    }
+
+    /// Those of the columns of the queries around the one being bound.
+    pub(super) fn outer_slots(&self) -> Slots {
+        let slots = |level: &Level| {
+            let tables = level.scope.tables.iter().flat_map(|table| &table.columns);
+            slots_of(tables.chain(&level.scope.columns).map(|column| &column.value.expr))
+        };
+        let (own, outer) = self.levels.split_last().expect("a binder always has a level");
+        &outer.iter().flat_map(slots).collect::<Slots>() - &slots(own)
     }
 
     /// Binds with one more level, and hands the level back.

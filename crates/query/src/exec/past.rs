@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use daybook_catalog::{Column, Lineage, Table, namesakes};
 use daybook_format::{KeyRange, Position};
 use daybook_store::{Cursor, Snapshot, StoreError, VersionRef};
-use daybook_value::{Result, SqlError, SqlState, Value};
+use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::added::Added;
 use super::by_key::IndexAge;
@@ -141,6 +141,18 @@ impl Past {
             let change = first_after(from, &|table| has(table, added));
             let reason = format!("every row got a value for column \"{}\" at {change}", added.name);
             return refuse(reason, change);
+        }
+        // 0.1 becomes 0.10000000149011612. Every other change of type keeps the values.
+        for column in old.columns.iter().filter(|column| column.ty == Type::Float4) {
+            let is_rewritten = |table: &Table| {
+                let later = table.place_of_cell(column.cell).map(|place| table.columns[place].ty);
+                later == Some(Type::Float8)
+            };
+            let change = first_after(from, &is_rewritten);
+            if change <= to {
+                let reason = format!("column \"{}\" got another type at {change}", column.name);
+                return refuse(reason, change);
+            }
         }
         Ok(())
     }

@@ -101,12 +101,31 @@ impl Partition<'_> {
 
     /// Appends the call's result for each row.
     fn work_out(&mut self, call: &WindowCall, results: &mut Vec<Value>) -> Result<()> {
+        if call.function == WindowFunction::Ntile {
+            return self.tiles(&call.args[0], results);
+        }
         let mut running = None;
         for (group, bounds) in self.peers.windows(2).enumerate() {
             for index in bounds[0]..bounds[1] {
                 self.row.tick(self.env)?;
                 results.push(self.result(call, Place { index, group }, &mut running)?);
             }
+        }
+        Ok(())
+    }
+
+    /// As in PostgreSQL, the numbering starts at the first row whose argument is not NULL.
+    fn tiles(&mut self, argument: &Expr, results: &mut Vec<Value>) -> Result<()> {
+        let (count, mut start) = (self.entries.len(), None);
+        for index in 0..count {
+            self.row.tick(self.env)?;
+            if start.is_none() {
+                let given = self.at(argument, index)?;
+                let tiles = positive(&given, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?;
+                start = tiles.map(|tiles| (index, tiles));
+            }
+            let tile = start.map(|(first, tiles)| tile_of(index - first, count, tiles));
+            results.push(tile.map_or(Value::Null, |tile| Value::Int(tile as i64 + 1)));
         }
         Ok(())
     }
@@ -130,14 +149,7 @@ impl Partition<'_> {
             WindowFunction::CumeDist => {
                 return Ok((self.peers[group + 1] as f64 / count as f64).into());
             }
-            WindowFunction::Ntile => {
-                let tiles = positive(
-                    &self.at(&args[0], 0)?,
-                    "ntile",
-                    SqlState::INVALID_ARGUMENT_FOR_NTILE,
-                )?;
-                return Ok(tiles.map_or(Value::Null, |tiles| number(tile_of(index, count, tiles))));
-            }
+            WindowFunction::Ntile => unreachable!("tiles are numbered all at once"),
             WindowFunction::Aggregate(function) => {
                 return self.aggregate(function, call, place, running);
             }

@@ -170,3 +170,7 @@ SELECT rank() OVER nope FROM one
 SELECT sum(a) OVER (ROWS -1 PRECEDING) FROM one
 SELECT sum(a) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM one
 SELECT rank() OVER (ORDER BY a) FROM one GROUP BY b
+SELECT i, ntile(g) OVER (ORDER BY i) FROM (VALUES (1, NULL::int), (2, NULL), (3, 2), (4, NULL), (5, 9), (6, 0)) v (i, g)
+SELECT (SELECT 1.1::real IN (1.1, o.x)), (SELECT 1.1::real NOT IN (1.1, o.x + 1)), 1.1::real IN (1.1, o.x) FROM (VALUES (5::real), (NULL)) o (x)
+SELECT (SELECT count(*) FROM (VALUES (1.1::real), (2)) v (y) WHERE y IN (1.1, o.x, y + 1)) FROM (VALUES (2::real), (3)) o (x)
+SELECT a, (SELECT count(*) FROM one i WHERE i.a IN (1.0, o.b)) FROM one o

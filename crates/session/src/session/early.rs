@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_catalog::Catalog;
 use daybook_format::Position;
 use daybook_projection::{EarlyRead, Freshness};
-use daybook_query::ClockUse;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
 
@@ -60,7 +59,7 @@ fn run(job: &Job, source: &Source, early: &EarlyRead) -> Result<Option<(Outcome,
     let today = job.shared().catalogs.of(snapshot)?;
     let Some(planned) = job.plan(source, &today, Pace::Brief)? else { return Ok(None) };
     let Plan::Read(plan) = &planned.plan else { unreachable!("a write is not a query") };
-    if plan.bound.clock != ClockUse::Never || plan.uses_system || planned.catalog.is_some() {
+    if plan.bound.uses_clock || plan.uses_system || planned.catalog.is_some() {
         return Ok(None);
     }
     let sight = Sight {

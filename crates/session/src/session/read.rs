@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_catalog::Catalog;
 use daybook_format::Timestamp;
 use daybook_projection::ReadAt;
-use daybook_query::{ClockUse, ReadPoint, Sink};
+use daybook_query::{ReadPoint, Sink};
 use daybook_read_log::wall_clock;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError};
@@ -114,9 +114,7 @@ impl Session {
             },
         };
         let mut query = self.query_at(job, snapshot).await?;
-        if query.plan().bound.clock == ClockUse::Asked
-            && matches!(point, None | Some(ReadPoint::AtLeast(_)))
-        {
+        if query.plan().bound.uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);
             let oldest = Timestamp(present.0 - CLOCK_TOLERANCE.as_micros() as i64);
             if query.snapshot.view().time() < oldest {
@@ -157,7 +155,7 @@ impl Session {
         let is_current = snapshot.position() >= view.schema_changed();
         let today = if is_current { catalog } else { catalogs.of(&view.latest())? };
         // A lookup that never asks the time is spared the search for it.
-        if matches!(&planned.plan, Plan::Read(plan) if plan.bound.clock != ClockUse::Never || !plan.query.is_direct())
+        if matches!(&planned.plan, Plan::Read(plan) if plan.bound.uses_clock || !plan.query.is_direct())
         {
             job.now = snapshot.stamp(snapshot.position())?.time.into();
         }

@@ -309,6 +309,20 @@ impl Editor<'_, '_> {
         }
     }
 
+    /// Restarts those that a table owns, though none of its columns draws from them.
+    pub(super) fn restart_unused_sequences(&mut self, table: Space) -> Result<()> {
+        let owned = self.catalog.relations().filter_map(|relation| match relation {
+            Relation::Sequence(it) if it.owned_by.is_some_and(|(id, _)| id == table) => {
+                Some(it.name.clone())
+            }
+            _ => None,
+        });
+        for name in owned.collect::<Vec<_>>() {
+            self.change_sequence(&name, Change::Restart(None))?;
+        }
+        Ok(())
+    }
+
     fn cell_named(&self, name: &ast::ObjectName) -> Result<(Space, u16)> {
         self.column_named(name).map(|(table, place)| (table.id, table.columns[place].cell))
     }

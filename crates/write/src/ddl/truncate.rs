@@ -56,6 +56,7 @@ impl Editor<'_, '_> {
                     self.require_owner(id, &table.name)?;
                     (identity.counter, identity.restart) = (self.new_counter()?, None);
                 }
+                self.restart_unused_sequences(id)?;
                 self.catalog.put_relation(table);
             }
         }
