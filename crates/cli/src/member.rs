@@ -1,10 +1,11 @@
 //! `daybook member`.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer};
+use anyhow::{Context, bail, ensure};
+use daybook_cluster::{Address, Authority, Config, Home, Membership, Peer, Roster};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
 
@@ -45,6 +46,8 @@ enum Action {
         #[arg(long)]
         disk_is_lost: bool,
     },
+    /// Make one list of those that two copies of this folder have signed. Every change does so first
+    Join,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -56,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let name = Peer::Projection(change.config.roster.next_projection());
             change.admit(name, address, Needs::NoMajority).await
         })?,
+        Action::Join => block_on(async { Change::begin(home).await?.confirm().await })?,
         Action::Remove { name } => {
             block_on(async { Change::begin(home).await?.remove(name).await })?
         }
@@ -102,7 +106,7 @@ fn require_one_list(outcomes: &Outcomes) -> anyhow::Result<()> {
         if let Err(ControlError::OtherRoster(generation)) = outcome {
             bail!(
                 "{name} has another list of members, of generation {generation}, so this change is \
-                 not in force; copy its cluster.toml here, and make the change again"
+                 not in force; run `daybook member join`, and make the change again"
             );
         }
     }
@@ -122,16 +126,77 @@ struct Change {
 
 impl Change {
     async fn begin(home: Home) -> anyhow::Result<Self> {
-        let _lock = lock_keys(&home)?;
+        let lock = lock_keys(&home)?;
+        let mut change = Self::open(home, lock).await?;
+        // If the joined list has two nodes at one address, or no projection, the change must mend it.
+        if change.join_rivals().await {
+            if change.config.check().is_err() {
+                return Ok(change);
+            }
+            change.save()?;
+            change.tell_all(change.running()).await;
+            say!("generation {}: joined the lists of members", change.config.roster.generation);
+            change = Self::open(change.home, change._lock).await?;
+        }
+        require_one_list(&change.tell_all(change.running()).await)?;
+        Ok(change)
+    }
+
+    async fn open(home: Home, _lock: File) -> anyhow::Result<Self> {
         let operator = Membership::load(&home, Peer::Operator)?;
         let config = operator.first_config().clone();
         let survey = survey_members(&config).await?;
         let authority = Authority::open(&home, config.cluster)?;
-        let change = Self { home, config, authority, operator, survey, _lock };
-        // Another copy of this folder may have given the same generation to another list.
-        let running = change.survey.nodes.iter().filter(|node| node.process.is_some());
-        require_one_list(&change.tell_all(running.map(|node| node.name)).await)?;
-        Ok(change)
+        Ok(Self { home, config, authority, operator, survey, _lock })
+    }
+
+    fn running(&self) -> impl Iterator<Item = Peer> {
+        self.survey.nodes.iter().filter(|node| node.process.is_some()).map(|node| node.name)
+    }
+
+    /// Takes in the lists that another copy of this folder has signed. Returns whether there were any.
+    async fn join_rivals(&mut self) -> bool {
+        let ask = async |node| Control::connect(&self.operator, node).await?.rosters().await;
+        let known = self.running().map(async |node| (node, ask(node).await.unwrap_or_default()));
+        let (known, Config { cluster, operator_key, roster: ours, .. }) =
+            (join_all(known).await, &self.config);
+        let is_rival = |it: &&Roster| !ours.follows(it) && it.is_sealed_by(*cluster, *operator_key);
+        let rivals = known.iter().flat_map(|(_, lists)| lists).filter(is_rival);
+        let mut lists: Vec<_> = [ours].into_iter().chain(rivals).collect();
+        // A list that was edited by hand is no version of another.
+        if lists.len() == 1 || !ours.is_sealed_by(*cluster, *operator_key) {
+            return false;
+        }
+        // The change that most log replicas saved is the one that was reported as made.
+        let own_lists = || known.iter().filter(|it| it.0.is_log()).filter_map(|it| it.1.first());
+        lists.sort_by_key(|list| Reverse(own_lists().filter(|own| own == list).count()));
+        let mut joined = lists[0].clone();
+        lists[1..].iter().for_each(|list| joined.join(list));
+        self.config.roster = joined;
+        true
+    }
+
+    /// Signs and saves the list, as the next generation.
+    fn save(&mut self) -> anyhow::Result<()> {
+        self.authority.seal(&mut self.config.roster)?;
+        self.home.save_config(&self.config)?;
+        Ok(self.home.save_admin_url(&self.config)?)
+    }
+
+    /// Fails unless a majority of the log replicas has the list.
+    async fn confirm(self) -> anyhow::Result<()> {
+        let mending = "the joined list needs `member add`, `remove` or `replace`";
+        self.config.check().context(mending)?;
+        let outcomes = self.tell_all(self.running().filter(|name| name.is_log())).await;
+        let saved = outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count();
+        let Roster { generation, .. } = self.config.roster;
+        let logs = self.config.roster.logs().count();
+        ensure!(
+            saved > logs / 2,
+            "only {saved} of {logs} log replicas have the list; run this again once a majority answers"
+        );
+        say!("generation {generation} is in force on {saved} of {logs} log replicas");
+        Ok(())
     }
 
     async fn tell(&self, node: Peer) -> Result<(), ControlError> {
@@ -206,7 +271,8 @@ impl Change {
         }
         ensure!(!name.is_log(), "the number of log replicas is fixed; use `member replace {name}`");
         self.config.roster.retire(name);
-        let has_left = match is_repeat {
+        let is_saved = self.config.roster == self.operator.first_config().roster;
+        let has_left = match is_repeat && is_saved {
             true => self.spread(name, Needs::Majority).await.map(|()| false)?,
             false => self.publish(name, Needs::Majority).await?,
         };

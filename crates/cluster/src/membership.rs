@@ -15,6 +15,9 @@ pub struct Membership {
     /// As it was at the start. Its roster may since have been replaced.
     config: Config,
     roster: watch::Sender<Arc<Roster>>,
+    /// Signed lists that cannot be adopted, and revoke keys that `roster` does not. Peers send them
+    /// again after a restart. A change wakes whoever watches `roster`.
+    rivals: Mutex<Vec<Roster>>,
     credentials: watch::Sender<Arc<Credentials>>,
     /// The newest that this node knows the log to have switched on.
     version: watch::Sender<ClusterVersion>,
@@ -34,6 +37,7 @@ impl Membership {
             home: home.clone(),
             me,
             roster: watch::Sender::new(Arc::new(config.roster.clone())),
+            rivals: Mutex::default(),
             config,
             credentials: watch::Sender::new(Arc::new(credentials)),
             version: watch::Sender::new(ClusterVersion::OLDEST),
@@ -68,6 +72,32 @@ impl Membership {
         self.roster.subscribe()
     }
 
+    /// Other lists whose revocations are in force here too.
+    pub fn rivals(&self) -> Vec<Roster> {
+        self.rivals.lock().clone()
+    }
+
+    /// Whether [`Self::hear`] may have anything to do.
+    pub(crate) fn is_news(&self, roster: &Roster) -> bool {
+        let today = self.roster();
+        (roster.generation > today.generation || !today.revokes_all_of(roster))
+            && !self.rivals.lock().contains(roster)
+    }
+
+    /// Takes a roster that is in force on a peer. If it is a rival, only its revocations count.
+    pub fn hear(&self, roster: Roster) -> Result<(), ClusterError> {
+        let outcome = self.adopt(roster.clone());
+        let _changing = self.changing.lock();
+        if matches!(self.check_roster(&roster), Err(ClusterError::OtherRoster(_)))
+            && !self.roster().revokes_all_of(&roster)
+            && self.is_news(&roster)
+        {
+            self.rivals.lock().push(roster);
+            self.roster.send_modify(|_| {});
+        }
+        outcome
+    }
+
     pub fn version(&self) -> ClusterVersion {
         *self.version.borrow()
     }
@@ -95,10 +125,11 @@ impl Membership {
     pub fn vouch(&self, peer: Peer, certificate: &CertificateDer<'_>) -> Result<(), ClusterError> {
         let key = tls::key_of(certificate, self.cluster(), peer);
         let key = key.ok_or(ClusterError::WrongName(peer))?;
+        let is_revoked = self.rivals.lock().iter().any(|rival| rival.revokes(&key));
         match self.roster.borrow().member(peer) {
             _ if peer == Peer::Operator => Ok(()),
             None => Err(ClusterError::NotMember(peer)),
-            Some(member) if member.tls_key == key => Ok(()),
+            Some(member) if member.tls_key == key && !is_revoked => Ok(()),
             Some(_) => Err(ClusterError::Revoked(peer)),
         }
     }
@@ -181,6 +212,8 @@ impl Membership {
 
     fn publish(&self, roster: Roster) {
         tracing::info!(generation = roster.generation, "the members have changed");
-        self.roster.send_replace(Arc::new(roster));
+        let roster = Arc::new(roster);
+        self.roster.send_replace(roster.clone());
+        self.rivals.lock().retain(|rival| !roster.revokes_all_of(rival));
     }
 }

@@ -3,6 +3,9 @@
 //! A node trusts the roster in its own `cluster.toml`. It takes another from the network only
 //! if the operator signed it, its generation is higher and it brings back no revoked key. So any
 //! node can pass one on.
+//!
+//! Two copies of the operator's folder can sign *rival* lists, neither made from the other. A node
+//! then refuses the keys that either revokes, until the operator signs their [`Roster::join`].
 
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
@@ -60,11 +63,43 @@ impl Roster {
 
     /// Whether it has a member whose key `other` has revoked.
     pub(crate) fn revives_from(&self, other: &Self) -> bool {
-        self.node.iter().any(|member| other.retired.iter().any(|it| it.tls_key == member.tls_key))
+        self.node.iter().any(|member| other.revokes(&member.tls_key))
+    }
+
+    pub(crate) fn revokes(&self, tls_key: &[u8]) -> bool {
+        self.retired.iter().any(|member| member.tls_key == tls_key)
+    }
+
+    /// Whether it has revoked every key that `other` has.
+    pub(crate) fn revokes_all_of(&self, other: &Self) -> bool {
+        other.retired.iter().all(|member| self.revokes(&member.tls_key))
+    }
+
+    /// Takes in a rival's changes, so that once it is sealed it follows both. Every revocation
+    /// and removal stands. Where both have given one name a new key, this list's is kept.
+    pub fn join(&mut self, rival: &Self) {
+        let has_removed = |list: &Self, name: Peer| {
+            list.member(name).is_none() && list.retired.iter().any(|it| it.name == name)
+        };
+        let ours = self.clone();
+        self.generation = self.generation.max(rival.generation);
+        self.node.clear();
+        self.retired.extend(rival.retired.iter().filter(|it| !ours.revokes(&it.tls_key)).cloned());
+        for member in ours.node.iter().chain(&rival.node) {
+            let holder = self.member(member.name).map(|it| &it.tls_key);
+            if self.revokes(&member.tls_key) || holder == Some(&member.tls_key) {
+                continue;
+            }
+            let is_out = holder.is_some()
+                || has_removed(&ours, member.name)
+                || has_removed(rival, member.name);
+            if is_out { &mut self.retired } else { &mut self.node }.push(member.clone());
+        }
+        self.node.sort_by_key(|member| member.name);
     }
 
     /// Whether it is `earlier`, or could have been made from it.
-    pub(crate) fn follows(&self, earlier: &Self) -> bool {
+    pub fn follows(&self, earlier: &Self) -> bool {
         let is_known = |member| self.node.contains(member) || self.retired.contains(member);
         self == earlier
             || self.generation > earlier.generation
@@ -99,7 +134,7 @@ impl Roster {
         self.signature = operator.sign(&self.signed_bytes(cluster));
     }
 
-    pub(crate) fn is_sealed_by(&self, cluster: ClusterId, operator: PublicKey) -> bool {
+    pub fn is_sealed_by(&self, cluster: ClusterId, operator: PublicKey) -> bool {
         operator.verifies(&self.signed_bytes(cluster), &self.signature)
     }
 

@@ -203,3 +203,45 @@ async fn only_the_operator_can_revoke_a_key_and_that_ends_its_connections() {
         assert!(reason.contains("this key of proj1 has been revoked"), "{reason}");
     }
 }
+
+#[tokio::test]
+async fn a_rivals_revocations_count_until_the_lists_are_joined() {
+    let pair = Pair::new().await;
+    let (log, old) = (pair.load(LOG), pair.load(PROJECTION).credentials());
+    let authority = Authority::open(&pair.home, pair.config.cluster).unwrap();
+    let with = |name| {
+        let mut roster = pair.config.roster.clone();
+        let address = format!("{name}.invalid:1").parse().unwrap();
+        roster.admit(authority.draft(name, address).unwrap().0);
+        authority.seal(&mut roster).unwrap();
+        roster
+    };
+    let added = Peer::Projection(pair.config.roster.next_projection());
+    let (ours, rival) = (with(added), with(PROJECTION));
+    log.adopt(ours.clone()).unwrap();
+
+    let mut unsigned = rival.clone();
+    unsigned.signature.reverse();
+    log.hear(unsigned).unwrap_err();
+    log.vouch(PROJECTION, &old.certificate).unwrap();
+    log.hear(rival.clone()).unwrap_err();
+    assert!(matches!(log.vouch(PROJECTION, &old.certificate), Err(ClusterError::Revoked(_))));
+
+    // A third list gave the added name another key, and a fourth removed the one replaced.
+    let (third, mut fourth) = (with(added), pair.config.roster.clone());
+    fourth.retire(PROJECTION);
+    let mut joined = ours.clone();
+    for (list, replaced) in
+        [(&rival, rival.member(PROJECTION)), (&third, rival.member(PROJECTION)), (&fourth, None)]
+    {
+        joined.join(list);
+        authority.seal(&mut joined).unwrap();
+        assert!(joined.follows(&ours) && joined.follows(list));
+        assert_eq!(
+            (joined.member(added), joined.member(PROJECTION)),
+            (ours.member(added), replaced)
+        );
+        log.adopt(joined.clone()).unwrap();
+        assert!(log.rivals().is_empty() && log.vouch(PROJECTION, &old.certificate).is_err());
+    }
+}

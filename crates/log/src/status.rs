@@ -99,7 +99,8 @@ impl fmt::Display for Trouble {
             Self::Damaged { after } => write!(
                 f,
                 "entries after position {after} are damaged and are being fetched from a peer; \
-                 if this lasts, start the other replicas or restore from a backup"
+                 if this lasts, start the other replicas, check the disk and restart this one. \
+                 Only entries that no disk can give need a backup"
             ),
             Self::NoQuorum { unconfirmed, silent, .. } if unconfirmed.is_empty() => {
                 write!(f, "no majority answers; start or reconnect {}", list(silent))

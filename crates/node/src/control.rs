@@ -27,6 +27,7 @@ enum Request {
     HandOver(LogId),
     AskCommit,
     Leave(Roster),
+    AskRosters,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,6 +37,7 @@ enum Outcome {
     Commit(Position),
     /// The roster was refused for the one of this generation.
     OtherRoster(u64),
+    Rosters(Vec<Roster>),
 }
 
 /// An error is the node's reason, in words.
@@ -71,6 +73,12 @@ impl Control {
     /// `roster`, which dismisses it, even if the caller has gone. The connection ends.
     pub async fn leave(&mut self, roster: Roster) -> Result<(), ControlError> {
         self.ask(Request::Leave(roster)).await.map(drop)
+    }
+
+    /// The node's own list of members, and then the rivals of it that it has heard of.
+    pub async fn rosters(&mut self) -> Result<Vec<Roster>, ControlError> {
+        let outcome = self.ask(Request::AskRosters).await?;
+        Ok(if let Outcome::Rosters(rosters) = outcome { rosters } else { Vec::new() })
     }
 
     pub async fn install_certificate(&mut self, pem: String) -> Result<(), ControlError> {
@@ -138,6 +146,10 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                     _ = adopt(node, roster).await;
                 }
                 return;
+            }
+            Request::AskRosters => {
+                let own = Roster::clone(&node.membership.roster());
+                Ok(Outcome::Rosters([vec![own], node.membership.rivals()].concat()))
             }
             Request::InstallCertificate(pem) => {
                 change(node, |me| me.install_certificate(pem)).await

@@ -94,6 +94,8 @@ impl Node {
             cluster: self.membership.cluster().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
             generation: roster.generation,
+            roster: roster.signature.iter().take(8).map(|byte| format!("{byte:02x}")).collect(),
+            has_rival_roster: !self.membership.rivals().is_empty(),
             certificate_expires: seconds(self.membership.credentials().expires),
             clock: seconds(SystemTime::now()),
             disk_free_bytes,

@@ -51,6 +51,12 @@ pub struct Process {
     pub version: String,
     /// Of the roster that it goes by.
     pub generation: u64,
+    /// The start of that roster's signature, which tells two of one generation apart.
+    #[serde(default)]
+    pub roster: String,
+    /// Whether a peer has a rival of that roster, with other revocations.
+    #[serde(default)]
+    pub has_rival_roster: bool,
     /// Seconds since 1970, as is `clock`.
     pub certificate_expires: u64,
     pub clock: u64,
@@ -79,6 +85,7 @@ pub enum RoleReport {
 pub struct LogReport {
     pub leader: bool,
     pub commit_position: Option<u64>,
+    /// `None` also while it mends damage that it found as it started.
     pub last_position: Option<u64>,
     pub term: Option<u64>,
     /// Whether it counts toward a majority. If not, it counts only when all replicas agree.

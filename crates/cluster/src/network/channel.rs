@@ -194,9 +194,9 @@ impl Channel<'_> {
 
     fn adopt(&self, roster: Roster) {
         let (membership, peer) = (self.shared.membership.clone(), self.peer);
-        if roster.generation > membership.roster().generation {
+        if membership.is_news(&roster) {
             tokio::task::spawn_blocking(move || {
-                if let Err(error) = membership.adopt(roster) {
+                if let Err(error) = membership.hear(roster) {
                     tracing::warn!(%peer, %error, "cannot keep the members that a peer sent");
                 }
             });
@@ -226,6 +226,9 @@ impl Channel<'_> {
                     let roster = self.shared.membership.roster();
                     if self.lane == Lane::Main && roster.generation > 1 {
                         self.outbox.push(Kind::Roster, &*roster);
+                        for rival in self.shared.membership.rivals() {
+                            self.outbox.push(Kind::Roster, &rival);
+                        }
                     }
                 }
                 _ = versions.changed() => {

@@ -37,6 +37,7 @@ pub fn advise(survey: &Survey, generation: u64) -> Vec<Advice> {
     let mut found = Vec::from_iter(expiry(survey));
     found.extend(quorum(survey));
     found.extend(entry_times(survey));
+    found.extend(rival_lists(survey));
     found.extend(survey.nodes.iter().filter_map(|node| condition(node, survey)));
     found.extend(down(survey));
     found.extend(survey.nodes.iter().filter_map(wrong_tree));
@@ -103,7 +104,16 @@ fn quorum(survey: &Survey) -> Option<Advice> {
     let confirmed = survey.logs().filter(|(node, log)| is_running(node) && log.confirmed).count();
     let empty = survey.logs().filter(|(_, log)| log.last_position == Some(0)).count();
     let blank = survey.logs().map(|(_, log)| log.blank_disks).fold(empty, usize::max);
-    if !absent.is_empty() && confirmed < majority {
+    let mending = names(survey, |node| {
+        is_running(node) && node.log().is_some_and(|it| it.last_position.is_none())
+    });
+    if all == 1 && !absent.is_empty() {
+        Some(advice(
+            "Writes are stopped: the only log replica does not run.",
+            "Start it with the data left as it is. If that is gone for good, make a new cluster with \
+             `daybook restore`.",
+        ))
+    } else if !absent.is_empty() && confirmed < majority {
         let running = all - absent.len();
         let wrong = if running < majority {
             format!("Writes are stopped: {running} of {all} log replicas run, and {majority} must.")
@@ -129,8 +139,18 @@ fn quorum(survey: &Survey) -> Option<Advice> {
                 "Writes are stopped: {blank} of {all} log replicas have empty disks, or only what \
                  their bundles hold."
             ),
-            "Put their data folders back, or make a new cluster with `daybook restore`. Keep the \
-             projections' data: it shows what had been acknowledged.",
+            "Run `daybook backup` at once, before another machine reboots: it saves what the others \
+             know to be committed. Then put the data folders back, or make a new cluster with \
+             `daybook restore`. Keep the projections' data: it shows what had been acknowledged.",
+        ))
+    } else if !mending.is_empty() && confirmed < majority {
+        Some(advice(
+            format!(
+                "Writes are stopped: some entries could not be read at the start on {}.",
+                list(&mending)
+            ),
+            "If this lasts, check each disk and restart its replica with the data left as it is. \
+             The error may have passed, and one good copy of each entry is enough.",
         ))
     } else {
         Some(advice(
@@ -138,6 +158,20 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             "An election takes a second or two. If this lasts, check the network between them.",
         ))
     }
+}
+
+fn rival_lists(survey: &Survey) -> Option<Advice> {
+    let processes = || survey.nodes.iter().flat_map(|node| &node.process);
+    let has_rival = |one: &Process| {
+        one.has_rival_roster
+            || processes().any(|it| it.generation == one.generation && it.roster != one.roster)
+    };
+    processes().any(has_rival).then(|| {
+        advice(
+            "The nodes go by different lists of members, made by two copies of the operator's folder.",
+            "Run `daybook member join`. Until then, a key that either list revokes is refused.",
+        )
+    })
 }
 
 fn entry_times(survey: &Survey) -> Option<Advice> {

@@ -236,3 +236,39 @@ fn damage_is_called_harmless_only_where_another_replica_has_a_copy() {
     survey.nodes.drain(1..5);
     assert!(advise(&survey, 1)[0].remedy.contains("only copy"));
 }
+
+#[test]
+fn a_backup_comes_before_a_restore() {
+    let mut survey = healthy();
+    survey.nodes[..3].iter_mut().for_each(|node| unconfirm(node, 0));
+    assert!(advise(&survey, 1)[0].remedy.starts_with("Run `daybook backup` at once"));
+}
+
+#[test]
+fn replicas_that_mend_at_their_start_need_a_restart_and_no_restore() {
+    let mut survey = healthy();
+    for node in &mut survey.nodes[..5] {
+        (node.state, node.role) = (NodeState::Recovering, RoleReport::Log(LogReport::default()));
+    }
+    let Advice { wrong, remedy } = advise(&survey, 1).remove(0);
+    assert!(wrong.contains("could not be read") && remedy.contains("restart"), "{wrong} {remedy}");
+}
+
+#[test]
+fn a_lone_replica_is_not_to_be_emptied() {
+    let mut survey = healthy();
+    survey.nodes.drain(1..5);
+    stop(&mut survey.nodes[0]);
+    assert!(!advise(&survey, 1)[0].remedy.contains("empty folder"));
+}
+
+#[test]
+fn rival_lists_of_members_are_named() {
+    let changes: [fn(&mut Process); 2] =
+        [|it| it.roster = "other".into(), |it| it.has_rival_roster = true];
+    for change in changes {
+        let mut survey = healthy();
+        change(survey.nodes[2].process.as_mut().unwrap());
+        assert!(advise(&survey, 1)[0].remedy.contains("daybook member join"));
+    }
+}

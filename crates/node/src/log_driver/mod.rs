@@ -108,7 +108,7 @@ impl LogHandle {
             role: RoleReport::Log(LogReport {
                 leader: status.role == Role::Leader,
                 commit_position: Some(status.commit.get()),
-                last_position: Some(status.last.get()),
+                last_position: (status.role != Role::Mending).then_some(status.last.get()),
                 term: Some(status.term.0),
                 confirmed: status.confirmed,
                 keeps_marker: self.keeps_marker(),
