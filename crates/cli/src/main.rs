@@ -14,6 +14,7 @@ mod import;
 mod init;
 mod lead;
 mod local;
+mod log_lines;
 mod member;
 mod node;
 mod operator;

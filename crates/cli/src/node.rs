@@ -10,6 +10,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 use crate::allocator;
 use crate::common::ConfigArg;
+use crate::log_lines::LogLines;
 
 /// Run one node in the foreground
 ///
@@ -60,7 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         die_with(supervisor)?;
     }
     let lines = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(|| LogLines)
         .log_internal_errors(false)
         .with_target(false)
         .with_max_level(args.log_level);
