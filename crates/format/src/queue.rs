@@ -17,6 +17,9 @@ pub const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The most spans in one claim.
 pub const MAX_SPANS: usize = 4096;
 
+/// The most ranges that a denial names. A claim that leaves them all out still has room.
+pub const MAX_TAKEN: usize = MAX_SPANS / 2;
+
 /// The most that one transaction's locks may weigh. See [`Span::weight`].
 pub const MAX_LOCKED_WEIGHT: usize = 1 << 17;
 
@@ -109,10 +112,11 @@ pub struct News {
 }
 
 /// Unless it has ended, the place keeps what it held before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Denial {
-    /// The claim may not wait, and would have had to.
-    Taken,
+    /// The claim may not wait, and would have had to. Others hold or await these parts of it, of
+    /// which at most [`MAX_TAKEN`] are named.
+    Taken(Vec<KeyRange>),
     /// It would wait for a place that waits for this one.
     Deadlock,
     /// Its message was lost. Claim again.

@@ -21,6 +21,9 @@ pub struct Handover {
     resting_until: Time,
     review_at: Time,
     outdone: Streak,
+    /// The last entry that an order with locks has named. An heir may obey that order, however
+    /// late, until a later entry has committed.
+    pub bequeathed_at: Option<Position>,
 }
 
 /// A chosen heir.
@@ -48,6 +51,7 @@ impl Handover {
             resting_until,
             review_at: core.now.time,
             outdone: Streak::default(),
+            bequeathed_at: None,
         }
     }
 
@@ -91,7 +95,7 @@ impl Handover {
         core: &mut Core,
         live: impl Iterator<Item = Report>,
         is_retiring: bool,
-        sequencer: &mut Sequencer,
+        sequencer: &Sequencer,
     ) -> bool {
         let (now, storage, timing) = (core.now.time, &core.storage, core.config.timing);
         let is_struggling =
@@ -122,7 +126,8 @@ impl Handover {
         let Some(attempt) = &mut self.attempt else { return true };
         let last = storage.last().position;
         if now >= attempt.ends || (heir.is_none() && storage.commit() == last) {
-            *self = Self { resting_until: now + timing.election * 2, ..Self::new(core) };
+            let (resting_until, bequeathed_at) = (now + timing.election * 2, self.bequeathed_at);
+            *self = Self { resting_until, bequeathed_at, ..Self::new(core) };
             return !is_retiring;
         }
         // An heir that lacked entries ignored the last order, so each gain earns it another.
@@ -133,6 +138,9 @@ impl Handover {
         {
             attempt.ordered = Some((member.id, durable, now + core.latencies.exchange()));
             let locks = sequencer.bequeath(core);
+            if !locks.is_empty() {
+                self.bequeathed_at = Some(last);
+            }
             core.say(member.id, Says::TakeOver { last, locks });
         }
         true

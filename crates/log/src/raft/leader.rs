@@ -255,10 +255,7 @@ impl Leader {
         core.confirm_if_ready(core.held());
         self.sequencer.announce_commits(core);
         self.answer_asks(core);
-        // A lock that was granted now might not reach the heir.
-        if !self.handover.is_under_way() {
-            self.sequencer.advance_queue(core);
-        }
+        self.advance_queue(core);
         if core.now.time >= self.heartbeat_at {
             self.fresh_round();
         }
@@ -275,8 +272,22 @@ impl Leader {
         let reports = self.followers.iter().filter_map(|follower| follower.report);
         let live = reports.filter(|report| now.since(report.heard_at) < patience);
         self.handover.review(core, live.clone());
-        self.handover.advance(core, live, is_retiring, &mut self.sequencer)
-            && self.is_in_touch(core)
+        self.handover.advance(core, live, is_retiring, &self.sequencer) && self.is_in_touch(core)
+    }
+
+    /// No lock is granted or ended while an heir could still lead with an older list of them.
+    fn advance_queue(&mut self, core: &mut Core) {
+        if self.handover.is_under_way() {
+            return;
+        }
+        let bequeathed_at = self.handover.bequeathed_at;
+        if bequeathed_at == Some(core.storage.last().position) {
+            self.date(core);
+            self.appender.append(core, Kind::Mark, Body::EMPTY);
+        }
+        if bequeathed_at.is_none_or(|last| last < core.storage.commit()) {
+            self.sequencer.advance_queue(core);
+        }
     }
 
     /// The draft goes out when the last batch has committed, or else in the first step that

@@ -87,6 +87,24 @@ impl Lines {
             .flatten()
     }
 
+    /// The parts of `span` where a mark that `counts` conflicts with it, in order.
+    pub fn taken<'a>(
+        &'a self,
+        Span { range: KeyRange { start, end }, access }: &'a Span,
+        counts: impl Fn(&Mark) -> bool + 'a,
+    ) -> impl Iterator<Item = KeyRange> {
+        let inner = self.0.range::<Vec<u8>, _>((Excluded(start), Excluded(end)));
+        let ends = inner.clone().map(|(key, _)| key).chain([end]);
+        let lines = inner.map(|(key, line)| (key, Some(line)));
+        let parts = [(start, self.at(start))].into_iter().chain(lines).zip(ends);
+        parts.filter_map(move |((start, line), end)| {
+            let Line { readers, writers } = line?;
+            let is_taken = (access.reads() && writers.iter().any(&counts))
+                || (access.writes() && readers.iter().any(&counts));
+            is_taken.then(|| KeyRange { start: start.clone(), end: end.clone() })
+        })
+    }
+
     /// The waiters that nothing before them opposes, in any one of the lines of `spans`.
     pub fn fronts<'a>(&'a self, spans: &'a [Span]) -> impl Iterator<Item = u64> {
         let lines = spans.iter().flat_map(|span| self.over(&span.range));

@@ -13,9 +13,9 @@ use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::FromLog;
 use daybook_format::protocol::LONGEST_WORK;
 use daybook_format::queue::{
-    Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, News, Note,
+    Claim, Denial, LONGEST_SILENCE, MAX_LOCKED_WEIGHT, MAX_SPANS, MAX_TAKEN, News, Note,
 };
-use daybook_format::{Position, Proposed, Refusal, Time};
+use daybook_format::{KeyRange, Position, Proposed, Refusal, Time};
 use serde::{Deserialize, Serialize};
 
 use super::certifier::Certifier;
@@ -29,6 +29,7 @@ const MAX_QUEUED_WEIGHT: usize = 2 * MAX_LOCKED_WEIGHT;
 const SMALL_WEIGHT: usize = 64;
 /// The most that an heir is sent. It takes them in while every writer waits.
 const MAX_BEQUEATHED_WEIGHT: usize = 2 * MAX_SPANS;
+const MAX_TAKEN_BYTES: usize = 256 << 10;
 const ENDED: News = News { step: 0, answer: Err(Denial::Ended) };
 
 /// A link, and a place's number on it.
@@ -56,8 +57,6 @@ struct Place {
     /// `None` for an inherited place, until its projection speaks of it.
     client: Option<ClientId>,
     heard: Time,
-    /// The step of its last lock in the first bequest. An heir may yet lead with no later one.
-    bequeathed: Option<u32>,
     /// In order of step.
     held: Vec<Held>,
     wanted: Option<Claim>,
@@ -146,9 +145,8 @@ impl Queue {
 
     fn admit(&mut self, name: PlaceName) -> u64 {
         self.last_ticket += 1;
-        let (client, heard, bequeathed, held, wanted, denial) = Default::default();
-        let place =
-            Place { name, client, heard, bequeathed, held, wanted, weight: 0, step: 0, denial };
+        let (client, heard, held, wanted, denial) = Default::default();
+        let place = Place { name, client, heard, held, wanted, weight: 0, step: 0, denial };
         let ticket =
             if planted("queue-served-backward") { !self.last_ticket } else { self.last_ticket };
         self.places.insert(ticket, place);
@@ -177,13 +175,13 @@ impl Queue {
         claim.spans.retain(|span| !span.range.is_empty());
         let is_blocked = self.blockers(ticket, &claim).next().is_some();
         let denial = match is_blocked {
-            true if !claim.may_wait => Some(Denial::Taken),
+            true if !claim.may_wait => Some(Denial::Taken(self.taken(ticket, &claim))),
             true if self.would_deadlock(ticket, &claim) => Some(Denial::Deadlock),
             _ => None,
         };
         let place = self.places.get_mut(&ticket).expect("a ticket has a place");
         place.denial = denial;
-        if denial.is_some() {
+        if place.denial.is_some() {
             reached("log-claim-denied");
             self.answered.insert(ticket);
             return;
@@ -238,6 +236,18 @@ impl Queue {
         let ahead = self.lines.opposed(&claim.spans).flat_map(move |marks| marks.range(..own));
         let ahead = ahead.map(|mark| mark.ticket());
         ahead.filter(move |other| *other != ticket && self.places.contains_key(other))
+    }
+
+    /// The parts of `claim` that other places hold or wait for, as many as a denial has room for.
+    fn taken(&self, ticket: u64, claim: &Claim) -> Vec<KeyRange> {
+        let is_other = |it: &Mark| it.ticket() != ticket && self.places.contains_key(&it.ticket());
+        let mut room = MAX_TAKEN_BYTES;
+        let fits = |range: &KeyRange| {
+            room = room.saturating_sub(range.start.len() + range.end.len());
+            room > 0
+        };
+        let taken = claim.spans.iter().flat_map(|span| self.lines.taken(span, is_other));
+        taken.take(MAX_TAKEN).take_while(fits).collect()
     }
 
     fn would_deadlock(&self, ticket: u64, claim: &Claim) -> bool {
@@ -310,23 +320,22 @@ impl Queue {
 
     /// The locks to pass on. `process_of` gives a link's process.
     pub fn bequeath(
-        &mut self,
+        &self,
         now: Time,
         process_of: impl Fn(Position) -> Option<u64>,
     ) -> Vec<Bequest> {
         let mut room = MAX_BEQUEATHED_WEIGHT;
-        let bequest = |place: &mut Place| {
+        let bequest = |place: &Place| {
             let process = process_of(place.name.0)?;
             let locks = place.held.iter().filter(|held| held.claim.is_lock);
-            let last = locks.clone().next_back()?.step;
+            locks.clone().next()?;
             room = room.checked_sub(place.weight)?;
-            place.bequeathed.get_or_insert(last);
             let rest = |it: &Held| {
                 (it.step, Claim { lease: it.lease_ends.since(now), ..it.claim.clone() })
             };
             Some(Bequest { process, name: place.name, locks: locks.map(rest).collect() })
         };
-        self.places.values_mut().filter_map(bequest).collect()
+        self.places.values().filter_map(bequest).collect()
     }
 
     pub fn inherit(&mut self, now: Time, Bequest { name, locks, .. }: Bequest) {
@@ -390,17 +399,9 @@ impl Queue {
         }
         while let Some(ticket) = self.answered.pop_first() {
             let Some(place) = self.places.get(&ticket) else { continue };
-            // An heir that obeyed a late order would vouch for this place without its newest lock.
-            let is_beyond_bequest = |held: &Held| {
-                held.claim.is_lock && place.bequeathed.is_some_and(|it| it < held.step)
-            };
-            if place.held.last().is_some_and(is_beyond_bequest) {
-                self.evict(core, ticket);
-                continue;
-            }
-            let answer = match (place.denial, place.held.last()) {
+            let answer = match (place.denial.clone(), place.held.last()) {
                 (None, Some(held)) => Ok(certifier.grant(&core.storage, &held.claim)),
-                (denial, _) => Err(denial.unwrap_or(Denial::Taken)),
+                (denial, _) => Err(denial.unwrap_or(Denial::Taken(Vec::new()))),
             };
             tell(core, place.client, place.name, News { step: place.step, answer });
         }

@@ -117,7 +117,7 @@ impl Sequencer {
         self.certifier.is_unchanged(storage, footprint)
     }
 
-    pub fn bequeath(&mut self, core: &Core) -> Vec<Bequest> {
+    pub fn bequeath(&self, core: &Core) -> Vec<Bequest> {
         let by_link: BTreeMap<_, _> =
             self.processes.iter().map(|(&process, &(_, link))| (link, process)).collect();
         self.queue.bequeath(core.now.time, |link| by_link.get(&link).copied())

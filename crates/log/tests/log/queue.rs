@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use daybook_format::probe::take_reached;
 use daybook_format::protocol::{FromLog, ToLog};
-use daybook_format::queue::{Access, Claim, Grant, GrantedRow, MAX_SPANS, News, Note, Span};
+use daybook_format::queue::{
+    Access, Claim, Denial, Grant, GrantedRow, MAX_SPANS, News, Note, Span,
+};
 use daybook_format::{KeyRange, LinkName, Op, Position, Proposal, Refusal};
 use daybook_log::{Input, Sizes};
 
@@ -45,7 +47,8 @@ fn say(cluster: &mut Cluster, script: &Script, notes: impl Into<Vec<Note>>) -> S
 
 fn heard(cluster: &Cluster) -> String {
     let words = cluster.heard.iter().map(|message| match message {
-        FromLog::Place { place, news, .. } => match news.answer {
+        FromLog::Place { place, news, .. } => match &news.answer {
+            Err(Denial::Taken(_)) => format!("{place}:taken"),
             Ok(_) => format!("{place}"),
             Err(denial) => format!("{place}:{denial:?}").to_lowercase(),
         },
@@ -266,13 +269,32 @@ fn locks_pass_to_an_heir_with_their_leases_and_are_lost_with_a_leader() {
 }
 
 #[test]
-fn a_place_that_an_heir_may_still_inherit_gets_no_more_locks() {
+fn an_heir_that_wakes_late_cannot_bring_back_a_lock_that_has_ended() {
     let (cluster, script) = &mut start(Sizes::default());
-    assert_eq!(say(cluster, script, [lock(1, 0, "a")]), "1");
+    assert_eq!(say(cluster, script, [lock(1, 0, "a"), lock(2, 0, "b")]), "1 2");
     let heir = cluster.cast()[1];
     cluster.machines[heir].is_paused = true;
     cluster.give(script.leader, Input::HandOverTo(cluster.machines[heir].id));
     cluster.run(700);
-    assert_eq!(cluster.leader(), Some(script.leader));
-    assert_eq!(say(cluster, script, [lock(1, 1, "b")]), "1:ended");
+    assert_eq!(say(cluster, script, [lock(2, 1, "c")]), "2");
+    say(cluster, script, [lock(3, 0, "a")]);
+    cluster.run(20);
+    assert_eq!(heard(cluster), "1:ended 3");
+    cluster.machines[heir].is_paused = false;
+    cluster.run(10);
+    cluster.until("one leads", 5000, |it| it.leader().is_some());
+    let new = &mut Script::new(cluster);
+    assert_eq!(new.propose(cluster, write(new, "a", Some(1))), Err(Refusal::Lapsed));
+}
+
+#[test]
+fn a_claim_that_may_not_wait_is_told_what_others_hold_or_await() {
+    let (cluster, script) = &mut start(Sizes::default());
+    let others = [lock(1, 0, "t/1"), join(2, Access::Both, &["t/1", "t/5"]), lock(3, 0, "u/1")];
+    assert_eq!(say(cluster, script, others), "1 3");
+    let claim = Claim { may_wait: false, ..claim(Access::Write, &["t/"]) };
+    say(cluster, script, [Note::Join { place: 4, step: 0, claim }]);
+    let taken = ["t/1", "t/5"].map(|name| KeyRange::single(&full_key(name.as_bytes())));
+    let news = News { step: 0, answer: Err(Denial::Taken(taken.into())) };
+    assert_eq!(cluster.heard, [FromLog::Place { link: script.link, place: 4, news }]);
 }

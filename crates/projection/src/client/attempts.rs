@@ -298,8 +298,14 @@ impl Attempts {
         sending: Duration,
     ) -> Result<bool, CommitError> {
         reached("holder-waited-for");
-        let spans = run.held_spans(held).into_iter().chain(run.replaced_spans()).collect();
-        match self.claim(self.brief_claim(spans, sending), self.waits.for_queue()).await {
+        let replaced = run.replaced_spans().collect();
+        let answer = if run.joins_writes() && !held.is_among_busy_lockers {
+            let claim = self.brief_claim([run.named_spans(held), replaced].concat(), sending);
+            self.claim(claim, self.waits.for_queue()).await
+        } else {
+            self.claim_writes(run, replaced, sending).await
+        };
+        match answer {
             Ok(grant) if run.puts_back() => Ok(self.await_grant(grant.after).await.is_some()),
             Ok(_) => Ok(true),
             Err(denial) => self.after_denial(denial).await.map(|()| false),

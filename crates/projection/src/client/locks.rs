@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::queue::{Access, Claim, Denial, MAX_LOCKED_WEIGHT, MAX_SPANS, Span};
+use daybook_format::queue::{Access, Claim, Denial, Grant, MAX_LOCKED_WEIGHT, MAX_SPANS, Span};
 use daybook_format::{KeyRange, Label, Position, Space};
 use daybook_store::Reader;
 
@@ -92,19 +92,37 @@ impl Attempts {
             self.leave_unless_locked();
             return Ok(());
         }
-        for spans in run.exact_write_spans() {
-            loop {
-                let claim = self.brief_claim(spans.clone(), Duration::ZERO);
-                match self.claim(claim, self.waits.for_queue()).await {
-                    Ok(grant) if self.await_grant(grant.after).await.is_some() => break,
-                    Ok(_) => {}
-                    Err(denial) => self.after_denial(denial).await?,
-                }
-                self.waits.go_on(Awaited::Queue)?;
+        loop {
+            match self.claim_writes(run, Vec::new(), Duration::ZERO).await {
+                Ok(grant) if self.await_grant(grant.after).await.is_some() => break,
+                Ok(_) => {}
+                Err(denial) => self.after_denial(denial).await?,
             }
-            self.unlock();
+            self.waits.go_on(Awaited::Queue)?;
         }
+        self.unlock();
         Ok(())
+    }
+
+    /// Claims all that `run` writes, and `more`. If that joins neighbours, it first asks who is in
+    /// the way, so that it neither waits for nor ends a lock on a row between its own.
+    pub(super) async fn claim_writes(
+        &mut self,
+        run: &Transaction,
+        more: Vec<Span>,
+        work: Duration,
+    ) -> Result<Grant, Denial> {
+        let mut spans = run.write_spans();
+        if run.joins_writes() {
+            let all = [spans.clone(), more.clone()].concat();
+            let claim = Claim { may_wait: false, ..self.brief_claim(all, work) };
+            match self.claim(claim, self.waits.for_queue()).await {
+                Err(Denial::Taken(taken)) => spans = run.sparing(spans, taken),
+                answer => return answer,
+            }
+        }
+        spans.extend(more);
+        self.claim(self.brief_claim(spans, work), self.waits.for_queue()).await
     }
 
     /// The first missing lock, with all those of its kind.
@@ -139,7 +157,7 @@ impl Attempts {
     /// Refuses unless the transaction can simply claim again.
     pub(super) async fn after_denial(&mut self, denial: Denial) -> Result<(), CommitError> {
         match denial {
-            Denial::Taken => return Err(CommitError::Locked),
+            Denial::Taken(_) => return Err(CommitError::Locked),
             Denial::Deadlock => self.lose_locks(CommitError::Deadlock)?,
             Denial::Unheard => {}
             Denial::Ended => {

@@ -119,6 +119,25 @@ async fn a_bulk_write_neither_waits_for_nor_ends_a_lock_between_its_rows() {
     }
 }
 
+/// A second holder, or a cursor `WITH HOLD`, makes it claim all its rows at once.
+#[tokio::test]
+async fn a_bulk_write_that_joins_its_rows_spares_a_lock_between_them() {
+    for before in ["", "DECLARE c CURSOR WITH HOLD FOR SELECT 1;"] {
+        let (cluster, [mut bystander, mut holder, mut bulk]) = start().await;
+        let mut second = cluster.session(0, "admin").await;
+        bulk.query("INSERT INTO t SELECT generate_series(2001, 12000)").await.unwrap();
+        let odd = "SELECT k FROM t WHERE k IN (1001, 1003, 1005) FOR UPDATE";
+        bystander.query(&format!("BEGIN; {odd}")).await.unwrap();
+        holder.query("BEGIN; SELECT k FROM t WHERE k = 1500 FOR UPDATE").await.unwrap();
+        second.query("BEGIN; SELECT k FROM t WHERE k = 4000 FOR UPDATE").await.unwrap();
+        bulk.query(&format!("SET daybook.wait_limit = '15s'; BEGIN; {before}")).await.unwrap();
+        bulk.query("UPDATE t SET a = 'x' WHERE k % 2 = 0").await.unwrap();
+        assert_eq!(say(&mut bulk, "COMMIT").await, ["COMMIT"]);
+        assert_eq!(say(&mut second, "COMMIT").await, ["error 40001"]);
+        assert_eq!(say(&mut bystander, "COMMIT").await, ["COMMIT"], "{before}");
+    }
+}
+
 #[tokio::test]
 async fn a_lock_in_one_piece_shows_no_earlier_result_before_the_commit() {
     for lock in ["LOCK TABLE u", "LOCK u IN ACCESS SHARE MODE", "SELECT FROM u FOR UPDATE NOWAIT"] {

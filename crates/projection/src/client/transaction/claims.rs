@@ -33,13 +33,9 @@ impl Transaction {
         Span { range: KeyRange::single(key::SCHEMA), access }
     }
 
-    /// What lets its proposal past those who hold rows. Joined spans would also wait for the
-    /// rows between its own, and end their locks.
-    pub(in crate::client) fn held_spans(&self, held: &Held) -> Vec<Span> {
+    /// The writes that refusals have named, and what it leaves behind.
+    pub(in crate::client) fn named_spans(&self, held: &Held) -> Vec<Span> {
         let keys = &self.writes.by_key;
-        if keys.len() + self.left_behind.len() <= FEW_SPANS || held.is_among_busy_lockers {
-            return self.write_spans();
-        }
         let named = held.writes.iter().filter_map(|&write| keys.keys().nth(write as usize));
         let ranges = named.map(|key| KeyRange::single(key)).chain(self.left_behind.iter().cloned());
         few(ranges.map(|range| (range, Access::Write)).collect())
@@ -50,13 +46,30 @@ impl Transaction {
         few(ranges.map(|range| (range, Access::Write)).collect())
     }
 
-    /// Its writes in pieces that are each few enough to claim with no neighbours joined.
-    pub(in crate::client) fn exact_write_spans(&self) -> impl Iterator<Item = Vec<Span>> {
-        let mut ranges = self.written_ranges().chain(self.left_behind.iter().cloned());
-        std::iter::from_fn(move || {
-            let piece = ranges.by_ref().take(FEW_SPANS).map(|range| (range, Access::Write));
-            Some(few(piece.collect())).filter(|spans| !spans.is_empty())
-        })
+    /// Whether [`Transaction::write_spans`] may cover keys that it does not write.
+    pub(in crate::client) fn joins_writes(&self) -> bool {
+        self.writes.by_key.len() + self.left_behind.len() > FEW_SPANS
+    }
+
+    /// `spans`, less each of the `taken` ranges in which it writes nothing.
+    pub(in crate::client) fn sparing(&self, spans: Vec<Span>, taken: Vec<KeyRange>) -> Vec<Span> {
+        let is_written = |KeyRange { start, end }: &KeyRange| {
+            self.writes.by_key.range::<Vec<u8>, _>(start..end).next().is_some()
+                || self.left_behind.iter().any(|it| it.start < *end && *start < it.end)
+        };
+        let spared = taken.into_iter().filter(|range| !is_written(range));
+        let spared: BTreeMap<_, _> = spared.map(|range| (range.start, range.end)).collect();
+        let mut rest = Vec::new();
+        for Span { range: KeyRange { mut start, end }, access } in spans {
+            for (from, to) in spared.range(start.clone()..end.clone()) {
+                let range = KeyRange { start: start.clone(), end: from.clone() };
+                rest.push(Span { range, access });
+                start = start.max(to.clone());
+            }
+            rest.push(Span { range: KeyRange { start, end }, access });
+        }
+        rest.retain(|span| !span.range.is_empty());
+        rest
     }
 
     /// What keeps the old rows of the keys that it puts back as they are.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use daybook_format::Time;
-use daybook_format::queue::{Claim, Denial, Grant, News, Note};
+use daybook_format::queue::{Claim, Denial, Grant, LONGEST_SILENCE, News, Note};
 
 use crate::desk::{Reply, Waiter};
 
@@ -30,6 +30,11 @@ pub(crate) struct Places {
     /// They wait for a link, if there is none.
     notes: Vec<Note>,
     renewed: Time,
+    /// The places with locks that were left lately, the earlier first. A leader that is handing over
+    /// may have passed them on before it heard.
+    left: [Vec<u64>; 2],
+    /// When `left` last forgot its earlier half.
+    forgot: Time,
 }
 
 impl Places {
@@ -57,7 +62,10 @@ impl Places {
     }
 
     pub fn leave(&mut self, place: u64) {
-        self.notes.extend(self.live.remove(&place).map(|_| Note::Leave { place }));
+        if let Some(live) = self.live.remove(&place) {
+            self.notes.push(Note::Leave { place });
+            self.left[1].extend((live.has_lock || live.asks_for_lock).then_some(place));
+        }
     }
 
     pub(super) fn hear(&mut self, place: u64, News { step, answer }: News) {
@@ -78,10 +86,9 @@ impl Places {
 
     /// The next leader may have inherited the locks. If it has not, it says that they have ended.
     pub(super) fn end_term(&mut self) {
-        self.notes.retain(|note| matches!(note, Note::Leave { .. }));
         let ended = self.live.extract_if(.., |_, live| !live.has_lock);
-        let asking = ended.filter(|(_, live)| live.asks_for_lock);
-        self.notes.extend(asking.map(|(place, _)| Note::Leave { place }));
+        self.left[1].extend(ended.filter(|(_, live)| live.asks_for_lock).map(|(place, _)| place));
+        self.notes = self.left.iter().flatten().map(|&place| Note::Leave { place }).collect();
     }
 
     pub(super) fn expire(&mut self, now: Time) {
@@ -91,11 +98,17 @@ impl Places {
                 true => Note::Keep { place, awaited: None },
                 false => Note::Leave { place },
             }));
-            !is_over || live.has_lock
+            let is_left = is_over && !live.has_lock;
+            self.left[1].extend((is_left && live.asks_for_lock).then_some(place));
+            !is_left
         });
     }
 
     pub(super) fn renew(&mut self, now: Time) {
+        if now.since(self.forgot) >= LONGEST_SILENCE {
+            self.forgot = now;
+            self.left = [std::mem::take(&mut self.left[1]), Vec::new()];
+        }
         if now.since(self.renewed) >= RENEW_EVERY {
             self.renewed = now;
             self.notes.extend(self.live.iter().map(|(&place, live)| Note::Keep {

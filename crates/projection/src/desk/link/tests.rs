@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use daybook_format::Reads;
-use daybook_format::queue::{Claim, Grant};
+use daybook_format::queue::{Claim, Grant, Note};
 
 use super::*;
 
@@ -107,4 +107,21 @@ fn only_places_with_locks_outlast_a_term() {
     });
     apply(&mut link, 11, 3, Kind::Mark);
     assert_eq!(places.map(|place| link.places().is_live(place)), [true, false]);
+}
+
+#[test]
+fn the_next_leader_is_told_of_a_lock_that_was_left_just_before_its_term() {
+    for (waited_ms, is_told) in [(0, true), (1000, true), (3000, false)] {
+        let mut link = opened();
+        let (place, (spans, lease, applied)) = (link.places().open(), Default::default());
+        let claim =
+            Claim { spans, lease, applied, wants_rows: false, may_wait: true, is_lock: true };
+        let _reply = link.places().claim(place, claim, Time(100));
+        link.heard_of_place(OPENED_AT, place, News { step: 0, answer: Ok(Grant::default()) });
+        link.places().leave(place);
+        (0..=waited_ms).step_by(100).for_each(|ms| link.flush(Time(ms * 1000), drop));
+        apply(&mut link, 11, 3, Kind::Mark);
+        let expected = Vec::from_iter(is_told.then_some(Note::Leave { place }));
+        assert_eq!(link.places().take_notes(), expected);
+    }
 }
